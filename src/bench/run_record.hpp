@@ -19,7 +19,7 @@ struct RunRecord {
   /// By the timeline_interval in which the transfer was first sent, or its receipt was verified.
   std::vector<uint64_t> sent_counts;
   std::vector<uint64_t> receipt_counts;
-  /// The last receipt or the end of the schedule, whichever is later.
+  /// See BenchReport::elapsed.
   int64_t elapsed_us = 0;
   int64_t finality_gap_max_us = 0;
   int64_t send_lag_max_us = 0;
@@ -40,7 +40,7 @@ struct BenchReport {
   uint64_t finalized_count = 0;
   /// Transfers without a verified receipt, and trace rows without their answer.
   uint64_t unresolved_count = 0;
-  /// From the start of the schedule to the last receipt or the end of the schedule, whichever is later.
+  /// From the start of the schedule to its end or, if later, until no transfer was waiting or the run gave up.
   Duration elapsed{};
   double finalized_per_second = 0;
   std::optional<Duration> latency_p50;

@@ -24,12 +24,24 @@ void RunRecorder::record_receipt(Duration scheduled_time, Duration time, const S
   ++outcome_counts_[result.get_record().outcome];
   record_.elapsed_us = std::max(record_.elapsed_us, time.count());
 
-  if (result.get_height() > highest_height_) {
-    const Duration gap = time - std::max(highest_height_time_, scheduled_time);
-    record_.finality_gap_max_us = std::max(record_.finality_gap_max_us, gap.count());
-    highest_height_ = result.get_height();
-    highest_height_time_ = time;
+  if (advances_.empty() || result.get_height() > advances_.back().height) {
+    advances_.push_back({result.get_height(), time, scheduled_time});
   }
+  advances_.back().scheduled_time_min = std::min(advances_.back().scheduled_time_min, scheduled_time);
+}
+
+// A gap begins with the oldest transfer that was waiting at its end, whose receipt may come much later, or never.
+Duration RunRecorder::find_longest_gap(std::optional<Duration> unresolved_time, Duration end_time) const {
+  Duration longest_gap{};
+  Duration gap_end = end_time;
+  Duration wait_start = unresolved_time.value_or(end_time);
+  for (size_t count = advances_.size(); count > 0; --count) {
+    const HeightAdvance& advance = advances_[count - 1];
+    longest_gap = std::max(longest_gap, gap_end - std::max(advance.time, wait_start));
+    gap_end = advance.time;
+    wait_start = std::min(wait_start, advance.scheduled_time_min);
+  }
+  return std::max(longest_gap, gap_end - wait_start);
 }
 
 BenchProgress RunRecorder::take_progress(Duration time) {
@@ -41,10 +53,11 @@ BenchProgress RunRecorder::take_progress(Duration time) {
 
 BenchReport RunRecorder::make_report(Duration schedule_length, Duration end_time) const {
   RunRecord record = record_;
-  record.elapsed_us = std::max(record.elapsed_us, schedule_length.count());
-  if (std::ranges::any_of(record.latencies, [](const auto& latencies) { return latencies.infinite_count != 0; })) {
-    record.finality_gap_max_us = std::max(record.finality_gap_max_us, (end_time - highest_height_time_).count());
-  }
+  const auto unresolved = std::ranges::find_if(record.latencies, &LatencyHistogram::infinite_count);
+  std::optional<Duration> unresolved_time;
+  if (unresolved != record.latencies.end()) unresolved_time = (unresolved - record.latencies.begin()) * 1s;
+  record.elapsed_us = std::max({record.elapsed_us, schedule_length.count(), unresolved_time ? end_time.count() : 0});
+  record.finality_gap_max_us = find_longest_gap(unresolved_time, end_time).count();
   for (const auto& [outcome, count] : outcome_counts_) record.outcome_counts[get_outcome_name(outcome)] = count;
   return summarize_record(std::move(record));
 }

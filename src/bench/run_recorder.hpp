@@ -31,11 +31,21 @@ class RunRecorder {
   BenchReport make_report(Duration schedule_length, Duration end_time) const;
 
  private:
+  /// The first receipt of a height above all earlier ones.
+  struct HeightAdvance {
+    Height height = 0;
+    Duration time{};
+    /// Of all receipts from this one until the next advance.
+    Duration scheduled_time_min{};
+  };
+
+  /// `unresolved_time` is the start of the second in which the first transfer without a receipt was scheduled.
+  Duration find_longest_gap(std::optional<Duration> unresolved_time, Duration end_time) const;
+
   RunRecord record_;
   BenchProgress progress_;
   std::map<Outcome, uint64_t> outcome_counts_;
-  Height highest_height_ = 0;
-  Duration highest_height_time_{};
+  std::vector<HeightAdvance> advances_;
 };
 
 }  // namespace proofledger

@@ -50,6 +50,26 @@ TEST(RunRecorder, CountsAnUnfinishedTransferAsInfinite) {
   EXPECT_EQ(report.latency_max, std::nullopt);
   EXPECT_EQ(report.worst_window_p99, std::nullopt);
   EXPECT_EQ(report.finality_gap_max, 90s - 29800ms);
+  EXPECT_EQ(report.elapsed, 90s);
+}
+
+TEST(RunRecorder, ShowsAHaltThatEndsWithTheReceiptOfARecentTransfer) {
+  for (const bool is_old_transfer_resolved : {true, false}) {
+    RunRecorder recorder;
+    for (const Duration scheduled_time : {0s, 1s, 37s}) recorder.record_scheduled(scheduled_time, 1);
+    recorder.record_receipt(0s, 1100ms, make_result(1));
+    recorder.record_receipt(37s, 37100ms, make_result(2));
+    if (is_old_transfer_resolved) recorder.record_receipt(1s, 38s, make_result(3));
+    EXPECT_EQ(recorder.make_report(38s, 39s).finality_gap_max, 36s);
+  }
+}
+
+TEST(RunRecorder, CountsNoGapWhileNoTransferWaits) {
+  RunRecorder recorder;
+  for (const Duration scheduled_time : {5s, 20s}) recorder.record_scheduled(scheduled_time, 1);
+  recorder.record_receipt(5s, 5300ms, make_result(1));
+  recorder.record_receipt(20s, 20200ms, make_result(2));
+  EXPECT_EQ(recorder.make_report(30s, 30s).finality_gap_max, 300ms);
 }
 
 TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
