@@ -61,7 +61,7 @@ Status check_signing_keys(const Membership& current, const Membership& next) {
   const std::map<PublicKey, NodeId> current_slots = map_key_slots(current);
   for (const auto& [key, slot] : map_key_slots(next)) {
     const auto found = current_slots.find(key);
-    if (found == current_slots.end() && !is_valid_public_key(key)) {
+    if (found == current_slots.end() && !is_valid_member_key(key)) {
       return make_error(malformed_code, "key {} is not a valid Ed25519 public key", format_hex(key));
     }
     if (found != current_slots.end() && found->second != slot) {

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/assert.hpp"
 #include "base/hex.hpp"
@@ -34,6 +35,26 @@ void initialize_sodium() {
                      sodium_version_string());
 }
 
+/// Returns the encoding of (-x, -y) for that of (x, y), or nothing if y is above p = 2^255 - 19.
+std::optional<PublicKey> add_point_of_order_two(PublicKey point) {
+  constexpr uint8_t sign_bit = 0x80;
+  std::array<uint8_t, sizeof(PublicKey)> field_prime{};
+  field_prime.fill(0xff);
+  field_prime.front() = 0xed;
+  field_prime.back() = 0x7f;
+  const bool is_x_odd = (point.bytes.back() & sign_bit) != 0;
+  point.bytes.back() &= field_prime.back();
+  int borrow = 0;
+  for (size_t index = 0; index < field_prime.size(); ++index) {
+    const int difference = field_prime[index] - point.bytes[index] - borrow;
+    point.bytes[index] = static_cast<uint8_t>(difference);
+    borrow = difference < 0 ? 1 : 0;
+  }
+  if (borrow != 0) return std::nullopt;
+  if (!is_x_odd) point.bytes.back() |= sign_bit;
+  return point;
+}
+
 }  // namespace
 
 SigningKey::SigningKey(const KeySeed& seed) : seed_(seed) {
@@ -54,7 +75,20 @@ Signature SigningKey::sign(ByteSpan message) const {
 
 bool is_valid_public_key(const PublicKey& public_key) {
   initialize_sodium();
-  return crypto_core_ed25519_is_valid_point(public_key.bytes.data()) == 1;
+  // Before the fix of CVE-2025-69277, libsodium's subgroup check also passes the points of order 2 L. Of the points
+  // that any version passes, [L + 1] P = P holds for exactly those of order L.
+  static const auto order_plus_one =
+      parse_fixed_hex<KeySeed>("eed3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010").value();
+  PublicKey product;
+  return crypto_scalarmult_ed25519_noclamp(product.bytes.data(), order_plus_one.bytes.data(),
+                                           public_key.bytes.data()) == 0 &&
+         product == public_key;
+}
+
+bool is_valid_member_key(const PublicKey& public_key) {
+  if (is_valid_public_key(public_key)) return true;
+  const std::optional<PublicKey> sum = add_point_of_order_two(public_key);
+  return sum && is_valid_public_key(*sum);
 }
 
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {

@@ -24,6 +24,9 @@ class SigningKey {
 
 /// Returns true if `public_key` is the canonical encoding of a point of prime order, as the key of every seed is.
 bool is_valid_public_key(const PublicKey& public_key);
+/// The rule of execution for a key that a membership change adds. It also accepts a point of twice that order, which
+/// stored blocks can contain. Neither result depends on the version of libsodium.
+bool is_valid_member_key(const PublicKey& public_key);
 
 /// The one Ed25519 verification rule of every node; docs/formats.md specifies it.
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature);

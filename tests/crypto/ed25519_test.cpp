@@ -154,5 +154,37 @@ TEST(Ed25519Test, ImplementationsAgreeOnEveryCombinationOfSmallOrderComponents) 
   EXPECT_NEAR(static_cast<double>(mixed_order_count), 128, 40);
 }
 
+TEST(Ed25519Test, KeyValidityDependsOnlyOnTheOrderOfThePoint) {
+  // 7 B + k T for k from 0 to 7, where T has order 8.
+  const std::array mixed_points{"b862409fb5c4c4123df2abf7462b88f041ad36dd6864ce872fd5472be363c5b1",
+                                "e9b2fe981587efae6478f48ba1fa60cec6126d0e26dde72a0a24f640dcd783e5",
+                                "d7fcf1f00e29dd947529006e74d779973e3c1a1bad96b7807ab8644b5604ee50",
+                                "16b981d0b88cdf3ab9fa87190822fe4905b475efda3aec7c34abfa92c19320f4",
+                                "359dbf604a3b3bedc20d5408b9d4770fbe52c922979b3178d02ab8d41c9c3a4e",
+                                "044d0167ea7810519b870b745e059f3139ed92f1d92218d5f5db09bf23287c1a",
+                                "16030e0ff1d6226b8ad6ff918b288668c1c3e5e45269487f85479bb4a9fb11af",
+                                "d7467e2f477320c5460578e6f7dd01b6fa4b8a1025c51383cb54056d3e6cdf0b"};
+  for (size_t index = 0; index < mixed_points.size(); ++index) {
+    const PublicKey key = parse_fixed_hex<PublicKey>(mixed_points[index]).value();
+    EXPECT_EQ(is_valid_public_key(key), index == 0) << index;
+    EXPECT_EQ(is_valid_member_key(key), index % 4 == 0) << index;
+  }
+  // The y of each point of small order; 2, which no point has; and the unreduced p, p + 1 and p + 3.
+  for (const char* text : {"0000000000000000000000000000000000000000000000000000000000000000",
+                           "0100000000000000000000000000000000000000000000000000000000000000",
+                           "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+                           "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+                           "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                           "0200000000000000000000000000000000000000000000000000000000000000",
+                           "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                           "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                           "f0ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"}) {
+    PublicKey key = parse_fixed_hex<PublicKey>(text).value();
+    EXPECT_FALSE(is_valid_member_key(key)) << text;
+    key.bytes.back() ^= 0x80;
+    EXPECT_FALSE(is_valid_member_key(key)) << text;
+  }
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -31,6 +31,10 @@ bool is_valid_public_key(const PublicKey& public_key) {
   return public_key != PublicKey();
 }
 
+bool is_valid_member_key(const PublicKey& public_key) {
+  return is_valid_public_key(public_key);
+}
+
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
   signature_cpu_time += 50us;
   return signature == compute_signature(public_key, message);
