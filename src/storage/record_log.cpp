@@ -60,13 +60,14 @@ std::string_view format_magic(const FileMagic& magic) {
 
 }  // namespace
 
-Status check_file_identity(const FileIdentity& actual, const FileIdentity& expected,
-                           const std::filesystem::path& path) {
+Status check_file_identity(const FileIdentity& actual, const FileIdentity& expected, const std::filesystem::path& path,
+                           std::optional<uint32_t> oldest_version) {
   if (actual.format.magic != expected.format.magic) {
     return make_error("file_kind_mismatch", "{} has the magic {}, expected {}", path.string(),
                       format_magic(actual.format.magic), format_magic(expected.format.magic));
   }
-  if (actual.format.version != expected.format.version) {
+  if (actual.format.version < oldest_version.value_or(expected.format.version) ||
+      actual.format.version > expected.format.version) {
     return make_error("format_version_unsupported", "{} has format version {}, but this program reads version {}",
                       path.string(), actual.format.version, expected.format.version);
   }
@@ -89,24 +90,38 @@ std::optional<FileIdentity> read_file_identity(const File& file) {
 }
 
 Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
-                                  const FileIdentity& identity) {
-  auto file = file_system.open_file(path, mode);
-  const Frame header = encode_file_header(identity);
-  if (const auto stored_identity = read_file_identity(*file)) {
-    PROOFLEDGER_RETURN_IF_ERROR(check_file_identity(*stored_identity, identity, path));
+                                  const FileIdentity& identity, std::optional<uint32_t> oldest_version) {
+  RecordLog log(file_system.open_file(path, mode), path);
+  if (const auto stored_identity = read_file_identity(*log.file_)) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_file_identity(*stored_identity, identity, path, oldest_version));
+    log.set_identity(*stored_identity);
   } else if (mode == OpenMode::read_only) {
     return make_error("corrupt", "{} has no intact {} file header", path.string(), format_magic(identity.format.magic));
   } else {
-    file->write_at(0, header);
+    log.write_header(identity, oldest_version.value_or(identity.format.version));
   }
-  return RecordLog(std::move(file), path, compute_header_checksum(header));
+  return log;
 }
 
-RecordLog::RecordLog(std::unique_ptr<File> file, std::filesystem::path path, uint64_t checksum_seed)
-    : file_(std::move(file)),
-      path_(std::move(path)),
-      checksum_seed_(checksum_seed),
-      end_offset_(file_->get_size() / frame_size * frame_size) {}
+void RecordLog::set_identity(const FileIdentity& identity) {
+  format_version_ = identity.format.version;
+  checksum_seed_ = compute_header_checksum(encode_file_header(identity));
+}
+
+void RecordLog::write_header(const FileIdentity& identity, uint32_t oldest_version) {
+  FileIdentity candidate = identity;
+  for (candidate.format.version = oldest_version; candidate.format.version < identity.format.version;
+       ++candidate.format.version) {
+    set_identity(candidate);
+    if (try_read_record(first_record_offset)) break;
+  }
+  set_identity(candidate);
+  file_->write_at(0, encode_file_header(candidate));
+  end_offset_ = std::max(end_offset_, first_record_offset);
+}
+
+RecordLog::RecordLog(std::unique_ptr<File> file, std::filesystem::path path)
+    : file_(std::move(file)), path_(std::move(path)), end_offset_(file_->get_size() / frame_size * frame_size) {}
 
 uint64_t RecordLog::compute_record_size(size_t payload_size) {
   constexpr size_t frame_capacity = frame_size - sizeof(record_start_tag);

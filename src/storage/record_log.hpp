@@ -28,8 +28,10 @@ struct FileIdentity {
   uint64_t height_count = 0;
 };
 
-/// Fails with "file_kind_mismatch", "format_version_unsupported", "chain_mismatch" or "segment_range_mismatch".
-Status check_file_identity(const FileIdentity& actual, const FileIdentity& expected, const std::filesystem::path& path);
+/// Also accepts the format versions from `oldest_version` on. Fails with "file_kind_mismatch",
+/// "format_version_unsupported", "chain_mismatch" or "segment_range_mismatch".
+Status check_file_identity(const FileIdentity& actual, const FileIdentity& expected, const std::filesystem::path& path,
+                           std::optional<uint32_t> oldest_version = {});
 
 /// Returns nothing if the header of `file` is incomplete or corrupt.
 std::optional<FileIdentity> read_file_identity(const File& file);
@@ -51,8 +53,9 @@ class RecordLog {
 
   /// Fails like check_file_identity(). In a writable file, a missing or corrupt header is written again, which is safe
   /// because every record's checksum binds the identity. In a read-only file it fails with "corrupt". Syncs nothing.
+  /// An existing file keeps its format version, which the caller must then read and write.
   static Result<RecordLog> open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
-                                const FileIdentity& identity);
+                                const FileIdentity& identity, std::optional<uint32_t> oldest_version = {});
 
   /// Returns the number of bytes that a record occupies in the file.
   static uint64_t compute_record_size(size_t payload_size);
@@ -78,16 +81,21 @@ class RecordLog {
 
   /// Returns the offset after the last complete frame.
   uint64_t get_end_offset() const { return end_offset_; }
+  uint32_t get_format_version() const { return format_version_; }
 
  private:
-  RecordLog(std::unique_ptr<File> file, std::filesystem::path path, uint64_t checksum_seed);
+  RecordLog(std::unique_ptr<File> file, std::filesystem::path path);
 
+  void set_identity(const FileIdentity& identity);
+  /// Writes the header with the format version under which the first record is intact, or else that of `identity`.
+  void write_header(const FileIdentity& identity, uint32_t oldest_version);
   uint64_t compute_checksum(uint64_t offset, ByteSpan frames) const;
   std::optional<Record> try_read_record(uint64_t offset) const;
 
   std::unique_ptr<File> file_;
   std::filesystem::path path_;
-  uint64_t checksum_seed_;
+  uint32_t format_version_ = 0;
+  uint64_t checksum_seed_ = 0;
   uint64_t end_offset_;
   uint64_t evicted_size_ = 0;
 };

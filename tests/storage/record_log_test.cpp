@@ -82,6 +82,20 @@ TEST(RecordLogTest, NamesEachIdentityMismatch) {
   EXPECT_THAT(version_error.message, testing::HasSubstr("format version 3"));
 }
 
+TEST(RecordLogTest, KeepsAnOlderFormatVersionAlsoIfItsHeaderIsCorrupt) {
+  SimulatedFileSystem disk;
+  FileIdentity old_identity = test_identity;
+  old_identity.format.version = 2;
+  RecordLog::open(disk, log_path, OpenMode::read_write_create, old_identity)->append_record(make_payload(10));
+  for (const bool is_header_corrupt : {false, true}) {
+    if (is_header_corrupt) disk.flip_bit(log_path, 70);
+    const RecordLog log =
+        RecordLog::open(disk, log_path, OpenMode::read_write_create, test_identity, /*oldest_version=*/1).value();
+    EXPECT_EQ(log.get_format_version(), 2);
+    EXPECT_THAT(scan_payloads(log), testing::ElementsAre(make_payload(10)));
+  }
+}
+
 TEST(RecordLogTest, NeverTakesPayloadForARecord) {
   // The forged record is valid at the offset where the second frame of the enclosing record will start.
   constexpr uint64_t forged_offset = RecordLog::first_record_offset + RecordLog::frame_size;
