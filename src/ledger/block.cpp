@@ -4,11 +4,6 @@
 
 namespace proofledger {
 
-Hash compute_ordering_id(const BlockDescriptor& descriptor) {
-  static constexpr HashDomain ordering_id_domain("proofledger ordering id");
-  return hash_values(ordering_id_domain, descriptor);
-}
-
 const char* get_skip_reason_name(SkipReason reason) {
   static constexpr std::array names = {"unknown_sender",    "nonce_used",     "expired",       "wrong_key",
                                        "nonce_ranges_full", "invalid_fields", "not_authorized"};

@@ -2,28 +2,13 @@
 
 #include <memory>
 
+#include "chain/block_descriptor.hpp"
 #include "crypto/merkle.hpp"
 #include "ledger/transaction.hpp"
 
 namespace proofledger {
 
 inline constexpr uint32_t block_transaction_count_max = 65536;
-
-/// The preimage of an ordering id. It names no view or leader, so proofs of a block survive a leader change.
-struct BlockDescriptor {
-  Hash parent_ordering_id;
-  Height height = 0;
-  uint64_t timestamp_ms = 0;
-  uint32_t transaction_count = 0;
-  /// Merkle root of the transaction hashes in execution order.
-  Hash data_root;
-  /// Commits to the list of batches that carry the data. Opaque to execution and proofs.
-  Hash batch_list_hash;
-
-  bool operator==(const BlockDescriptor&) const = default;
-};
-
-Hash compute_ordering_id(const BlockDescriptor& descriptor);
 
 /// The input of execution.
 struct Block {

@@ -60,7 +60,8 @@ void OrderedBlock::encode_to(Writer& writer) const {
   }
 }
 
-OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches) {
+OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches,
+                             RulesVersion rules_version) {
   size_t transaction_count = 0;
   for (const BatchPtr& hashed : batches) transaction_count += hashed->batch.transactions.size();
 
@@ -85,7 +86,8 @@ OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std:
                        .timestamp_ms = timestamp_ms,
                        .transaction_count = static_cast<uint32_t>(transaction_count),
                        .data_root = block->data_tree.get_root(),
-                       .batch_list_hash = hash_values(batch_list_domain, batch_hashes)};
+                       .batch_list_hash = hash_values(batch_list_domain, batch_hashes),
+                       .rules_version = rules_version};
   block->ordering_id = compute_ordering_id(block->descriptor);
   ordered->block = std::move(block);
   return ordered;
@@ -104,8 +106,8 @@ Result<OrderedBlockPtr> assemble_block(const BlockDescriptor& descriptor, std::s
                       change_count);
   }
   if (transaction_count == descriptor.transaction_count) {
-    auto ordered =
-        create_block({descriptor.height - 1, descriptor.parent_ordering_id}, descriptor.timestamp_ms, batches);
+    auto ordered = create_block({descriptor.height - 1, descriptor.parent_ordering_id}, descriptor.timestamp_ms,
+                                batches, descriptor.rules_version);
     if (ordered->block->descriptor == descriptor) return ordered;
   }
   return make_error("block_data_mismatch", "data of block {} does not match its descriptor", descriptor.height);

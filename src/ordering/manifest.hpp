@@ -46,7 +46,8 @@ struct OrderedBlock {
 using OrderedBlockPtr = std::shared_ptr<const OrderedBlock>;
 
 /// Creates the child of `parent` from `batches`, which must be within the block limits.
-OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches);
+OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std::span<const BatchPtr> batches,
+                             RulesVersion rules_version = current_rules_version);
 
 /// Fails unless `batches` are exactly the data that `descriptor` commits to.
 Result<OrderedBlockPtr> assemble_block(const BlockDescriptor& descriptor, std::span<const BatchPtr> batches);
