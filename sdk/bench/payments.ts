@@ -37,8 +37,14 @@ export async function benchmarkPayments(): Promise<void> {
         assert.equal(await countItems(client.streamOutcomes({ account: 3, follow: false, verify })), 15_000);
       });
     }
+    const { height } = await wallet.getAccount();
+    const cursor = `${height + 1}-0`;
+    await cluster.runCommand("bench", "--rate", "500", "--seconds", "40");
+    await measure("verified stream of small blocks", 20_000, async () => {
+      assert.ok((await countItems(cluster.createClient().streamOutcomes({ cursor, follow: false }))) > 19_000);
+    });
     await measure("statement", 100_000, async () => {
-      assert.equal(await countItems(client.readStatement(4)), 100);
+      assert.equal(await countItems(client.readStatement(4, { toHeight: height })), 100);
     });
   } finally {
     await cluster.stop();

@@ -4,10 +4,10 @@ import { genesisCodec, voteCodec } from "../src/format/chain.js";
 import { encodeValue, parseFile } from "../src/format/codec.js";
 import { hashForSigning } from "../src/format/hash.js";
 import { type Receipt, Verifier } from "../src/index.js";
-import { voteCiphersuite } from "../src/verification/bls.js";
 import { vectors } from "../test/support/vectors.js";
 import { measure } from "./measure.js";
 
+const voteCiphersuite = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const validatorCount = 4000;
 const { G1, longSignatures } = bls12_381;
 
