@@ -51,3 +51,25 @@ The first design allocated above the account's highest used nonce and would canc
 
 A receipt for the stored nonce with the same operation counts as this payment. Another tool could make an equal transfer with that
 nonce, so the default reference is a hash of the key. A caller's own reference gives up this protection unless it is unique.
+
+## A store that lacks the wallet's history
+
+Having no default directory was not enough. The documented `new FileStore("payments")`, run from another directory, made an empty
+store, which started above the account's used nonces and paid every key again. A lost volume or a restored copy does the same.
+
+| Option | Verdict |
+|---|---|
+| Require an absolute path, or an explicit `create` | Breaks every documented program, and `resolve("payments")` or an empty volume still pays twice. |
+| Refuse a new store for a wallet that has used any nonce | Safe and free, but one `proofledger transfer` would stop the five-line example. |
+| Record the store's id on the chain | An extra transaction that signing policies must allow, and existing wallets have none. |
+| **Read the missing receipts from the ledger** | Chosen |
+
+Before each batch of reservations, the wallet asks for the status of the store's next nonce: one request and no pairing. If it is
+used, the wallet indexes the verified receipts up to the account's highest used nonce, by reference and by operation, and advances the
+store after each page. Waiting for a nonce conflict would have been free, but in a batch only the first rows conflict, and a later row
+repeats a paid key with an unused nonce. Two stores that send one key within one finality delay remain uncovered.
+
+Two stores could also send an equal operation, with a caller's reference, under one nonce, and both report it as applied. The only
+other signed field is the expiry height, so such a transaction now carries 16 bits of the key's hash there. That extends its validity
+by up to 65,535 blocks, and leaves a chance of 1 in 65,536 for a pair that races. Existing reservations have no tag and must not be
+taken for another's, which would pay twice, so the tag is checked only if the store has it.

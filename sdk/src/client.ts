@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 
 import { uint64 } from "./format/codec.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "./format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
 import {
   readStatement,
@@ -9,11 +10,11 @@ import {
   type StreamOptions,
   streamOutcomes,
 } from "./history.js";
-import { type AccountState, Session, type TransactionStatus } from "./session.js";
+import { type AccountState, Session, statusRowCountMax, type TransactionStatus } from "./session.js";
 import { ProducerPool } from "./transport/producer-pool.js";
 import type { ConnectionOptions } from "./transport/producer.js";
 import type { StatementPage } from "./transport/responses.js";
-import { createChainVerifier, type TrustOptions } from "./verifier.js";
+import { createChainVerifier, trustFields, type TrustOptions } from "./verifier.js";
 import { Wallet, type WalletOptions } from "./wallet/wallet.js";
 
 export interface ClientOptions extends TrustOptions, ConnectionOptions {
@@ -30,13 +31,21 @@ export interface TransactionKey {
   nonce: bigint | string;
 }
 
-const statusRowCountMax = 2048;
+const clientFields: FieldTypes<ClientOptions> = {
+  ...trustFields,
+  urls: parsedSeparately,
+  token: ["string"],
+  ca: ["string", "object"],
+  timeoutMs: ["number"],
+  attemptTimeoutMs: ["number"],
+};
 
 /** A connection to the producers of one chain. Idle connections do not keep the process alive. */
 export class Client {
   readonly #session: Session;
 
   constructor(options: ClientOptions) {
+    validateFields("option_invalid", "options", options, clientFields);
     const timeouts = {
       timeoutMs: validateTimeout("timeoutMs", options.timeoutMs ?? 60_000, 2 ** 31 - 1),
       attemptTimeoutMs: validateTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? 4000, 30_000),
@@ -69,7 +78,7 @@ export class Client {
   async getStatuses(keys: readonly TransactionKey[]): Promise<TransactionStatus[]> {
     const rows = keys.map(({ sender, nonce }) => ({
       sender: parseAccountName(sender),
-      nonce: uint64.parse(String(nonce), "nonce"),
+      nonce: uint64.parse(typeof nonce === "bigint" ? String(nonce) : nonce, "nonce"),
     }));
     const statuses: TransactionStatus[] = [];
     while (statuses.length < rows.length) {

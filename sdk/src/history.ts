@@ -1,6 +1,7 @@
 // Account statements and the stream of final outcomes.
 
 import { VerificationError } from "./errors.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "./format/fields.js";
 import { encodeOperation } from "./format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
 import type { Session } from "./session.js";
@@ -37,9 +38,25 @@ export interface StreamedOutcome extends OutcomeEntry {
   receipt?: FinalOutcome["receipt"];
 }
 
+const rangeFields: FieldTypes<StatementRange> = {
+  fromHeight: ["number"],
+  toHeight: ["number"],
+  fromTime: ["object", "string"],
+  toTime: ["object", "string"],
+  pageSize: ["number"],
+};
+const streamFields: FieldTypes<StreamOptions> = {
+  cursor: ["string"],
+  account: parsedSeparately,
+  follow: ["boolean"],
+  verify: ["boolean"],
+  signal: ["object"],
+};
+
 type Position = Pick<OutcomeEntry, "height" | "index">;
 
 export async function* readStatement(session: Session, account: AccountName, range: StatementRange) {
+  validateFields("option_invalid", "range", range, rangeFields);
   const path = `/v1/accounts/${parseAccountName(account)}/statement`;
   const formatTime = (time?: Date | string) => (time instanceof Date ? time.toISOString() : time);
   const query = {
@@ -60,6 +77,7 @@ export async function* readStatement(session: Session, account: AccountName, ran
 }
 
 export async function* streamOutcomes(session: Session, options: StreamOptions): AsyncGenerator<StreamedOutcome> {
+  validateFields("option_invalid", "options", options, streamFields);
   const { follow = true, verify = true, signal } = options;
   const account = options.account === undefined ? undefined : parseAccountName(options.account);
   const timeoutMs = session.timeouts.attemptTimeoutMs;

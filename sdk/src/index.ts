@@ -9,6 +9,7 @@ export {
   type Transaction,
   type UnsignedTransaction,
 } from "./format/ledger.js";
+export { encodeReference, formatReference } from "./format/reference.js";
 export { type AccountName, formatAddress, formatAmount, parseAccountName, parseAmount } from "./format/text.js";
 export type { StatementRange, StreamedOutcome, StreamOptions } from "./history.js";
 export type { AccountState, TransactionStatus } from "./session.js";

@@ -31,6 +31,9 @@ export interface Timeouts {
   attemptTimeoutMs: number;
 }
 
+export const statusRowCountMax = 2048;
+const concurrentProofCountMax = 256;
+
 /** The requests that a client and its wallets share. It returns no final outcome or balance unverified. */
 export class Session {
   /** The highest block that this session has verified. */
@@ -64,6 +67,13 @@ export class Session {
       const decimalCount = getDecimalCount(this.chain, account.currency);
       return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
     });
+  }
+
+  async fetchStatus(sender: number, nonce: bigint): Promise<TransactionStatus> {
+    const [status] = await this.runQuery((producer) =>
+      this.fetchStatuses(producer, [{ sender, nonce: String(nonce) }]),
+    );
+    return status as TransactionStatus;
   }
 
   async fetchStatuses(producer: Producer, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
@@ -117,9 +127,12 @@ export class Session {
       throw new VerificationError("response_invalid", `${producer.url} returned ${counts}`);
     }
     const source = this.#createHandoverSource(producer);
-    // One at a time, so that a response of forged certificates costs one pairing.
+    // Each group is as large as the verified part, so forged certificates cost no more pairings than the true ones, plus 1.
     const blocks: VerifiedRecords[] = [];
-    for (const proof of proofs) blocks.push(await VerifiedRecords.verifyProof(this.chain, proof, source));
+    while (blocks.length < proofs.length) {
+      const group = proofs.slice(blocks.length, blocks.length + Math.min(blocks.length + 1, concurrentProofCountMax));
+      blocks.push(...(await Promise.all(group.map((proof) => VerifiedRecords.verifyProof(this.chain, proof, source)))));
+    }
     return results.map((result, index) => {
       if (result.status !== "final" && result.status !== "conflict") return undefined;
       const key = keys[index] as NonceKey;
@@ -136,7 +149,7 @@ export class Session {
   }
 
   #createHandoverSource(producer: Producer): HandoverSource {
-    return async (firstEpoch) => {
+    const fetchHandovers: HandoverSource = async (firstEpoch) => {
       const page = await producer.sendRequest({
         path: "/v1/handovers",
         query: { first_epoch: firstEpoch },
@@ -144,6 +157,13 @@ export class Session {
         timeoutMs: this.timeouts.attemptTimeoutMs,
       });
       return page.handovers;
+    };
+    // The proofs of one response are verified concurrently, and share each page.
+    const pages = new Map<number, ReturnType<HandoverSource>>();
+    return (firstEpoch) => {
+      const page = pages.get(firstEpoch) ?? fetchHandovers(firstEpoch);
+      pages.set(firstEpoch, page);
+      return page;
     };
   }
 }

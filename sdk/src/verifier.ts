@@ -1,6 +1,7 @@
 import { VerificationError } from "./errors.js";
 import { genesisCodec, type Handover, handoverCodec } from "./format/chain.js";
 import { defineList, parseFile } from "./format/codec.js";
+import { type FieldTypes, validateFields } from "./format/fields.js";
 import { accountProofCodec, receiptCodec } from "./format/ledger.js";
 import { ChainVerifier, type HandoverSource } from "./verification/chain-verifier.js";
 import { type FinalAccount, type FinalOutcome, VerifiedRecords, verifyAccountProof } from "./verification/proofs.js";
@@ -15,6 +16,8 @@ export interface TrustOptions {
   checkpoint?: string;
 }
 
+export const trustFields: FieldTypes<TrustOptions> = { genesis: ["string", "object"], checkpoint: ["string"] };
+
 export function createChainVerifier({ genesis, checkpoint }: TrustOptions): ChainVerifier {
   return new ChainVerifier(parseFile(genesisCodec, genesis, "genesis"), checkpoint);
 }
@@ -24,6 +27,7 @@ export class Verifier {
   readonly #chain: ChainVerifier;
 
   constructor(options: TrustOptions) {
+    validateFields("option_invalid", "options", options, trustFields);
     this.#chain = createChainVerifier(options);
   }
 

@@ -3,7 +3,16 @@ import { chmodSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Client, type ClientOptions, createSigner, type PaymentRequest, readKeyFile, Verifier } from "../src/index.js";
+import {
+  Client,
+  type ClientOptions,
+  createSigner,
+  encodeReference,
+  formatReference,
+  type PaymentRequest,
+  readKeyFile,
+  Verifier,
+} from "../src/index.js";
 import { createTransfer } from "../src/wallet/requests.js";
 import { createTemporaryDirectory } from "./support/cluster.js";
 import { startMockProducer } from "./support/mock-producer.js";
@@ -21,15 +30,86 @@ test("an invalid payment request names its field", () => {
     [{ amount: undefined, minorUnits: 2n ** 63n }, "amount_invalid"],
     [{ recipient: 1.5 }, "address_invalid"],
     [{ recipient: null }, "address_invalid"],
-    [{ reference: "é".repeat(9) }, "reference_invalid"],
+    [{ reference: "é".repeat(513) }, "reference_invalid"],
+    [{ reference: "a\0" }, "reference_invalid"],
+    [{ reference: "\ud800" }, "reference_invalid"],
+    [{ reference: null }, "reference_invalid"],
+    [{ reference: new Uint8Array(17) }, "reference_invalid"],
+    [{ currency: "JPY" }, "currency_invalid"],
+    [{ currency: null }, "currency_invalid"],
+    [{ currencyCode: "JPY" }, "request_invalid"],
+    [{ sender: 5 }, "request_invalid"],
+    [{ dryRun: true }, "request_invalid"],
+    [{ constructor: 1 }, "request_invalid"],
+    [{ allowDuplicate: "false" }, "request_invalid"],
     [{ idempotencyKey: "" }, "idempotency_key_invalid"],
     [{ idempotencyKey: 7 }, "idempotency_key_invalid"],
     [{ idempotencyKey: "k".repeat(256) }, "idempotency_key_invalid"],
   ];
   for (const [fields, code] of cases) {
     const request = { idempotencyKey: "key", recipient: 2, amount: "1", ...fields } as PaymentRequest;
-    assert.throws(() => createTransfer(request, 2), { code });
+    assert.throws(() => createTransfer(request, { code: "USD", decimalCount: 2 }), { code });
   }
+});
+
+test("every call refuses an unknown or mistyped option before any connection", async (context) => {
+  const client = new Client({ genesis, urls: [await startMockProducer(context, () => assert.fail())], timeoutMs: 1 });
+  const signer = createSigner(Buffer.alloc(32));
+  const store = { reserveNonces: () => assert.fail(), findReservations: () => assert.fail() };
+  const wallet = client.createWallet({ account: 1, signer, store });
+  const [idempotencyKey, key] = ["a", signer.publicKey];
+  const calls = [
+    () => new Verifier({ genesis, checkPoint: "" } as never),
+    () => client.createWallet({ account: 1, signer, store, currency: "JPY" } as never),
+    () => client.createWallet({ account: 1, signer } as never),
+    () => client.createWallet({ account: 1, signer: Promise.resolve(signer), store } as never),
+    () => client.streamOutcomes({ acount: 1 } as never).next(),
+    () => client.streamOutcomes({ verify: 0 } as never).next(),
+    () => client.streamOutcomes({ cursor: null } as never).next(),
+    () => client.readStatement(1, { from: "2027-01-01" } as never).next(),
+    () => wallet.pay({ idempotencyKey, recipient: 2, amount: "1", memo: "" } as never),
+    () => wallet.payBatch(new Set() as never),
+    () => wallet.openAccount({ idempotencyKey, ownerKey: key, currency: "USD", balance: "5" } as never),
+    () => wallet.rotateKey({ idempotencyKey, newKey: key, account: 2 } as never),
+  ];
+  for (const call of calls) {
+    await assert.rejects(
+      Promise.resolve().then<unknown>(call),
+      { code: /^(option|request)_invalid$/ },
+      call.toString(),
+    );
+  }
+});
+
+test("a reference is displayed in a form that encodes to the same bytes", () => {
+  const digits = "123e4567e89b12d3a456426614174000";
+  for (const text of [digits.toUpperCase(), "123e4567-e89b-12d3-a456-426614174000"]) {
+    assert.equal(encodeReference(text), digits);
+  }
+  for (const text of ["", "INV 70", "é".repeat(8)]) assert.equal(formatReference(encodeReference(text)), text);
+  for (const reference of [digits, "a\tb", "é".repeat(9), Uint8Array.of(0xff), Uint8Array.of(0, 65)]) {
+    const encoded = encodeReference(reference);
+    assert.deepEqual([formatReference(encoded), encodeReference(encoded)], [encoded, encoded]);
+  }
+});
+
+test("the stream passes a block whose time is above 2^53", async (context) => {
+  const { hash, transaction } = vectors.transactions[0] ?? assert.fail();
+  const entry = { ...transaction, height: 1, index: 0, time_ms: 2 ** 64, transaction_hash: hash, outcome: "applied" };
+  const url = await startMockProducer(context, () => ({ outcomes: [entry], next_cursor: "2-0", finalized_height: 1 }));
+  const times: number[] = [];
+  for await (const outcome of new Client({ genesis, urls: [url] }).streamOutcomes({ follow: false, verify: false })) {
+    times.push(outcome.time_ms);
+  }
+  assert.deepEqual(times, [2 ** 64]);
+});
+
+test("an unknown account is reported once two producers say so, and other retryable answers are retried", async (context) => {
+  const codes = ["not_ready", "not_ready", "unknown_account", "unknown_account"];
+  const respond = () => ({ status: 404, code: codes.shift(), detail: "", retryable: true });
+  const urls = [await startMockProducer(context, respond), await startMockProducer(context, respond)];
+  await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "unknown_account" });
+  assert.deepEqual(codes, []);
 });
 
 test("invalid client options are refused before any connection", () => {
@@ -41,6 +121,8 @@ test("invalid client options are refused before any connection", () => {
     { token: "first\r\nsecond" },
     { timeoutMs: Infinity },
     { checkpoint: "3" },
+    { timeout: 5 } as never,
+    { token: 5 } as never,
   ];
   for (const options of cases) {
     assert.throws(() => new Client({ genesis, urls: ["http://127.0.0.1:1"], ...options }), { code: "option_invalid" });

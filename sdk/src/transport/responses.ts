@@ -32,6 +32,14 @@ const signedDecimal: Parser<string> = {
   },
 };
 
+/** Blocks of version 0.1.0 can have any 64-bit time. One above 2^53 is rounded; a receipt's header has it exactly. */
+const timestamp: Parser<number> = {
+  parse(json, path) {
+    if (typeof json !== "number" || !Number.isInteger(json) || json < 0) throw createJsonError(path, "a timestamp");
+    return json;
+  },
+};
+
 export const handoverPage = defineResponse({ handovers: defineListParser(handoverCodec) });
 
 export const accountReport = defineResponse({
@@ -58,7 +66,7 @@ export type BatchResponse = ValueOf<typeof batchResponse>;
 const outcomeEntry = defineResponse({
   height: safeInteger,
   index: uint32,
-  time_ms: safeInteger,
+  time_ms: timestamp,
   transaction_hash: bytes32,
   sender: uint32,
   nonce: uint64,

@@ -5,6 +5,8 @@ import { type Producer, RefusalError } from "./producer.js";
 
 const delayMinMs = 10;
 const delayMaxMs = 1000;
+/** A later block can change these answers, so producers call them retryable, but waiting does not bring that block. */
+const stateRefusalCodes = new Set(["wrong_key", "unknown_sender", "unknown_account"]);
 
 /** Decides whether and when an operation is attempted again. */
 export class RetryState {
@@ -27,7 +29,7 @@ export class RetryState {
   async waitAfterFailure(producer: Producer, error: Error): Promise<void> {
     this.#lastError = error;
     const refusal = error instanceof RefusalError ? error : undefined;
-    if (refusal?.isRetryable === false) {
+    if (refusal !== undefined && (!refusal.isRetryable || stateRefusalCodes.has(refusal.code))) {
       this.#refusingProducers.add(producer);
       const refusalCountMin = refusal.code === "pruned" ? this.producerCount : Math.min(2, this.producerCount);
       if (this.#refusingProducers.size >= refusalCountMin) throw refusal;

@@ -1,9 +1,10 @@
-import { closeSync, fsyncSync, mkdirSync, openSync } from "node:fs";
-import { dirname, resolve } from "node:path";
+import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync } from "node:fs";
+import { dirname, join, resolve } from "node:path";
 
 import { open, type RootDatabase } from "lmdb";
 
 import { LedgerError } from "../errors.js";
+import { createArgumentError } from "../format/text.js";
 import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
 
 const formatVersion = "1";
@@ -17,10 +18,15 @@ export class FileStore implements PaymentStore {
   readonly #database: RootDatabase<string, string>;
 
   constructor(directory: string) {
+    if (typeof directory !== "string" || directory === "") {
+      throw createArgumentError("option_invalid", "directory", directory, "a path");
+    }
     const path = resolve(directory);
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
     this.#database = open({ path, noSubdir: false, encoding: "string", overlappingSync: false });
+    // The directory may have existed, with any mode.
+    chmodSync(join(path, "data.mdb"), 0o600);
     syncDirectories(path, dirname(firstCreatedPath ?? path));
     const storedVersion = this.#database.get("format_version") ?? formatVersion;
     if (storedVersion !== formatVersion) {
@@ -50,6 +56,11 @@ export class FileStore implements PaymentStore {
     // The cached read snapshot may predate another process's commit.
     this.#database.resetReadTxn();
     return Promise.resolve(idempotencyKeys.map((idempotencyKey) => this.#readReservation(walletId, idempotencyKey)));
+  }
+
+  getNextNonce(walletId: string): Promise<bigint> {
+    this.#database.resetReadTxn();
+    return Promise.resolve(BigInt(this.#database.get(walletId) ?? 0));
   }
 
   close(): Promise<void> {

@@ -14,6 +14,12 @@ export function getNonceMin(account: FinalAccount): bigint {
   return lastRange === undefined ? account.nextNonce : BigInt(lastRange.last) + 1n;
 }
 
+/** Returns all used nonces below `getNonceMin`, in ascending order. */
+export function listUsedRanges(account: FinalAccount): { first: bigint; last: bigint }[] {
+  const ranges = listOwnRanges(account).map(({ first, last }) => ({ first: BigInt(first), last: BigInt(last) }));
+  return [{ first: 0n, last: account.nextNonce - 1n }, ...ranges];
+}
+
 function listGaps(account: FinalAccount): NonceRange[] {
   let first = account.nextNonce;
   return listOwnRanges(account).map((range) => {

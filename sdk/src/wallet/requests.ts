@@ -1,22 +1,28 @@
 // What callers ask of a wallet, and its validation.
 
 import { LedgerError } from "../errors.js";
-import { hashBytes, padBytes } from "../format/hash.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { hashBytes } from "../format/hash.js";
 import type { Operation } from "../format/ledger.js";
+import { encodeReference } from "../format/reference.js";
 import { type AccountName, amountMax, createArgumentError, parseAccountName, parseAmount } from "../format/text.js";
+import { deriveKeyTag, type Intent } from "./intent.js";
 
 export interface IdempotentRequest {
   /** Names the operation for ever, within its wallet. 1 to 255 characters. */
   idempotencyKey: string;
 }
 
-export type PaymentRequest = IdempotentRequest & {
+export interface RepeatableRequest extends IdempotentRequest {
+  /** Executes the request although the wallet has made an equal one without this store. See `possible_duplicate`. */
+  allowDuplicate?: boolean;
+}
+
+export type PaymentRequest = RepeatableRequest & {
   recipient: AccountName;
-  /**
-   * At most 16 bytes, or text with that many in UTF-8, shown to the recipient. The default is a hash of
-   * `idempotencyKey`. If another store or tool also pays from the wallet, it must differ between payments: an equal
-   * transfer of theirs with the same nonce is indistinguishable from this one.
-   */
+  /** An ISO 4217 code. A wallet pays only its own currency, so any other is the error `currency_invalid`. */
+  currency?: string;
+  /** Shown to the recipient; see `encodeReference`. The default is a hash of `idempotencyKey`. */
   reference?: string | Uint8Array;
 } & (
     | {
@@ -27,7 +33,7 @@ export type PaymentRequest = IdempotentRequest & {
     | { minorUnits: bigint; amount?: never }
   );
 
-export interface OpenAccountRequest extends IdempotentRequest {
+export interface OpenAccountRequest extends RepeatableRequest {
   ownerKey: Uint8Array;
   /** An ISO 4217 code. */
   currency: string;
@@ -36,6 +42,28 @@ export interface OpenAccountRequest extends IdempotentRequest {
 export interface RotateKeyRequest extends IdempotentRequest {
   newKey: Uint8Array;
 }
+
+export interface WalletCurrency {
+  code: string;
+  decimalCount: number;
+}
+
+const paymentFields: FieldTypes<PaymentRequest> = {
+  idempotencyKey: parsedSeparately,
+  recipient: parsedSeparately,
+  amount: parsedSeparately,
+  minorUnits: parsedSeparately,
+  currency: parsedSeparately,
+  reference: parsedSeparately,
+  allowDuplicate: ["boolean"],
+};
+const openingFields: FieldTypes<OpenAccountRequest> = {
+  idempotencyKey: parsedSeparately,
+  ownerKey: parsedSeparately,
+  currency: parsedSeparately,
+  allowDuplicate: ["boolean"],
+};
+const rotationFields: FieldTypes<RotateKeyRequest> = { idempotencyKey: parsedSeparately, newKey: parsedSeparately };
 
 export function validateIdempotencyKey(key: string): void {
   if (typeof key !== "string" || !/^.{1,255}$/s.test(key)) {
@@ -49,26 +77,51 @@ export function deriveReference(idempotencyKey: string): string {
   return hashBytes("idempotency key", Buffer.from(idempotencyKey)).slice(0, 32);
 }
 
-export function createTransfer(request: PaymentRequest, decimalCount: number): Operation {
+/** Checks all that does not depend on the wallet's currency, and so needs no producer. */
+export function validatePaymentFields(request: PaymentRequest): void {
+  validateFields("request_invalid", "request", request, paymentFields);
   validateIdempotencyKey(request.idempotencyKey);
-  return {
+}
+
+export function createTransfer(request: PaymentRequest, { code, decimalCount }: WalletCurrency): Intent {
+  validatePaymentFields(request);
+  const { idempotencyKey, currency = code, reference } = request;
+  if (currency !== code) {
+    throw createArgumentError("currency_invalid", "currency", currency, `${code}, the currency of the wallet`);
+  }
+  const operation: Operation = {
     kind: "transfer",
     recipient: parseAccountName(request.recipient),
     amount: String(getMinorUnits(request, decimalCount)),
-    reference:
-      request.reference === undefined ? deriveReference(request.idempotencyKey) : encodeReference(request.reference),
+    reference: reference === undefined ? deriveReference(idempotencyKey) : encodeReference(reference),
   };
+  return reference === undefined ? { idempotencyKey, operation } : createTaggedIntent(request, operation);
 }
 
-export function createOpening({ ownerKey, currency }: OpenAccountRequest): Operation {
+export function createOpening(request: OpenAccountRequest): Intent {
+  validateFields("request_invalid", "request", request, openingFields);
+  const { ownerKey, currency } = request;
   if (typeof currency !== "string" || !/^[A-Z]{3}$/.test(currency)) {
     throw createArgumentError("currency_invalid", "currency", currency, "three uppercase letters");
   }
-  return { kind: "open_account", owner_key: encodePublicKey("ownerKey", ownerKey), currency };
+  return createTaggedIntent(request, {
+    kind: "open_account",
+    owner_key: encodePublicKey("ownerKey", ownerKey),
+    currency,
+  });
 }
 
-export function createRotation({ newKey }: RotateKeyRequest): Operation {
-  return { kind: "rotate_key", new_key: encodePublicKey("newKey", newKey) };
+/** Equal rotations have one effect, so it needs no tag. */
+export function createRotation(request: RotateKeyRequest): Intent {
+  validateFields("request_invalid", "request", request, rotationFields);
+  const { idempotencyKey, newKey } = request;
+  validateIdempotencyKey(idempotencyKey);
+  return { idempotencyKey, operation: { kind: "rotate_key", new_key: encodePublicKey("newKey", newKey) } };
+}
+
+function createTaggedIntent({ idempotencyKey, allowDuplicate }: RepeatableRequest, operation: Operation): Intent {
+  validateIdempotencyKey(idempotencyKey);
+  return { idempotencyKey, operation, keyTag: deriveKeyTag(idempotencyKey), allowDuplicate };
 }
 
 function getMinorUnits({ amount, minorUnits }: { amount?: string; minorUnits?: bigint }, decimalCount: number): bigint {
@@ -78,14 +131,6 @@ function getMinorUnits({ amount, minorUnits }: { amount?: string; minorUnits?: b
   const value = amount === undefined ? minorUnits : parseAmount(amount, decimalCount);
   if (typeof value === "bigint" && value > 0n && value <= amountMax) return value;
   throw createArgumentError("amount_invalid", "the amount in minor units", value, `a bigint from 1 to ${amountMax}`);
-}
-
-function encodeReference(reference: string | Uint8Array): string {
-  const bytes = typeof reference === "string" ? Buffer.from(reference) : reference;
-  if (!(bytes instanceof Uint8Array) || bytes.length > 16) {
-    throw createArgumentError("reference_invalid", "reference", reference, "text or a Uint8Array of at most 16 bytes");
-  }
-  return padBytes(bytes, 16).toString("hex");
 }
 
 function encodePublicKey(name: string, key: Uint8Array): string {

@@ -1,6 +1,6 @@
 /** What an idempotency key is bound to. */
 export interface Reservation {
-  /** The transaction's operation, in hexadecimal. It never changes. */
+  /** Identifies the transaction, in hexadecimal. It never changes. */
   operation: string;
   nonce: bigint;
 }
@@ -13,8 +13,8 @@ export interface ReservationRequest {
 }
 
 /**
- * Binds idempotency keys to nonces, for all workers that pay from a wallet. Exactly-once payment rests on it: if it
- * loses a key, a retry with that key pays again. `walletId` is the chain id and the account id.
+ * Binds idempotency keys to nonces, for all workers that pay from a wallet. Exactly-once payment rests on it.
+ * `walletId` begins with the chain id and the account id; each has its own keys and nonces.
  */
 export interface PaymentStore {
   /**
@@ -30,4 +30,10 @@ export interface PaymentStore {
   reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]>;
 
   findReservations(walletId: string, idempotencyKeys: readonly string[]): Promise<(Reservation | undefined)[]>;
+
+  /**
+   * Returns the nonce that a new key would get with a `nonceMin` of 0. With it, a wallet notices payments that the store
+   * lacks and reads them from the ledger. Without it, a key that the store has lost pays again.
+   */
+  getNextNonce?(walletId: string): Promise<bigint>;
 }

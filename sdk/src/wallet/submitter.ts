@@ -8,6 +8,7 @@ import type { Producer } from "../transport/producer.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
+import { type Intent, keyTagModulus } from "./intent.js";
 import { listUnchangedGaps } from "./nonce-gaps.js";
 
 /** Ten minutes of blocks at the highest rate. */
@@ -63,8 +64,8 @@ export class Submitter {
   }
 
   /** Returns the outcome of whichever transaction consumes `nonce`, which may have another operation. */
-  async consumeNonce(nonce: bigint, operation: Operation, retryState: RetryState): Promise<FinalOutcome> {
-    let transaction = await this.#signTransaction(String(nonce), operation);
+  async consumeNonce(nonce: bigint, { operation, keyTag }: Intent, retryState: RetryState): Promise<FinalOutcome> {
+    let transaction = await this.#signTransaction(String(nonce), operation, keyTag);
     for (;;) {
       retryState.checkDeadline();
       const account = this.getAccount();
@@ -75,7 +76,7 @@ export class Submitter {
       if (code === "nonce_ranges_full") await this.#closeGapsOnce();
       if (code === "expired") {
         await this.refreshAccount(account);
-        transaction = await this.#signTransaction(transaction.nonce, operation);
+        transaction = await this.#signTransaction(transaction.nonce, operation, keyTag);
       }
     }
   }
@@ -102,11 +103,13 @@ export class Submitter {
     );
   }
 
-  async #signTransaction(nonce: string, operation: Operation): Promise<Transaction> {
+  async #signTransaction(nonce: string, operation: Operation, keyTag?: number): Promise<Transaction> {
+    let expiryHeight = this.session.verifiedHeight + validityBlockCount;
+    if (keyTag !== undefined) expiryHeight += (keyTag + keyTagModulus - (expiryHeight % keyTagModulus)) % keyTagModulus;
     const result = await this.#signingBatcher.processItem({
       sender: this.accountId,
       nonce,
-      expiry_height: String(this.session.verifiedHeight + validityBlockCount),
+      expiry_height: String(expiryHeight),
       operation,
       public_key: this.#publicKey,
     });

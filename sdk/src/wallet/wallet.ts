@@ -1,22 +1,26 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
-import { encodeOperation, type Operation } from "../format/ledger.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { type AccountName, parseAccountName } from "../format/text.js";
 import type { AccountState, Session, TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
-import { getNonceMin } from "./nonce-gaps.js";
+import { ExternalHistory, type ExternalTransaction } from "./external-history.js";
+import { encodeTaggedOperation, type Intent, isReservedTransaction, matchesStoredOperation } from "./intent.js";
 import {
   createOpening,
   createRotation,
   createTransfer,
+  deriveReference,
   type OpenAccountRequest,
   type PaymentRequest,
   type RotateKeyRequest,
   validateIdempotencyKey,
+  validatePaymentFields,
+  type WalletCurrency,
 } from "./requests.js";
-import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
+import type { PaymentStore, Reservation } from "./store.js";
 import { Submitter } from "./submitter.js";
 
 export interface WalletOptions {
@@ -24,7 +28,19 @@ export interface WalletOptions {
   signer: Signer;
   /** The same for every worker of this account, and for ever. */
   store: PaymentStore;
+  /**
+   * Payments with lower nonces that the store lacks are not read from the ledger, so their keys would pay again. For a
+   * wallet whose earlier history is long or pruned, and was not paid with these keys. The default is 0.
+   */
+  firstNonce?: bigint;
 }
+
+const walletFields: FieldTypes<WalletOptions> = {
+  account: parsedSeparately,
+  signer: ["object"],
+  store: ["object"],
+  firstNonce: ["bigint"],
+};
 
 /** A row of a batch that has no verified outcome. Run the batch again with the same idempotency keys. */
 export interface UnresolvedRow {
@@ -32,10 +48,14 @@ export interface UnresolvedRow {
   error: LedgerError;
 }
 
-interface Intent {
-  idempotencyKey: string;
-  operation: Operation;
+interface ReservationAttempt {
+  intent: Intent;
+  /** The key's previous nonce, and the verified outcome of the other transaction that consumed it. */
+  conflict?: { nonce: bigint; outcome: FinalOutcome };
 }
+
+/** Nothing is reserved for an intent that an external transaction matches. */
+type ReservationResult = Reservation | { external: ExternalTransaction };
 
 /** Bounds the memory of a batch beyond its requests and results. */
 const activeRowCountMax = 16_384;
@@ -50,29 +70,31 @@ export class Wallet {
   readonly #store: PaymentStore;
   readonly #walletId: string;
   readonly #submitter: Submitter;
+  readonly #externalHistory: ExternalHistory;
   readonly #reservationBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
-    async (requests: ReservationRequest[]): Promise<Reservation[]> =>
-      this.#store.reserveNonces(this.#walletId, requests, getNonceMin(await this.#submitter.getAccount())),
+    (attempts: ReservationAttempt[]) => this.#reserveNonces(attempts),
   );
 
   /** Use `Client.createWallet`. */
-  constructor(session: Session, { account, signer, store }: WalletOptions) {
-    this.accountId = parseAccountName(account);
+  constructor(session: Session, options: WalletOptions) {
+    validateWalletOptions(options);
+    const { account, signer, store, firstNonce = 0n } = options;
+    const accountId = (this.accountId = parseAccountName(account));
+    const walletId = (this.#walletId = `${session.chain.chainId}/${accountId}`);
+    const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
     this.#store = store;
-    this.#walletId = `${session.chain.chainId}/${this.accountId}`;
-    this.#submitter = new Submitter(session, this.accountId, signer);
+    this.#externalHistory = new ExternalHistory({ session, submitter, store, accountId, walletId, firstNonce });
   }
 
   async pay(request: PaymentRequest): Promise<FinalOutcome> {
-    const { idempotencyKey } = request;
-    validateIdempotencyKey(idempotencyKey);
+    validatePaymentFields(request);
     // An earlier call with this key may have paid.
-    const decimalCount = await this.#getDecimalCount().catch((error: unknown) => {
-      throw new UnresolvedError(idempotencyKey, toError(error));
+    const currency = await this.#getCurrency().catch((error: unknown) => {
+      throw new UnresolvedError(request.idempotencyKey, toError(error));
     });
-    return this.#executeIntent({ idempotencyKey, operation: createTransfer(request, decimalCount) });
+    return this.#executeIntent(createTransfer(request, currency));
   }
 
   /**
@@ -101,94 +123,150 @@ export class Wallet {
 
   /** Needs a registrar's wallet. The result has `openedAccount` if its outcome is `applied`. */
   async openAccount(request: OpenAccountRequest): Promise<FinalOutcome> {
-    return this.#executeIntent({ idempotencyKey: request.idempotencyKey, operation: createOpening(request) });
+    return this.#executeIntent(createOpening(request));
   }
 
   /** Afterwards, create a wallet with the new key's signer and the same store. It can finish unresolved payments. */
   async rotateKey(request: RotateKeyRequest): Promise<FinalOutcome> {
-    return this.#executeIntent({ idempotencyKey: request.idempotencyKey, operation: createRotation(request) });
+    return this.#executeIntent(createRotation(request));
   }
 
   getAccount(): Promise<AccountState> {
     return this.#session.fetchAccount(this.accountId);
   }
 
-  /** Sends no transaction. Returns undefined if the store does not have the key. */
+  /** Sends no transaction. Returns undefined if neither the store nor a default reference on the ledger has the key. */
   async getStatus(idempotencyKey: string): Promise<TransactionStatus | undefined> {
     validateIdempotencyKey(idempotencyKey);
-    const [reservation] = await this.#store.findReservations(this.#walletId, [idempotencyKey]);
-    if (reservation === undefined) return undefined;
-    const keys = [{ sender: this.accountId, nonce: String(reservation.nonce) }];
-    const [status] = await this.#session.runQuery((producer) => this.#session.fetchStatuses(producer, keys));
-    const isConflict = status?.status === "final" && !hasOperation(status, reservation.operation);
-    return isConflict ? { status: "unknown" } : status;
+    await this.#externalHistory.synchronizeStore();
+    const status = await this.#fetchReservedStatus(await this.#findReservation(idempotencyKey));
+    if (status?.status === "final") return status;
+    const external = await this.#externalHistory.findTransfer(deriveReference(idempotencyKey));
+    return external === undefined ? status : this.#session.fetchStatus(this.accountId, external.nonce);
   }
 
-  async #getDecimalCount(): Promise<number> {
-    return getDecimalCount(this.#session.chain, (await this.#submitter.getAccount()).currency);
+  async #findReservation(idempotencyKey: string): Promise<Reservation | undefined> {
+    return (await this.#store.findReservations(this.#walletId, [idempotencyKey]))[0];
+  }
+
+  async #fetchReservedStatus(reservation?: Reservation): Promise<TransactionStatus | undefined> {
+    if (reservation === undefined) return undefined;
+    const status = await this.#session.fetchStatus(this.accountId, reservation.nonce);
+    if (status.status !== "final" || isReservedTransaction(reservation.operation, status.transaction)) return status;
+    await this.#externalHistory.addOutcomes([status]);
+    return { status: "unknown" };
+  }
+
+  async #getCurrency(): Promise<WalletCurrency> {
+    const { currency } = await this.#submitter.getAccount();
+    return { code: currency, decimalCount: getDecimalCount(this.#session.chain, currency) };
   }
 
   async #validateBatch(requests: readonly PaymentRequest[]): Promise<Intent[]> {
-    const decimalCount = await this.#getDecimalCount();
+    if (!Array.isArray(requests)) throw new LedgerError("request_invalid", "requests is not an array");
+    const currency = await this.#getCurrency();
     const keys = new Set<string>();
-    const intents = requests.map((request, index) => {
+    const intents = Array.from(requests, (request: PaymentRequest, index) => {
       try {
-        const { idempotencyKey } = request;
+        const intent = createTransfer(request, currency);
+        const { idempotencyKey } = intent;
         if (keys.has(idempotencyKey)) throw new LedgerError("idempotency_key_invalid", "idempotencyKey is repeated");
         keys.add(idempotencyKey);
-        return { idempotencyKey, operation: createTransfer(request, decimalCount) };
+        return intent;
       } catch (error) {
         throw error instanceof LedgerError ? new LedgerError(error.code, `request ${index}: ${error.message}`) : error;
       }
     });
     const reservations = await this.#store.findReservations(this.#walletId, [...keys]);
-    for (const [index, { idempotencyKey, operation }] of intents.entries()) {
+    for (const [index, { idempotencyKey, operation, keyTag }] of intents.entries()) {
       const stored = reservations[index]?.operation;
-      if (stored !== undefined && stored !== encodeOperation(operation)) throw createConflictError(idempotencyKey);
+      if (stored !== undefined && !matchesStoredOperation(stored, operation, keyTag))
+        throw createConflictError(idempotencyKey);
     }
     return intents;
   }
 
   async #executeIntent(intent: Intent): Promise<FinalOutcome> {
-    validateIdempotencyKey(intent.idempotencyKey);
     const { timeoutMs } = this.#session.timeouts;
     const retryState = this.#session.pool.createRetryState(timeoutMs);
-    const execution = limitTime(this.#findOutcome(intent, retryState), timeoutMs, () =>
-      retryState.createTimeoutError(),
+    const execution = limitTime(
+      this.#findOutcome(intent, retryState),
+      timeoutMs,
+      () => this.#externalHistory.createImportError() ?? retryState.createTimeoutError(),
     );
     const outcome = await execution.catch((error: unknown) => {
       throw new UnresolvedError(intent.idempotencyKey, toError(error));
     });
-    if (outcome === undefined) throw createConflictError(intent.idempotencyKey);
+    if (outcome instanceof LedgerError) throw outcome;
     return outcome;
   }
 
-  /** Returns undefined if the key is bound to another operation. */
-  async #findOutcome(intent: Intent, retryState: RetryState): Promise<FinalOutcome | undefined> {
-    const request: ReservationRequest = {
-      idempotencyKey: intent.idempotencyKey,
-      operation: encodeOperation(intent.operation),
-    };
+  /** Returns an error if the request is refused, and throws one if its outcome is unknown. */
+  async #findOutcome(intent: Intent, retryState: RetryState): Promise<FinalOutcome | LedgerError> {
+    const attempt: ReservationAttempt = { intent };
     for (;;) {
       const account = this.#submitter.getAccount();
       await account;
-      const { operation, nonce } = await this.#reservationBatcher.processItem(request);
-      if (operation !== request.operation) return undefined;
-      const outcome = await this.#submitter.consumeNonce(nonce, intent.operation, retryState);
-      if (hasOperation(outcome, operation)) return outcome;
-      // Only this verified receipt of another operation makes a second nonce safe.
-      request.consumedNonce = nonce;
+      const result = await this.#reservationBatcher.processItem(attempt);
+      if ("external" in result) return this.#resolveExternalMatch(intent, result.external, retryState);
+      const { operation, nonce } = result;
+      if (!matchesStoredOperation(operation, intent.operation, intent.keyTag)) {
+        return createConflictError(intent.idempotencyKey);
+      }
+      const outcome = await this.#submitter.consumeNonce(nonce, intent, retryState);
+      if (isReservedTransaction(operation, outcome.transaction)) return outcome;
+      // Only this verified receipt of another transaction makes a second nonce safe.
+      attempt.conflict = { nonce, outcome };
       await this.#submitter.refreshAccount(account);
       retryState.checkDeadline();
     }
   }
-}
 
-function hasOperation(outcome: FinalOutcome, encodedOperation: string): boolean {
-  return encodeOperation(outcome.transaction.operation) === encodedOperation;
+  async #reserveNonces(attempts: ReservationAttempt[]): Promise<ReservationResult[]> {
+    await this.#externalHistory.addOutcomes(attempts.flatMap(({ conflict }) => conflict?.outcome ?? []));
+    const nonceMin = await this.#externalHistory.synchronizeStore();
+    const matches = await this.#externalHistory.findTransactions(attempts.map(({ intent }) => intent));
+    const requests = attempts
+      .filter((_, index) => matches[index] === undefined)
+      .map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
+        idempotencyKey,
+        operation: encodeTaggedOperation(operation, keyTag),
+        consumedNonce: conflict?.nonce,
+      }));
+    const reservations = (await this.#store.reserveNonces(this.#walletId, requests, nonceMin)).values();
+    return matches.map((external) => (external ? { external } : (reservations.next().value as Reservation)));
+  }
+
+  async #resolveExternalMatch(intent: Intent, external: ExternalTransaction, retryState: RetryState) {
+    const { idempotencyKey, operation, keyTag } = intent;
+    const reservation = await this.#findReservation(idempotencyKey);
+    if (!matchesStoredOperation((reservation ?? external).operation, operation, keyTag)) {
+      return createConflictError(idempotencyKey);
+    }
+    const status = await this.#fetchReservedStatus(reservation);
+    if (status?.status === "final") return status;
+    if (keyTag === undefined) {
+      if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
+      return this.#submitter.consumeNonce(external.nonce, intent, retryState);
+    }
+    return new LedgerError(
+      "possible_duplicate",
+      `nonce ${external.nonce} of account ${this.accountId} has the same fields as ${JSON.stringify(idempotencyKey)}, ` +
+        `and was applied without this store. If both are intended, call again with this key and allowDuplicate: true`,
+    );
+  }
 }
 
 function createConflictError(idempotencyKey: string): LedgerError {
   const message = `idempotencyKey ${JSON.stringify(idempotencyKey)} was already used with other fields`;
   return new LedgerError("idempotency_conflict", message);
+}
+
+function validateWalletOptions(options: Partial<WalletOptions>): void {
+  validateFields("option_invalid", "options", options, walletFields);
+  const { signer, store } = options;
+  if (typeof signer?.sign !== "function") throw new LedgerError("option_invalid", "options.signer is not a Signer");
+  if (typeof store?.reserveNonces !== "function" || typeof store.findReservations !== "function") {
+    throw new LedgerError("option_invalid", "options.store is not a PaymentStore");
+  }
 }

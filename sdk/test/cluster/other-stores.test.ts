@@ -1,0 +1,113 @@
+import assert from "node:assert/strict";
+import { mkdtempSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import { encodeOperation } from "../../src/format/ledger.js";
+import { encodeReference, FileStore, readDevelopmentKey, type WalletOptions } from "../../src/index.js";
+import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
+
+// Each test has its own accounts.
+void describe("a wallet that has paid without its store", { concurrency: true }, () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  const createStore = () => new FileStore(mkdtempSync(join(cluster.rootDirectory, "store-")));
+  const createWallet = (account: number, options: Partial<WalletOptions> = {}) =>
+    cluster.createWallet(account, undefined, { store: createStore(), ...options });
+
+  test("a new store returns the original outcomes, in any order and over several pages", async () => {
+    const payments = [...createPayments(2500, 11), { idempotencyKey: "failed", recipient: 11, minorUnits: 2n ** 60n }];
+    const originals = await (await createWallet(10)).payBatch(payments);
+    const wallet = await createWallet(10);
+    const repeats = await wallet.payBatch([...payments, ...createPayments(3000, 11, "new")].reverse());
+    const summarize = (rows: typeof repeats) =>
+      rows.map((row) => row.status === "final" && [row.outcome, row.transaction]);
+    assert.deepEqual(summarize(repeats.slice(3000).reverse()), summarize(originals));
+    assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 5500n);
+    const changed = { idempotencyKey: "payment-7", recipient: 11, minorUnits: 2n };
+    await assert.rejects(wallet.pay(changed), { code: "idempotency_conflict" });
+    assert.equal((await (await createWallet(10)).getStatus("payment-7"))?.status, "final");
+  });
+
+  test("two running workers with separate stores do not repeat each other's finished keys", async () => {
+    const wallets = [await createWallet(20), await createWallet(20)];
+    for (const [index, wallet] of [...wallets, ...wallets, ...wallets].entries()) {
+      const paymentCount = (index + 1) ** 2;
+      await wallet.payBatch(createPayments(paymentCount, 21).reverse());
+      assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - BigInt(paymentCount));
+    }
+  });
+
+  test("an equal payment with the caller's reference is refused until the caller allows it", async () => {
+    const request = { idempotencyKey: "january", recipient: 31, minorUnits: 1n, reference: "rent", currency: "USD" };
+    const firstWallet = await createWallet(30);
+    const original = await firstWallet.pay(request);
+    await firstWallet.pay({ ...request, idempotencyKey: "february" });
+    const wallet = await createWallet(30);
+    await assert.rejects(wallet.pay(request), { name: "LedgerError", code: "possible_duplicate" });
+    for (const allowDuplicate of [true, true, false]) {
+      assert.equal((await wallet.pay({ ...request, idempotencyKey: "march", allowDuplicate })).transaction.nonce, "2");
+    }
+    assert.deepEqual((await firstWallet.pay(request)).transaction, original.transaction);
+    const laterWallet = await createWallet(30, { firstNonce: 3n });
+    assert.equal((await laterWallet.pay({ ...request, idempotencyKey: "april" })).transaction.nonce, "3");
+  });
+
+  test("of concurrent equal payments with one nonce, only the one that moved money reports success", async () => {
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 40);
+    const workerCount = 8;
+    let signatureCount = 0;
+    const sign: typeof key.sign = async (message, transaction) => {
+      signatureCount++;
+      await waitUntil(() => signatureCount >= workerCount);
+      return key.sign(message, transaction);
+    };
+    const results = await Promise.all(
+      createPayments(workerCount, 41).map(async (request) => {
+        const wallet = await createWallet(40, { signer: { publicKey: key.publicKey, sign } });
+        return wallet.pay({ ...request, reference: "R" }).then(
+          ({ outcome }) => outcome,
+          (error: unknown) => (error as { code: string }).code,
+        );
+      }),
+    );
+    assert.deepEqual(results.sort(), ["applied", ...Array<string>(workerCount - 1).fill("possible_duplicate")]);
+  });
+
+  test("a reservation of version 0.1.0, which has no key tag, returns its receipt", async () => {
+    await cluster.runCommand("transfer", "--from", "50", "--to", "51", "--amount", "1", "--nonce", "0");
+    const client = cluster.createClient();
+    await waitUntil(async () => (await client.getAccount(50)).nextNonce > 0n);
+    const status = await client.getStatus({ sender: 50, nonce: 0n });
+    assert.ok(status.status === "final" && status.transaction.operation.kind === "transfer");
+    const { operation } = status.transaction;
+    const store = createStore();
+    await store.reserveNonces(
+      `${client.chainId}/50`,
+      [{ idempotencyKey: "a", operation: encodeOperation(operation) }],
+      0n,
+    );
+    const wallet = await createWallet(50, { store });
+    const repeat = await wallet.pay({
+      idempotencyKey: "a",
+      recipient: 51,
+      amount: "1",
+      reference: operation.reference,
+    });
+    assert.deepEqual(repeat.transaction, status.transaction);
+  });
+
+  test("references have the same bytes as those of the payout command", async () => {
+    const references = ["INV 7", "Überweisung für Januar 2027", "123e4567-e89b-12d3-a456-426614174000"];
+    const path = join(cluster.rootDirectory, "payout.csv");
+    writeFileSync(path, ["recipient,amount,reference", ...references.map((text) => `61,1.00,${text}`), ""].join("\n"));
+    await cluster.runCommand("payout", path, "--from", "60");
+    const found: unknown[] = [];
+    for await (const { operation } of cluster.createClient().streamOutcomes({ account: 61 })) {
+      if (found.push(operation.kind === "transfer" && operation.reference) === references.length) break;
+    }
+    assert.deepEqual(found.sort(), references.map(encodeReference).sort());
+  });
+});
