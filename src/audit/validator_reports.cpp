@@ -1,6 +1,7 @@
 #include "audit/validator_reports.hpp"
 
 #include <mutex>
+#include <set>
 
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
@@ -19,10 +20,9 @@ std::optional<HeaderReport> fetch_header_report(const std::string& url, Height h
   return HeaderReport{url, get_string_member(header, "header_hash"), get_string_member(header, "state_root")};
 }
 
-std::multimap<Height, HeaderReport> fetch_header_reports(const Hash& chain_id, const std::string& url) {
-  const boost::json::object status = fetch_json_object(url + "/v1/status", request_timeout);
+std::multimap<Height, HeaderReport> fetch_header_reports(const std::string& url, const boost::json::object& status) {
   const std::optional<Height> finalized_height = find_number_member(status, "finalized_height");
-  if (!finalized_height || get_string_member(status, "chain_id") != format_hex(chain_id)) return {};
+  if (!finalized_height) return {};
   std::multimap<Height, HeaderReport> reports;
   const Height pruned_height = find_number_member(status, "pruned_height").value_or(0);
   const Height distance_max = *finalized_height - std::min(pruned_height, *finalized_height);
@@ -56,13 +56,20 @@ Status ValidatorReports::compare_header(const BlockHeader& header) const {
 
 ValidatorReports fetch_validator_reports(const Hash& chain_id, std::span<const std::string> urls) {
   ValidatorReports reports;
+  std::set<std::string> checked_names;
   std::mutex mutex;
   run_in_parallel(urls.size(), query_thread_count, [&](size_t index) {
-    auto headers = fetch_header_reports(chain_id, urls[index]);
+    const boost::json::object status = fetch_json_object(urls[index] + "/v1/status", request_timeout);
+    if (get_string_member(status, "chain_id") != format_hex(chain_id) ||
+        get_string_member(status, "role") != "validator") {
+      return;
+    }
+    auto headers = fetch_header_reports(urls[index], status);
     const std::scoped_lock lock(mutex);
-    reports.checked_count += headers.empty() ? 0 : 1;
+    if (!headers.empty()) checked_names.insert(get_string_member(status, "node"));
     reports.headers.merge(headers);
   });
+  reports.checked_count = checked_names.size();
   return reports;
 }
 

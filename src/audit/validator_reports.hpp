@@ -21,7 +21,7 @@ struct HeaderReport {
 /// sample of those earlier ones.
 struct ValidatorReports {
   std::multimap<Height, HeaderReport> headers;
-  /// Validators of the chain that reported their latest header.
+  /// Distinct validators of the chain that reported their latest header.
   size_t checked_count = 0;
 
   Height get_highest_height() const { return headers.empty() ? 0 : headers.rbegin()->first; }
@@ -29,7 +29,7 @@ struct ValidatorReports {
   Status compare_header(const BlockHeader& header) const;
 };
 
-/// Queries the validators in parallel. One that is unreachable, not ready or of another chain is left out.
+/// Queries the validators in parallel. A node that is unreachable, not ready, or of another role or chain is left out.
 ValidatorReports fetch_validator_reports(const Hash& chain_id, std::span<const std::string> urls);
 
 }  // namespace proofledger

@@ -1,6 +1,7 @@
 #include "backup/backup.hpp"
 #include "backup/file_copy.hpp"
 #include "files/data_directory_lock.hpp"
+#include "files/permissions.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
@@ -52,6 +53,7 @@ Result<BackupManifest> restore_backup(const fs::path& backup_directory, const fs
   const auto lock = DataDirectoryLock::acquire(data_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
   PROOFLEDGER_RETURN_IF_ERROR(check_is_empty(data_directory));
+  restrict_to_owner(data_directory);
   const fs::path staging_directory = data_directory / staging_name;
   fs::remove_all(staging_directory);
   file_system.create_directories(staging_directory);

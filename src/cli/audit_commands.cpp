@@ -8,6 +8,7 @@
 #include "cli/connection_options.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/shard_option.hpp"
+#include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
 #include "files/directory_lock.hpp"
 #include "net/host.hpp"
@@ -23,6 +24,7 @@ struct AuditOptions {
   std::filesystem::path genesis_accounts_file;
   std::vector<std::string> validator_urls;
   uint32_t validator_sample_size = 256;
+  bool skips_validators = false;
   Shard signature_shard;
 };
 
@@ -35,6 +37,9 @@ struct ReplayedChain {
 
 /// Fills in the options that were not given from the cluster directory.
 Result<AuditOptions> complete_options(AuditOptions options) {
+  const auto explicit_urls = prepare_node_urls(options.connection, "--validator-urls", options.validator_urls);
+  PROOFLEDGER_RETURN_IF_ERROR(explicit_urls);
+  options.validator_urls = *explicit_urls;
   if (options.connection.cluster_directory.empty()) {
     if (!options.genesis_accounts_file.empty()) return options;
     return make_error(usage_error_code, "either --cluster or --genesis-accounts is required");
@@ -46,7 +51,7 @@ Result<AuditOptions> complete_options(AuditOptions options) {
     const DirectoryLock lock(cluster->layout.root);
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(*cluster, print_progress));
   }
-  if (!options.validator_urls.empty()) return options;
+  if (!options.validator_urls.empty() || options.skips_validators) return options;
   options.validator_urls = cluster->list_reachable_urls(NodeRole::validator);
   if (std::vector<std::string>& urls = options.validator_urls; urls.size() > options.validator_sample_size) {
     print_progress(fmt::format("checking a random sample of {} of {} validators; see --validator-sample",
@@ -57,8 +62,9 @@ Result<AuditOptions> complete_options(AuditOptions options) {
   return options;
 }
 
-/// Replays every block that a holder or validator reports as final now, and compares the validators' headers.
-Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool verifies_signatures) {
+/// Replays every block that a holder or validator reports as final now, and compares the validators' headers. Only an
+/// audit verifies signatures and needs a validator.
+Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
   const auto options = complete_options(given_options);
   PROOFLEDGER_RETURN_IF_ERROR(options);
   const std::vector<std::string>& addresses = options->connection.producer_addresses;
@@ -71,6 +77,12 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool verif
   const auto holder_height = fetch_finalized_height(*chain, addresses);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
   const ValidatorReports reports = fetch_validator_reports((*chain)->chain_id, options->validator_urls);
+  if (is_audit && !options->skips_validators && reports.checked_count == 0) {
+    return make_error("validators_unchecked",
+                      "none of {} URLs is a ready validator of this chain, so their agreement cannot be checked; give "
+                      "--validator-urls, or --skip-validators to audit only the blocks",
+                      options->validator_urls.size());
+  }
   const Height last_height = std::max(*holder_height, reports.get_highest_height());
 
   auto replay = Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file);
@@ -89,8 +101,7 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool verif
     if (unreached == replay->get_checkpoint()) unreached.reset();
     return reports.compare_header(header);
   };
-  PROOFLEDGER_RETURN_IF_ERROR(
-      replay->run(**source, {last_height, verifies_signatures, on_header, options->signature_shard}));
+  PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
   if (unreached) {
     return make_error("checkpoint_mismatch", "the {} final blocks do not lead to the checkpoint {}", last_height,
                       format_pinned_checkpoint(*unreached));
@@ -150,10 +161,11 @@ void add_replay_options(CLI::App& command, AuditOptions& options) {
   add_connection_options(command, options.connection);
   command.add_option("--genesis-accounts", options.genesis_accounts_file, "Snapshot of the accounts at height 0")
       ->type_name("FILE");
-  command.add_option("--validator-urls", options.validator_urls, "Comma-separated HTTP URLs of validators to compare")
+  command.add_option("--validator-urls", options.validator_urls, "Comma-separated URLs of validators to compare")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("URL");
+  add_ca_file_option(command, options.connection);
   command
       .add_option("--validator-sample", options.validator_sample_size,
                   "Most validators of the cluster to compare (default: 256)")
@@ -169,6 +181,8 @@ void add_audit_commands(CommandLine& command_line) {
       command_line.get_root(), "audit", "Replay the final blocks, and check roots, certificates, supply and validators",
       [options] { return run_audit(*options); });
   add_replay_options(audit, *options);
+  audit.add_flag("--skip-validators", options->skips_validators, "Pass without comparing any validator's headers")
+      ->excludes("--validator-urls");
   add_shard_option(audit, "--signature-shard", options->signature_shard,
                    "Check signatures only at the heights I modulo N");
 

@@ -7,6 +7,7 @@
 
 #include "base/version.hpp"
 #include "cli/json_text.hpp"
+#include "files/permissions.hpp"
 
 namespace proofledger {
 namespace {
@@ -57,6 +58,7 @@ CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name, co
 }
 
 int CommandLine::run(int argument_count, const char* const* arguments) {
+  restrict_new_files_to_owner();
   // The flag is detected apart from the parser, so that it also applies to the parser's own errors.
   prints_json_ = std::ranges::any_of(std::span(arguments, argument_count),
                                      [](std::string_view argument) { return argument == json_flag; });

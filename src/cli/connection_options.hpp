@@ -19,6 +19,8 @@ struct ConnectionOptions {
   std::vector<std::string> producer_addresses;
   /// Empty selects client.token in the cluster directory, or no token without one.
   std::filesystem::path token_file;
+  /// The authorities of https:// URLs. Empty selects ca.pem in the cluster directory, or those of the system.
+  std::filesystem::path ca_file;
   /// "EPOCH:HASH", or empty.
   std::string checkpoint;
   /// The seed from which every development wallet's key is derived.

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "cli/commands.hpp"
+#include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
 #include "diagnosis/diagnosis.hpp"
 #include "net/http_json.hpp"
@@ -10,7 +11,7 @@ namespace proofledger {
 namespace {
 
 struct DiagnoseOptions {
-  std::filesystem::path cluster_directory;
+  ConnectionOptions connection;
   std::vector<std::string> urls;
   uint32_t stall_seconds = 10;
 };
@@ -29,14 +30,10 @@ Result<std::vector<NodeReport>> fetch_cluster_reports(const Cluster& cluster) {
   return reports;
 }
 
-Result<std::vector<NodeReport>> fetch_url_reports(std::vector<std::string> urls) {
-  for (std::string& url : urls) {
-    if (!url.starts_with("http://")) {
-      return make_error(usage_error_code, "--urls has \"{}\", expected http://HOST:PORT", url);
-    }
-    if (url.ends_with('/')) url.pop_back();
-  }
-  std::vector<NodeReport> reports = fetch_node_reports(urls);
+Result<std::vector<NodeReport>> fetch_url_reports(const DiagnoseOptions& options) {
+  const auto urls = prepare_node_urls(options.connection, "--urls", options.urls);
+  PROOFLEDGER_RETURN_IF_ERROR(urls);
+  std::vector<NodeReport> reports = fetch_node_reports(*urls);
   std::set<std::string> chain_ids;
   for (const NodeReport& report : reports) {
     if (!report.status.empty()) chain_ids.insert(get_string_member(report.status, "chain_id"));
@@ -65,11 +62,12 @@ CommandOutput format_diagnosis(const Diagnosis& diagnosis) {
 }
 
 Result<CommandOutput> run_diagnose(const DiagnoseOptions& options) {
-  if (options.urls.empty() && options.cluster_directory.empty()) {
+  if (options.urls.empty() && options.connection.cluster_directory.empty()) {
     return make_error(usage_error_code, "either --cluster or --urls is required");
   }
-  const auto reports = options.urls.empty() ? load_cluster(options.cluster_directory).and_then(fetch_cluster_reports)
-                                            : fetch_url_reports(options.urls);
+  const auto reports = options.urls.empty()
+                           ? load_cluster(options.connection.cluster_directory).and_then(fetch_cluster_reports)
+                           : fetch_url_reports(options);
   PROOFLEDGER_RETURN_IF_ERROR(reports);
   return format_diagnosis(diagnose_ledger(*reports, options.stall_seconds * 1s));
 }
@@ -81,11 +79,12 @@ void add_diagnose_command(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(command_line.get_root(), "diagnose",
                                                "Explain why the ledger is stalled, or report that it is healthy",
                                                [options] { return run_diagnose(*options); });
-  command.add_option("--cluster", options->cluster_directory, "Cluster directory")->type_name("DIR");
-  command.add_option("--urls", options->urls, "Comma-separated HTTP addresses of nodes, at least one a producer")
+  command.add_option("--cluster", options->connection.cluster_directory, "Cluster directory")->type_name("DIR");
+  command.add_option("--urls", options->urls, "Comma-separated URLs of nodes, at least one a producer")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->type_name("http://HOST:PORT");
+      ->type_name("URL");
+  add_ca_file_option(command, options->connection);
   command.add_option("--stall-seconds", options->stall_seconds, "Time without a final block that counts as a stall")
       ->check(CLI::Range(1, 86400))
       ->capture_default_str();

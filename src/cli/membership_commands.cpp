@@ -6,6 +6,7 @@
 #include "cli/membership_options.hpp"
 #include "cli/receipt_summary.hpp"
 #include "cli/result_file.hpp"
+#include "cli/url_options.hpp"
 #include "cli/wallet_session.hpp"
 #include "client/receipt_verification.hpp"
 #include "deployment/cluster.hpp"
@@ -112,7 +113,9 @@ Result<CommandOutput> run_show(const MembershipOptions& options, bool shows_gene
 
 /// Only explicit URLs must answer.
 Status record_offline_members(const MembershipOptions& options, ChangeDraft& draft) {
-  std::vector<std::string> urls = options.status_urls;
+  const auto explicit_urls = prepare_node_urls(options.sender.connection, "--status-urls", options.status_urls);
+  PROOFLEDGER_RETURN_IF_ERROR(explicit_urls);
+  std::vector<std::string> urls = *explicit_urls;
   if (const fs::path& directory = options.sender.connection.cluster_directory; urls.empty() && !directory.empty()) {
     urls = load_cluster(directory).value_or(Cluster()).list_reachable_urls(NodeRole::producer);
   }
@@ -136,7 +139,7 @@ Result<CommandOutput> run_draft(const MembershipOptions& options) {
   });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   PROOFLEDGER_RETURN_IF_ERROR(record_offline_members(options, *draft));
-  replace_text_file(fs::absolute(options.change_file), format_change_file(draft->file), Durability::synced);
+  publish_text_file(fs::absolute(options.change_file), format_change_file(draft->file));
   return describe_draft(*draft);
 }
 
@@ -156,7 +159,7 @@ Result<CommandOutput> run_sign(const MembershipOptions& options) {
     return make_error("change_mismatch", "the digest is {}, expected --digest {}", digest, options.expected_digest);
   }
   PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(*seed)));
-  replace_text_file(path, format_change_file(draft->file), Durability::synced);
+  publish_text_file(path, format_change_file(draft->file));
   return describe_draft(*draft);
 }
 
@@ -205,8 +208,9 @@ void add_draft_options(CLI::App& command, MembershipOptions& options) {
   add_list_option(command, "--remove-governance-key", edit.removed_governance_keys, "HEX", "A public key");
   add_threshold_option(command, edit);
   add_list_option(command, "--status-urls", options.status_urls, "URL",
-                  "HTTP URLs of the producers, to ask which members are offline (default: the cluster's)")
+                  "URLs of the producers, to ask which members are offline (default: the cluster's)")
       ->delimiter(',');
+  add_ca_file_option(command, options.sender.connection);
 }
 
 }  // namespace

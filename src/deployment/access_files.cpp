@@ -17,7 +17,7 @@ bool is_development_cluster(const Cluster& cluster) {
 Status write_access_files(const Cluster& cluster) {
   const ClusterLayout& layout = cluster.layout;
   const CertificateAuthority authority;
-  replace_text_file(layout.get_ca_certificate_file(), authority.format_certificate_pem(), Durability::synced);
+  publish_text_file(layout.get_ca_certificate_file(), authority.format_certificate_pem());
   for (const HostPlan& host : cluster.hosts) {
     if (host.producer_count + host.archive_count == 0) continue;
     const std::string pem = authority.issue_server_pem({host.address, "localhost", "127.0.0.1"});

@@ -9,6 +9,7 @@
 #include "deployment/node_files.hpp"
 #include "files/directory_lock.hpp"
 #include "files/key_file.hpp"
+#include "files/permissions.hpp"
 #include "files/text_file.hpp"
 #include "ledger/committer.hpp"
 #include "net/host.hpp"
@@ -144,7 +145,7 @@ Status write_cluster(Cluster& cluster, const ProofProfile& proof_profile, const 
   cluster.chain_id = format_hex((*chain)->chain_id);
   if (balances.listed_balances)
     replace_text_file(layout.get_balances_file(), balances.format_csv(), Durability::synced);
-  replace_text_file(layout.get_genesis_file(), format_genesis_json(genesis), Durability::synced);
+  publish_text_file(layout.get_genesis_file(), format_genesis_json(genesis));
   save_cluster(cluster);
   return {};
 }
@@ -156,6 +157,7 @@ Status claim_directory(const ClusterLayout& layout) {
     return make_error("directory_not_empty", "{} is not empty and contains no cluster; choose another directory",
                       layout.root.string());
   }
+  restrict_to_owner(layout.root);
   get_native_file_system().open_file(marker, OpenMode::read_write_create);
   get_native_file_system().sync_directory(layout.root);
   for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(layout.root), {})) {

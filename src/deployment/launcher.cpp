@@ -7,6 +7,7 @@
 #include "deployment/node_state.hpp"
 #include "deployment/startup_monitor.hpp"
 #include "files/directory_lock.hpp"
+#include "files/permissions.hpp"
 #include "files/text_file.hpp"
 #include "net/host.hpp"
 
@@ -92,6 +93,7 @@ Status prepare_data_root(const Cluster& cluster, const fs::path& requested_root)
 /// Starts `nodes` and records their processes. `started` also receives those that started before a failure.
 Status start_nodes(const Cluster& cluster, std::span<const NodePlan> nodes, const std::string& fault,
                    const ProgressReporter& report_progress, std::vector<StartedNode>& started) {
+  restrict_to_owner(cluster.layout.root);
   if (std::ranges::any_of(nodes, [](const NodePlan& node) { return node.id.role == NodeRole::producer; })) {
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(cluster, report_progress));
   }

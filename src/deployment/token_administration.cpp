@@ -16,7 +16,7 @@ Result<TokenRecord> issue_token(const std::filesystem::path& registry_file, cons
   grant.token_id = digest.id;
   records->push_back({std::move(name), digest.secret_hash, std::move(grant)});
   PROOFLEDGER_RETURN_IF_ERROR(write_secret_file(token_file, "token", token + '\n'));
-  replace_text_file(registry_file, format_token_registry(*records), Durability::synced);
+  publish_text_file(registry_file, format_token_registry(*records));
   return records->back();
 }
 
@@ -30,7 +30,7 @@ Result<TokenRecord> revoke_token(const std::filesystem::path& registry_file, con
   }
   TokenRecord record = std::move(*position);
   records->erase(position);
-  replace_text_file(registry_file, format_token_registry(*records), Durability::synced);
+  publish_text_file(registry_file, format_token_registry(*records));
   return record;
 }
 

@@ -3,6 +3,23 @@
 #include "net/host.hpp"
 
 namespace proofledger {
+namespace {
+
+void replace_file(const std::filesystem::path& path, std::string_view text, Durability durability,
+                  std::optional<std::filesystem::perms> mode) {
+  FileSystem& file_system = get_native_file_system();
+  if (!file_system.exists(path.parent_path())) file_system.create_directories(path.parent_path());
+  const std::filesystem::path temporary_path = std::filesystem::path(path) += ".tmp";
+  const auto file = file_system.open_file(temporary_path, OpenMode::read_write_create);
+  if (mode) std::filesystem::permissions(temporary_path, *mode);
+  file->truncate(0);
+  file->write_at(0, as_byte_span(text));
+  if (durability == Durability::synced) file->sync();
+  file_system.rename_file(temporary_path, path);
+  if (durability == Durability::synced) file_system.sync_directory(path.parent_path());
+}
+
+}  // namespace
 
 Result<std::string> read_text_file(const std::filesystem::path& path) {
   constexpr uint64_t file_size_max = uint64_t{256} << 20;
@@ -21,15 +38,12 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 }
 
 void replace_text_file(const std::filesystem::path& path, std::string_view text, Durability durability) {
-  FileSystem& file_system = get_native_file_system();
-  if (!file_system.exists(path.parent_path())) file_system.create_directories(path.parent_path());
-  const std::filesystem::path temporary_path = std::filesystem::path(path) += ".tmp";
-  const auto file = file_system.open_file(temporary_path, OpenMode::read_write_create);
-  file->truncate(0);
-  file->write_at(0, as_byte_span(text));
-  if (durability == Durability::synced) file->sync();
-  file_system.rename_file(temporary_path, path);
-  if (durability == Durability::synced) file_system.sync_directory(path.parent_path());
+  replace_file(path, text, durability, std::nullopt);
+}
+
+void publish_text_file(const std::filesystem::path& path, std::string_view text) {
+  using enum std::filesystem::perms;
+  replace_file(path, text, Durability::synced, owner_read | owner_write | group_read | others_read);
 }
 
 }  // namespace proofledger

@@ -24,7 +24,7 @@ constexpr unsigned default_http_port = 8700;
 /// Repeating a command is harmless, and no file of an operator is lost.
 Status write_unless_different(const fs::path& path, const std::string& text) {
   if (!fs::exists(path)) {
-    replace_text_file(path, text, Durability::synced);
+    publish_text_file(path, text);
   } else if (read_text_file(path) != text) {
     return make_error("file_exists", "{} exists with other content, and is never replaced", path.string());
   }

@@ -46,8 +46,18 @@ class HttpExchange {
   void start_handshake(const std::string& host) {
     tls_stream_.emplace(socket_, *https_context_);
     tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
-    tls_stream_->async_handshake(asio::ssl::stream_base::client,
-                                 [this](ErrorCode error) { error ? finish(error) : write_request(*tls_stream_); });
+    ErrorCode address_error;
+    asio::ip::make_address(host, address_error);
+    // A reverse proxy selects its certificate by this name, which must not be an IP address.
+    if (address_error) SSL_set_tlsext_host_name(tls_stream_->native_handle(), host.c_str());
+    tls_stream_->async_handshake(asio::ssl::stream_base::client, [this](ErrorCode error) { finish_handshake(error); });
+  }
+
+  void finish_handshake(ErrorCode error) {
+    if (!error) return write_request(*tls_stream_);
+    finish(error);
+    if (SSL_get_verify_result(tls_stream_->native_handle()) != X509_V_OK)
+      result_.error().code = "certificate_untrusted";
   }
 
   // A server can answer before it has read the whole request, so a failed write is followed by the read too.

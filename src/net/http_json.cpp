@@ -1,13 +1,34 @@
 #include "net/http_json.hpp"
 
 #include <boost/json/parse.hpp>
-
-#include "net/http.hpp"
+#include <mutex>
 
 namespace proofledger {
+namespace {
+
+/// Returns the process's context, after storing `replacement` unless that is null.
+HttpsContext update_trusted_authorities(HttpsContext replacement) {
+  static std::mutex mutex;
+  static HttpsContext context;
+  const std::scoped_lock lock(mutex);
+  if (replacement) context = std::move(replacement);
+  if (!context) context = create_system_https_client_context();
+  return context;
+}
+
+}  // namespace
+
+void set_trusted_authorities(HttpsContext context) {
+  update_trusted_authorities(std::move(context));
+}
+
+Result<HttpResponse> fetch_url(std::string_view url, Duration timeout) {
+  return send_http_request("GET", url, "", timeout,
+                           {.https_context = url.starts_with("https://") ? update_trusted_authorities({}) : nullptr});
+}
 
 boost::json::object fetch_json_object(std::string_view url, Duration timeout) {
-  const auto response = send_http_request("GET", url, "", timeout);
+  const auto response = fetch_url(url, timeout);
   if (!response || response->status != 200) return {};
   std::error_code error;
   boost::json::value body = boost::json::parse(response->body, error);

@@ -3,9 +3,19 @@
 #include <boost/asio/ssl/context.hpp>
 
 namespace proofledger {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+HttpsContext create_verifying_context() {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls_client);
+  context->set_verify_mode(ssl::verify_peer);
+  return context;
+}
+
+}  // namespace
 
 Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem, std::string_view key_pem) {
-  namespace ssl = boost::asio::ssl;
   auto context = std::make_shared<ssl::context>(ssl::context::tls_server);
   SSL_CTX* handle = context->native_handle();
   // Without a callback, OpenSSL asks for the password of an encrypted key on the terminal.
@@ -27,13 +37,17 @@ Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem
 }
 
 Result<HttpsContext> create_https_client_context(std::string_view authority_pem) {
-  namespace ssl = boost::asio::ssl;
-  auto context = std::make_shared<ssl::context>(ssl::context::tls_client);
-  context->set_verify_mode(ssl::verify_peer);
+  HttpsContext context = create_verifying_context();
   boost::system::error_code error;
   if (authority_pem.empty() || context->add_certificate_authority(boost::asio::buffer(authority_pem), error)) {
     return make_error("certificate_invalid", "the authority's certificate is not in PEM format");
   }
+  return context;
+}
+
+HttpsContext create_system_https_client_context() {
+  HttpsContext context = create_verifying_context();
+  context->set_default_verify_paths();
   return context;
 }
 

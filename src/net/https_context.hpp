@@ -18,5 +18,7 @@ using HttpsContext = std::shared_ptr<boost::asio::ssl::context>;
 Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem, std::string_view key_pem);
 /// Trusts only the authorities in `authority_pem`. Fails with "certificate_invalid" unless that is PEM.
 Result<HttpsContext> create_https_client_context(std::string_view authority_pem);
+/// Trusts the authorities of the system.
+HttpsContext create_system_https_client_context();
 
 }  // namespace proofledger

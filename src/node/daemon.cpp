@@ -8,12 +8,20 @@
 #include "base/version.hpp"
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
+#include "files/permissions.hpp"
 #include "node/client_access.hpp"
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
 
 namespace proofledger {
 namespace {
+
+/// An installed copy is shared with the node's group on purpose, so only one that all users can read is changed.
+void restrict_genesis_accounts(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  if (!std::filesystem::is_regular_file(path)) return;
+  if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) restrict_to_owner(path);
+}
 
 Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
                     bool is_initializing, const std::optional<InstallationTarget>& installation) {
@@ -36,6 +44,8 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   }
   const auto lock = DataDirectoryLock::acquire(config->data_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
+  restrict_to_owner(config->data_directory);
+  restrict_genesis_accounts(config->genesis_accounts_file);
   return is_initializing ? definition.initialize(environment) : run_nodes(definition, environment, *https_context);
 }
 
@@ -70,6 +80,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
 
   // A closed log pipe must not end the node.
   std::signal(SIGPIPE, SIG_IGN);
+  restrict_new_files_to_owner();
   Status status;
   try {
     status = load_and_run(definition, config_path, is_checking, is_initializing,

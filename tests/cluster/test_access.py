@@ -119,7 +119,7 @@ class TokenTest(AccessTestCase):
         authority_file = self.cluster.directory / "ca.pem"
         self.addCleanup(authority_file.write_text, authority_file.read_text())
         authority_file.write_text((other_cluster.directory / "ca.pem").read_text())
-        self.assert_error(self.cluster.run_command("bench", expected_exit_code=1, **options), "http_failed",
+        self.assert_error(self.cluster.run_command("bench", expected_exit_code=1, **options), "certificate_untrusted",
                           "certificate verify failed")
 
     def test_topology_that_equals_the_default_host_needs_a_token(self):
