@@ -10,8 +10,6 @@
 namespace proofledger {
 namespace {
 
-constexpr Duration check_interval = 10ms;
-constexpr size_t copy_count_min = 3;
 /// Far above any workload here, so that only a message loop reaches it.
 constexpr uint64_t interval_message_count_max = 20'000;
 
@@ -196,11 +194,12 @@ void ClusterChecker::check_pruned_blocks(const ClusterMember& member, Height pru
   if (member.get_id().role != NodeRole::producer) return;
   while (checked_pruned_height_ < pruned_height) {
     const BlockHeader& header = ledger_.get_header(++checked_pruned_height_);
+    const BlockKey key{header.height, header.ordering_id};
     std::set<NodeId> archives;
     for (ClusterMember& holder : members_) {
       const auto [role, index] = holder.get_id();
       if (role == NodeRole::producer && is_archive_since(deployment_.plan, index, header.epoch) &&
-          (holder.has_lost_data() || holder.has_durable_block({header.height, header.ordering_id}))) {
+          (holder.find_loss_time(key) || holder.has_durable_block(key))) {
         archives.insert(holder.get_id());
       }
     }
@@ -237,10 +236,16 @@ void ClusterChecker::check_final_header(NodeId reporter, const BlockHeader& head
 
 void ClusterChecker::check_copy_count(const BlockKey& key, std::string_view event) {
   if (key.height == 0 || !durable_blocks_.insert(key).second) return;
+  const bool has_lying_holder = std::ranges::any_of(members_, [](const ClusterMember& member) {
+    return member.get_id().role == NodeRole::producer && member.is_byzantine;
+  });
   std::set<PublicKey> holders;
   for (ClusterMember& member : members_) {
-    // A holder that lost data may have had the block when it attested.
-    if (member.get_id().role == NodeRole::producer && (member.has_lost_data() || member.has_durable_block(key))) {
+    if (member.get_id().role != NodeRole::producer) continue;
+    // A holder may have attested the block before it lost it. A lying leader can use that attestation at any time.
+    const std::optional<TimePoint> loss_time = member.find_loss_time(key);
+    if ((loss_time && (has_lying_holder || simulator_.get_time() < *loss_time + loss_detection_time)) ||
+        member.has_durable_block(key)) {
       holders.insert(member.get_identity_key());
     }
     if (holders.size() == copy_count_min) return;

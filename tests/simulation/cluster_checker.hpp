@@ -11,6 +11,11 @@ namespace proofledger {
 /// Checks the safety properties of a cluster while it runs, and throws CheckFailure at the first violation.
 class ClusterChecker {
  public:
+  static constexpr Duration check_interval = 10ms;
+  static constexpr size_t copy_count_min = 3;
+  /// After this time a leader knows that a holder's process has ended, whatever pauses and delays were injected.
+  static constexpr Duration loss_detection_time = 20s;
+
   /// All arguments must outlive the checker.
   ClusterChecker(Simulator& simulator, const Deployment& deployment, std::deque<ClusterMember>& members);
 

@@ -65,24 +65,39 @@ void ClusterMember::replace_outdated_node() {
 }
 
 DiskBackup ClusterMember::back_up_disk() const {
-  return {host.get_file_system().copy_image(), outcome_index_.get_indexed_height()};
+  return {host.get_file_system().copy_image(), outcome_index_.get_indexed_height(), has_flipped_bits_};
 }
 
 void ClusterMember::restore_disk(const DiskBackup& backup) {
-  host.crash();
+  begin_data_loss();
   host.get_logger().info("simulator: disk is replaced by an image with {} files", backup.image.files.size());
-  ++data_loss_count;
+  has_flipped_bits_ = backup.has_flipped_bits;
   host.get_file_system().restore_image(backup.image);
   outcome_index_.discard_above(backup.indexed_height);
   install_genesis_accounts();
 }
 
 void ClusterMember::flip_disk_bit() {
-  host.crash();
-  ++data_loss_count;
+  begin_data_loss();
+  has_flipped_bits_ = true;
   const auto path = host.get_file_system().flip_random_bit();
   if (path) host.get_logger().info("simulator: a bit of {} is flipped", path->string());
   install_genesis_accounts();
+}
+
+void ClusterMember::begin_data_loss() {
+  host.crash();
+  ++data_loss_count;
+  if (get_id().role != NodeRole::producer) return;
+  scan_durable_blocks();
+  for (const BlockKey& key : durable_keys_) loss_times_[key] = host.get_simulator().get_time();
+  durable_keys_.clear();
+  scanned_sync_count_.reset();
+}
+
+std::optional<TimePoint> ClusterMember::find_loss_time(const BlockKey& key) const {
+  const auto entry = loss_times_.find(key);
+  return entry == loss_times_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 const HeaderStore* ClusterMember::get_header_store() const {

@@ -29,6 +29,7 @@ struct Deployment {
 struct DiskBackup {
   DiskImage image;
   Height indexed_height = 0;
+  bool has_flipped_bits = false;
 };
 
 /// One shipped producer, prover or validator on its host. Crashes, pauses and power losses are methods of the host.
@@ -71,6 +72,9 @@ class ClusterMember {
   /// Returns the record that a validator would load after a power loss now.
   std::optional<VotingRecord> read_durable_voting_record() const;
   bool has_lost_data() const { return data_loss_count != 0; }
+  bool has_flipped_bits() const { return has_flipped_bits_; }
+  /// Returns the simulator's time of the last damage before which the block was durable here.
+  std::optional<TimePoint> find_loss_time(const BlockKey& key) const;
 
   SimulatedHost& host;
   /// True once the node has run with a fault or a twin. Its votes and messages are then exempt from checks.
@@ -83,6 +87,8 @@ class ClusterMember {
   ValidatorOptions make_validator_options() const;
   void install_genesis_accounts();
   void scan_durable_blocks();
+  /// Crashes the node, and records the blocks that it has before its disk is damaged.
+  void begin_data_loss();
 
   const Deployment& deployment_;
   const KeySeed key_seed_;
@@ -93,7 +99,9 @@ class ClusterMember {
   SimulatedFileSystem durable_copy_;
   std::unique_ptr<BlockStore> durable_blocks_;
   std::vector<BlockKey> durable_keys_;
-  uint64_t scanned_sync_count_ = 0;
+  std::optional<uint64_t> scanned_sync_count_;
+  std::map<BlockKey, TimePoint> loss_times_;
+  bool has_flipped_bits_ = false;
 };
 
 }  // namespace proofledger

@@ -24,7 +24,6 @@ class LedgerChecker {
   /// Checks that the receipt of `submission` is the one outcome of its nonce.
   void check_submission(const Submission& submission) const;
 
- private:
   struct FinalOutcome {
     OutcomeRecord record;
     Height height = 0;
@@ -32,6 +31,8 @@ class LedgerChecker {
 
   /// Returns an outcome that consumed one of the nonces `first_nonce` to `last_nonce`, or null.
   const FinalOutcome* find_outcome(AccountId sender, Nonce first_nonce, Nonce last_nonce) const;
+
+ private:
   void record_outcome(const OutcomeRecord& record, const Transaction& transaction, Height height);
   void check_balances(Height height) const;
 

@@ -1,5 +1,7 @@
 #include "simulation/random_scenario.hpp"
 
+#include "simulation/answer_checker.hpp"
+#include "simulation/disk_loss_phases.hpp"
 #include "simulation/fault_injector.hpp"
 
 namespace proofledger {
@@ -59,11 +61,12 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
 
 }  // namespace
 
-ScenarioReport run_random_scenario(uint64_t seed) {
+ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   SeededRandom random(seed);
   ClusterOptions options = draw_cluster_options(random);
   if (seed % 8 == 7) enable_retention(options);
   SimulatedCluster cluster(options);
+  if (parts.has_answer_checker) AnswerChecker::start(cluster);
   FaultInjector injector(cluster, random.draw_uint64());
   cluster.start_load({.transactions_per_second = draw_choice(random, {2, 20, 50, 150}),
                       .hot_sender_percent = draw_choice(random, {0, 50, 100})});
@@ -80,6 +83,12 @@ ScenarioReport run_random_scenario(uint64_t seed) {
   }
   injector.stop_faults();
   cluster.finish();
+  constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority};
+  if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {
+    cluster.start_load({.transactions_per_second = 50});
+    phases.at(phase_index)(cluster, random);
+    cluster.finish();
+  }
   return {.trace_hash = cluster.get_simulator().get_trace_hash(),
           .event_count = cluster.get_simulator().get_event_count(),
           .fault_count = fault_count,

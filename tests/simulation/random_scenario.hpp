@@ -14,8 +14,14 @@ struct ScenarioReport {
   View view = 0;
 };
 
+/// The parts of a scenario that can be left out.
+struct ScenarioParts {
+  bool has_answer_checker = false;
+  bool has_disk_loss_phase = false;
+};
+
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and
 /// requires recovery. Throws CheckFailure.
-ScenarioReport run_random_scenario(uint64_t seed);
+ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts = {});
 
 }  // namespace proofledger

@@ -73,6 +73,7 @@ class SimulatedHost final : private Scheduler, private CpuBurner {
   NodeId get_id() const { return id_; }
   /// Returns the position in Simulator::get_hosts().
   size_t get_index() const { return index_; }
+  const Simulator& get_simulator() const { return simulator_; }
   SimulatedFileSystem& get_file_system() { return file_system_; }
   spdlog::logger& get_logger() { return logger_; }
   /// Requires a running process.

@@ -26,11 +26,12 @@ struct Options {
   uint64_t last_seed = 0;
   size_t job_count = 1;
   bool is_verbose = false;
+  ScenarioParts parts;
 };
 
 bool run_seed(uint64_t seed, const Options& options) {
   try {
-    const ScenarioReport report = run_random_scenario(seed);
+    const ScenarioReport report = run_random_scenario(seed, options.parts);
     if (options.is_verbose) {
       fmt::print(
           "seed {} passed: {} faults, {} outcomes, height {}, epoch {}, view {}, {} events, trace hash {:016x}\n", seed,
@@ -104,6 +105,9 @@ int run_program(int argc, const char* const* argv) {
       ->type_name("FIRST..LAST");
   app.add_option("--jobs", options.job_count, "Seeds that run at the same time")->check(CLI::Range(1, 1024));
   app.add_flag("--verbose", options.is_verbose, "Print passing seeds, and the status of every node after a timeout");
+  app.add_flag("--answers,!--no-answers", options.parts.has_answer_checker,
+               "Check answers that depend on recent blocks");
+  app.add_flag("--disk-losses,!--no-disk-losses", options.parts.has_disk_loss_phase, "End with the loss of many disks");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

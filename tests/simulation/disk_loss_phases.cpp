@@ -1,0 +1,135 @@
+#include "simulation/disk_loss_phases.hpp"
+
+namespace proofledger {
+namespace {
+
+using MemberList = std::vector<ClusterMember*>;
+using BackupMap = std::map<NodeId, DiskBackup>;
+
+/// Returns the members of the last epoch that have `role`, in a random order.
+MemberList shuffle_members(SimulatedCluster& cluster, NodeRole role, SeededRandom& random) {
+  MemberList members;
+  for (const NodeId id : list_members(cluster.get_plan().get_last_chain())) {
+    if (id.role != role) continue;
+    members.push_back(&cluster.get_member(id));
+    std::swap(members.back(), members[random.draw_index(members.size())]);
+  }
+  return members;
+}
+
+BackupMap back_up_disks(const MemberList& members) {
+  BackupMap backups;
+  for (const ClusterMember* member : members) backups[member->get_id()] = member->back_up_disk();
+  return backups;
+}
+
+void start_members(const MemberList& members) {
+  for (ClusterMember* member : members) member->start_if_stopped();
+}
+
+/// Checks that each final block up to `last_height` is on `count_min` disks, unless it is on that of `restored_holder`.
+void check_copies(const SimulatedCluster& cluster, const MemberList& holders, Height last_height, size_t count_min,
+                  ClusterMember& restored_holder, std::string_view event) {
+  for (Height height = 1; height <= last_height; ++height) {
+    const BlockKey key{height, cluster.get_checker().get_ledger().get_header(height).ordering_id};
+    // Only scrubbing finds a flipped bit, so readiness cannot depend on it.
+    const auto has_copy = [&](ClusterMember* holder) {
+      return holder->has_durable_block(key) || holder->has_flipped_bits();
+    };
+    const auto count = static_cast<size_t>(std::ranges::count_if(holders, has_copy));
+    PROOFLEDGER_CHECK(count >= count_min || has_copy(&restored_holder),
+                      "the final block at height {} is on {} disks when {} {}, expected {}", height, count,
+                      format_node_id(restored_holder.get_id()), event, count_min);
+  }
+}
+
+}  // namespace
+
+void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
+  const size_t signer_count = cluster.get_plan().get_last_chain().membership.custody_policy.signer_count_min;
+  const size_t count_min = std::min(ClusterChecker::copy_count_min, signer_count - 1);
+  for (const NodeRole role : {NodeRole::producer, NodeRole::validator}) {
+    const MemberList members = shuffle_members(cluster, role, random);
+    const BackupMap backups = back_up_disks(members);
+    cluster.run_for(random.draw_duration({0s, 2s}));
+    for (ClusterMember* member : members) {
+      const Height height = role == NodeRole::producer ? cluster.get_finalized_height() : 0;
+      member->restore_disk(random.draw_chance(70) ? DiskBackup() : backups.at(member->get_id()));
+      check_copies(cluster, members, height, count_min, *member, "has lost its disk");
+      member->restart();
+      cluster.wait_until(format_node_id(member->get_id()) + " is ready with a replaced disk",
+                         [&] { return member->get_status().is_ready; });
+      check_copies(cluster, members, height, ClusterChecker::copy_count_min + 1, *member, "is ready without it");
+    }
+  }
+}
+
+void erase_signers_before_proof(SimulatedCluster& cluster, SeededRandom& random) {
+  const MemberList provers = shuffle_members(cluster, NodeRole::prover, random);
+  MemberList signers = shuffle_members(cluster, NodeRole::producer, random);
+  // The remaining holder must serve the only copies.
+  for (ClusterMember* holder : signers) {
+    if (holder->has_flipped_bits()) return;
+    if (holder->is_byzantine) holder->restart();
+  }
+  cluster.wait_until_ready();
+  for (const ClusterMember* prover : provers) prover->host.crash();
+  cluster.run_for(random.draw_duration({100ms, 1s}));
+  // Producers may have pruned what the archives hold.
+  std::erase_if(signers, [&, leader = &cluster.get_leader()](const ClusterMember* holder) {
+    return holder == leader ||
+           cluster.get_plan().get_last_chain().membership.producers[holder->get_id().index].is_archive;
+  });
+  for (ClusterMember* signer : signers) {
+    if (random.draw_chance(50)) signer->host.lose_power();
+    signer->restore_disk({});
+  }
+  cluster.stop_load();
+  cluster.run_for(ClusterChecker::loss_detection_time);
+  start_members(provers);
+  cluster.run_for(3s);
+  start_members(signers);
+}
+
+void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random) {
+  const ChainContext& chain = cluster.get_plan().get_last_chain();
+  const MemberList holders = shuffle_members(cluster, NodeRole::producer, random);
+  const MemberList validators = shuffle_members(cluster, NodeRole::validator, random);
+  MemberList online_validators;
+  uint64_t online_stake = chain.total_stake;
+  for (ClusterMember* validator : validators) {
+    if (validator->is_byzantine) validator->restart();
+    const uint64_t stake = chain.membership.validators[validator->get_id().index].stake;
+    if (chain.is_quorum(online_stake - stake)) {
+      online_stake -= stake;
+      validator->host.crash();
+    } else {
+      online_validators.push_back(validator);
+    }
+  }
+  const BackupMap old_validator_disks = back_up_disks(online_validators);
+  const BackupMap old_holder_disks = back_up_disks(random.draw_chance(70) ? holders : MemberList());
+  cluster.run_for(random.draw_duration({200ms, 3s}));
+
+  const unsigned restored_percent = random.draw_chance(50) ? 100 : 70;
+  const unsigned erased_percent = random.draw_chance(70) ? 0 : 50;
+  for (ClusterMember* validator : validators) {
+    const auto old_disk = old_validator_disks.find(validator->get_id());
+    if (old_disk != old_validator_disks.end()) {
+      validator->host.crash();
+      if (!random.draw_chance(restored_percent)) continue;
+      validator->restore_disk(random.draw_chance(erased_percent) ? DiskBackup() : old_disk->second);
+    }
+    validator->start_if_stopped();
+  }
+  const BackupMap newest_holder_disks = back_up_disks(holders);
+  for (const auto& [id, disk] : old_holder_disks) cluster.get_member(id).restore_disk(disk);
+  start_members(holders);
+  cluster.run_for(random.draw_duration({1s, 8s}));
+
+  for (const auto& [id, disk] : old_holder_disks) cluster.get_member(id).restore_disk(newest_holder_disks.at(id));
+  start_members(holders);
+  start_members(validators);
+}
+
+}  // namespace proofledger

@@ -1,0 +1,21 @@
+#pragma once
+
+// Phases of a random scenario in which more disks are lost than FaultInjector may damage. Each begins with a ready
+// cluster under load, and ends with every member of the last epoch running.
+
+#include "simulation/simulated_cluster.hpp"
+
+namespace proofledger {
+
+/// Gives every holder and validator an empty or old disk, and waits only for that node's readiness before the next.
+/// Checks the copies of every final block at each step.
+void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random);
+
+/// Erases holders after they have attested blocks, and long before those are proven.
+void erase_signers_before_proof(SimulatedCluster& cluster, SeededRandom& random);
+
+/// Runs only validators that were offline or have old or empty disks, often with old disks on all holders too. Finality
+/// may halt. Then the other nodes and the holders' newest disks return, and governance ends a halt.
+void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random);
+
+}  // namespace proofledger
