@@ -178,21 +178,19 @@ Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta) {
   return hash_values(HashDomain("proofledger governance"), chain_id, delta);
 }
 
-Status verify_governance_signatures(const Hash& chain_id, const Membership& membership,
-                                    const MembershipChange& change) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_delta_epoch(membership, change.delta));
+Status verify_governance_claim(const Membership& membership, const Hash& claim,
+                               std::span<const GovernanceSignature> signatures) {
   if (membership.governance_keys.empty()) {
-    return make_error("governance_unauthorized", "the membership has no governance_keys, so it cannot change");
+    return make_error("governance_unauthorized", "the membership has no governance_keys, so nothing can be authorized");
   }
-  if (change.signatures.size() < membership.governance_threshold) {
-    return make_error("governance_unauthorized", "change has {} signatures, expected at least {}",
-                      change.signatures.size(), membership.governance_threshold);
+  if (signatures.size() < membership.governance_threshold) {
+    return make_error("governance_unauthorized", "there are {} signatures, expected at least {}", signatures.size(),
+                      membership.governance_threshold);
   }
-  const Hash claim = hash_governance_claim(chain_id, change.delta);
-  for (size_t offset = 0; offset < change.signatures.size(); ++offset) {
-    const auto& [key_index, signature] = change.signatures[offset];
+  for (size_t offset = 0; offset < signatures.size(); ++offset) {
+    const auto& [key_index, signature] = signatures[offset];
     if (key_index >= membership.governance_keys.size() ||
-        (offset != 0 && key_index <= change.signatures[offset - 1].key_index)) {
+        (offset != 0 && key_index <= signatures[offset - 1].key_index)) {
       return make_error("governance_unauthorized",
                         "signatures[{}].key_index is {}, expected strictly ascending indexes below {}", offset,
                         key_index, membership.governance_keys.size());
@@ -202,6 +200,12 @@ Status verify_governance_signatures(const Hash& chain_id, const Membership& memb
     }
   }
   return {};
+}
+
+Status verify_governance_signatures(const Hash& chain_id, const Membership& membership,
+                                    const MembershipChange& change) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_delta_epoch(membership, change.delta));
+  return verify_governance_claim(membership, hash_governance_claim(chain_id, change.delta), change.signatures);
 }
 
 }  // namespace proofledger

@@ -81,6 +81,10 @@ struct MembershipChange {
 /// Returns the message that governance keys sign. The delta names its epoch, so a signature applies at most once.
 Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta);
 
+/// Checks that at least the threshold of the governance keys signed `claim`, in strictly ascending order of key_index.
+Status verify_governance_claim(const Membership& membership, const Hash& claim,
+                               std::span<const GovernanceSignature> signatures);
+
 /// Checks that `change` is for the epoch of `membership`, and that at least its threshold of governance keys signed it.
 Status verify_governance_signatures(const Hash& chain_id, const Membership& membership, const MembershipChange& change);
 

@@ -9,14 +9,15 @@ EpochSwitch::EpochSwitch(Dependencies dependencies)
       tracker_({.runtime = dependencies_.runtime,
                 .store = dependencies_.store,
                 .role = dependencies_.role,
-                .identity_key = dependencies_.identity_key,
+                .identity_key = dependencies_.identity_key.get_public_key(),
                 .on_handovers =
                     [this](std::span<const Handover> handovers) {
                       add_handovers(handovers);
                       is_stopping_ = true;
                       replace_engine_when_idle();
                     },
-                .on_peer_epoch = [this](NodeId peer) { connect_to_engine(peer); }}) {
+                .on_peer_epoch = [this](NodeId peer) { connect_to_engine(peer); },
+                .on_halt_message = std::bind_front(&EpochSwitch::handle_halt_message, this)}) {
   for (Epoch epoch = 0; epoch < tracker_.get_chain()->membership.epoch;) {
     const std::vector<Handover> handovers = dependencies_.store.read_handovers(epoch, handover_batch_size_max);
     if (handovers.empty()) throw IoError(fmt::format("the stored hand-over of epoch {} is unreadable", epoch));
@@ -52,6 +53,7 @@ void EpochSwitch::start_engine() {
   const std::set<NodeId> previous_peers = std::exchange(dialled_peers_, {});
   engine_ = &dependencies_.create_engine(
       {*this, transport_, runtime.file_system, runtime.random, runtime.cpu_burner, runtime.logger}, epoch_start_);
+  recovery_.emplace(RecoveryExchange::Dependencies{runtime, epoch_start_.chain, dependencies_.identity_key, *engine_});
   for (const NodeId peer : previous_peers) {
     if (!dialled_peers_.contains(peer)) runtime.transport.disconnect(peer);
   }
@@ -60,7 +62,16 @@ void EpochSwitch::start_engine() {
 
 void EpochSwitch::connect_to_engine(NodeId peer) {
   if (is_stopping_ || peer.role == NodeRole::prover || !tracker_.is_in_same_epoch(peer)) return;
-  if (engine_peers_.insert(peer).second) engine_->on_connected(peer);
+  if (!engine_peers_.insert(peer).second) return;
+  engine_->on_connected(peer);
+  recovery_->add_member(peer);
+}
+
+Status EpochSwitch::handle_halt_message(NodeId peer, const HaltMessage& message) {
+  connect_to_engine(peer);
+  const bool is_engine_peer = engine_peers_.contains(peer) && tracker_.is_in_same_epoch(peer);
+  if (is_stopping_ || (!is_engine_peer && peer.role != NodeRole::client)) return {};
+  return recovery_->handle_message(peer, message);
 }
 
 void EpochSwitch::on_connected(NodeId peer) {
@@ -72,6 +83,7 @@ void EpochSwitch::on_connected(NodeId peer) {
 void EpochSwitch::on_disconnected(NodeId peer) {
   tracker_.on_disconnected(peer);
   engine_peers_.erase(peer);
+  recovery_->remove_peer(peer);
   if (peer.role == NodeRole::producer || peer.role == NodeRole::validator) engine_->on_disconnected(peer);
 }
 

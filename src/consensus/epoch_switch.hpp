@@ -4,6 +4,7 @@
 #include <set>
 
 #include "consensus/consensus_context.hpp"
+#include "consensus/recovery_exchange.hpp"
 #include "membership/epoch_tracker.hpp"
 
 namespace proofledger {
@@ -19,9 +20,9 @@ class EpochSwitch final : public Node, private Scheduler {
     Runtime runtime;
     HandoverStore& store;
     NodeRole role;
-    PublicKey identity_key;
+    const SigningKey& identity_key;
     /// Creates the engine of an epoch, and destroys the previous one.
-    std::function<Node&(const Runtime&, const EpochStart&)> create_engine;
+    std::function<ConsensusEngine&(const Runtime&, const EpochStart&)> create_engine;
   };
 
   /// Reads the store, with blocking I/O. The owner then calls start_engine() once.
@@ -74,13 +75,16 @@ class EpochSwitch final : public Node, private Scheduler {
   void add_handovers(std::span<const Handover> handovers);
   void replace_engine_when_idle();
   void connect_to_engine(NodeId peer);
+  Status handle_halt_message(NodeId peer, const HaltMessage& message);
 
   Dependencies dependencies_;
   /// Of the latest epoch, which the engine may not run yet.
   EpochStart epoch_start_;
   EpochTracker tracker_;
   EngineTransport transport_{*this};
-  Node* engine_ = nullptr;
+  ConsensusEngine* engine_ = nullptr;
+  /// Replaced together with the engine.
+  std::optional<RecoveryExchange> recovery_;
   /// The engine waits for its replacement.
   bool is_stopping_ = false;
   /// Rises with each engine, which cancels the timers of the previous one.

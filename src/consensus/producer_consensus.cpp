@@ -14,7 +14,7 @@ class EngineSequence final : public ProducerConsensus {
         epochs_({.runtime = dependencies_.runtime,
                  .store = dependencies_.handover_store,
                  .role = NodeRole::producer,
-                 .identity_key = dependencies_.identity_key.get_public_key(),
+                 .identity_key = dependencies_.identity_key,
                  .create_engine = std::bind_front(&EngineSequence::create_engine, this)}) {
     epochs_.start_engine();
   }
@@ -44,7 +44,7 @@ class EngineSequence final : public ProducerConsensus {
   }
 
  private:
-  Node& create_engine(const Runtime& runtime, const EpochStart& epoch) {
+  ConsensusEngine& create_engine(const Runtime& runtime, const EpochStart& epoch) {
     const auto on_finalized = [this] {
       epochs_.get_tracker().note_progress();
       submit_handover();

@@ -45,6 +45,8 @@ class ConsensusHost {
   virtual std::optional<ChainExtension> find_extension(const BlockReference& parent) = 0;
   /// Returns true if there are such blocks. It tells a stalled leader from slow proving.
   virtual bool has_extension(const BlockReference& parent) const = 0;
+  /// Returns the height up to which this holder has the data of every block that it needs to continue.
+  virtual Height get_durable_height() const = 0;
 };
 
 class ProducerConsensus : public TransportHandler {

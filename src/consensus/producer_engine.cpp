@@ -14,6 +14,7 @@ constexpr Duration status_interval = 100ms;
 constexpr Duration voter_report_interval = 1s;
 
 constexpr int view_bit_count = 40;
+static_assert(view_floor_max < View{1} << view_bit_count);
 
 class EpochEngine final : public ProducerEngine, private FollowerListener {
  public:
@@ -74,6 +75,16 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void start_draining() override {
     pacemaker_.start_draining();
     next_status_time_ = TimePoint::min();
+    schedule_update(0ms);
+  }
+
+  ConsensusState get_consensus_state() const override {
+    return {.highest_certificate = follower_.get_highest_certificate(), .durable_height = host_.get_durable_height()};
+  }
+
+  void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {
+    view_floor_ = recovery.view_floor;
+    follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }
 
@@ -228,7 +239,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void update_view() {
     pacemaker_.raise_refused_view(follower_.get_refused_view());
     const Rank highest_rank = follower_.get_highest_certificate().vote.rank;
-    const View certified_view = std::max(follower_.get_certified_view(), highest_rank.view);
+    const View certified_view = std::max({follower_.get_certified_view(), highest_rank.view, view_floor_});
     pacemaker_.raise_view(certified_view, {});
     if (certified_view < entered_view_ && highest_rank > entry_rank_) pacemaker_.return_to_view(certified_view);
     // Each Join raises the view once, so that an abandoned one does not undo the return.
@@ -330,6 +341,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   /// The state in each producer's latest status.
   std::vector<SyncState> peer_states_;
 
+  /// Of a halt recovery. Nobody leads that view, so the next one is requested at once.
+  View view_floor_ = 0;
   View entered_view_ = 0;
   /// Rank of the highest certificate when entered_view_ was entered.
   Rank entry_rank_;

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "consensus/consensus_context.hpp"
+#include "consensus/consensus_engine.hpp"
 #include "consensus/producer_consensus.hpp"
 
 namespace proofledger {
 
 /// A producer's part in the consensus of one epoch. ProducerConsensus describes the methods.
-class ProducerEngine : public Node {
+class ProducerEngine : public ConsensusEngine {
  public:
   struct Dependencies {
     /// That of an EpochSwitch. It replaces `producer.runtime`.

@@ -84,6 +84,16 @@ bool VotingRules::rejoin_by_finality(const RestartChallenge& challenge, const Qu
   return true;
 }
 
+// The view floor keeps every forgotten promise not to vote below a view, and the lock stands in for the forgotten one.
+bool VotingRules::rejoin_by_recovery(View view_floor, const QuorumCertificate& lock) {
+  if (!is_abstaining_ || is_epoch_left_) return false;
+  raise_view(view_floor);
+  raise_lock(lock);
+  has_record_ = true;
+  is_abstaining_ = false;
+  return true;
+}
+
 void VotingRules::replace_pruned_vote(const QuorumCertificate& finality_certificate) {
   const Rank& rank = record_.last_vote_rank;
   if (is_abstaining_ || finality_certificate.vote.rank <= Rank{rank.view, rank.round + pipeline_depth}) return;

@@ -51,10 +51,14 @@ class VotingRules {
   bool rejoin_by_finality(const RestartChallenge& challenge, const QuorumCertificate& finality_certificate);
   /// Restart rule (b), for the Join of a verified view certificate. Returns true if it ended the abstention.
   bool rejoin_by_view_certificate(const RestartChallenge& challenge, const Join& view_join);
+  /// For a process that a verified HaltRecovery names; `lock` is at least the recovery's. Returns true if it ended the
+  /// abstention, and the record changed.
+  bool rejoin_by_recovery(View view_floor, const QuorumCertificate& lock);
   /// For a validator that has pruned the tip of its last vote, and so cannot show that a new tip extends it. As in
   /// restart rule (a), a verified finality certificate more than K rounds above that vote replaces it.
   void replace_pruned_vote(const QuorumCertificate& finality_certificate);
 
+  bool has_record() const { return has_record_; }
   bool is_abstaining() const { return is_abstaining_; }
   const VotingRecord& get_record() const { return record_; }
 

@@ -10,6 +10,9 @@ constexpr Duration tick_interval = 500ms;
 constexpr Duration slot_grace_duration = 1s;
 /// The tag and the count of a batch.
 constexpr size_t batch_overhead_size = 16;
+/// A process id for each validator, and ample room for a certificate and the signatures.
+constexpr size_t halt_message_size_max = member_count_max * sizeof(Hash) + (size_t{16} << 10);
+constexpr size_t halt_message_tag = boost::mp11::mp_find<MembershipMessage, HaltMessage>::value;
 
 SharedBytes encode_batch(std::vector<Handover> handovers) {
   return encode_shared(MembershipMessage(HandoverBatch{std::move(handovers)}));
@@ -49,12 +52,16 @@ void EpochTracker::on_disconnected(NodeId peer) {
 }
 
 Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
-  if (message.size() > handover_batch_size_max + batch_overhead_size) {
+  const bool is_halt_message = !message.empty() && message.front() == halt_message_tag;
+  if (message.size() > (is_halt_message ? halt_message_size_max : handover_batch_size_max + batch_overhead_size)) {
     return make_error("message_too_large", "membership message has {} bytes", message.size());
   }
   auto decoded = decode<MembershipMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (const auto* status = std::get_if<EpochStatus>(&*decoded)) return handle_status(peer, *status);
+  if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
+    return dependencies_.on_halt_message ? dependencies_.on_halt_message(peer, *recovery) : Status();
+  }
   if (peer.role == NodeRole::client) return make_error("message_not_allowed", "a client may not send hand-overs");
   if (!peers_[peer].is_ignored) queue_batch(peer, std::move(std::get<HandoverBatch>(*decoded).handovers));
   return {};

@@ -25,6 +25,8 @@ class EpochTracker final : public TransportHandler {
     std::function<void(std::span<const Handover>)> on_handovers;
     /// Optional. Called when `peer` has sent a status.
     std::function<void(NodeId peer)> on_peer_epoch;
+    /// Optional.
+    std::function<Status(NodeId peer, const HaltMessage&)> on_halt_message;
   };
 
   explicit EpochTracker(Dependencies dependencies);

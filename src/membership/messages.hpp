@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "chain/halt_recovery.hpp"
 #include "chain/handover.hpp"
 
 namespace proofledger {
@@ -19,7 +20,18 @@ struct HandoverBatch {
   std::vector<Handover> handovers;
 };
 
-using MembershipMessage = std::variant<EpochStatus, HandoverBatch>;
+/// The view floor of the sender's recovery, or 0. A member that has a lower one answers with its own announcement, and
+/// one that has a higher one with that recovery.
+struct RecoveryAnnouncement {
+  View view_floor = 0;
+};
+
+using HaltMessage = std::variant<SignedSurvey, SignedReport, RecoveryAnnouncement, SignedRecovery>;
+using MembershipMessage = std::variant<EpochStatus, HandoverBatch, HaltMessage>;
+
+inline SharedBytes encode_halt_message(HaltMessage message) {
+  return encode_shared(MembershipMessage(std::move(message)));
+}
 
 /// Of the hand-overs in one batch. Any single hand-over fits.
 inline constexpr size_t handover_batch_size_max = 2 * membership_delta_size_max;

@@ -107,6 +107,8 @@ const std::vector<CatalogEntry> catalog{
     {"ingress_send_backlog_bytes", "Responses that clients have not read"},
     {"ingress_slow_clients_disconnected_total", "Clients disconnected for not reading"},
     {"abstaining", "1 while the validator may not vote after its start"},
+    {"has_voting_record", "0 while the validator has no voting record that it may rely on."},
+    {"validator_stake", "Stake of this validator."},
     {"votes_total", "Votes signed"},
     {"joins_total", "View changes signed"},
     {"upstream_count", "Relays and producers that the validator follows", "upstreams"},

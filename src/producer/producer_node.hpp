@@ -44,6 +44,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
   std::optional<ChainExtension> find_extension(const BlockReference& parent) override;
+  Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
   bool is_ready() const override;

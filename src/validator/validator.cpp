@@ -48,7 +48,7 @@ struct ValidatorStores {
 };
 
 /// A validator during one epoch.
-class ValidatorEngine final : public Node, private FollowerListener {
+class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
  public:
   ValidatorEngine(const Runtime& runtime, const EpochStart& epoch, const ValidatorOptions& options,
                   const ValidatorStores& stores, Callback on_finalized)
@@ -92,6 +92,13 @@ class ValidatorEngine final : public Node, private FollowerListener {
       rejection_total += count;
     }
     return status;
+  }
+
+  ConsensusState get_consensus_state() const override { return voter_.get_consensus_state(); }
+
+  void apply_recovery(const HaltRecovery& recovery, bool is_named) override {
+    follower_.restore_state(recovery.view_floor, recovery.lock);
+    if (is_named) voter_.apply_recovery(recovery);
   }
 
   void on_connected(NodeId peer) override {
@@ -270,7 +277,7 @@ class ValidatorNode final : public Validator {
         epochs_({.runtime = runtime,
                  .store = *stores_.handovers,
                  .role = NodeRole::validator,
-                 .identity_key = SigningKey(options_.key_seed).get_public_key(),
+                 .identity_key = identity_key_,
                  .create_engine = std::bind_front(&ValidatorNode::create_engine, this)}) {
     epochs_.start_engine();
   }
@@ -285,7 +292,7 @@ class ValidatorNode final : public Validator {
   const HeaderStore& get_header_store() const override { return *stores_.headers; }
 
  private:
-  Node& create_engine(const Runtime& runtime, const EpochStart& epoch) {
+  ConsensusEngine& create_engine(const Runtime& runtime, const EpochStart& epoch) {
     auto engine = std::make_unique<ValidatorEngine>(runtime, epoch, options_, stores_,
                                                     [this] { epochs_.get_tracker().note_progress(); });
     if (engine_) engine->inherit_state(*engine_);
@@ -294,6 +301,7 @@ class ValidatorNode final : public Validator {
   }
 
   const ValidatorOptions options_;
+  const SigningKey identity_key_{options_.key_seed};
   const ValidatorStores stores_;
   EpochSwitch epochs_;
   std::unique_ptr<ValidatorEngine> engine_;

@@ -53,6 +53,13 @@ void Voter::apply_restart_rules() {
   }
 }
 
+void Voter::apply_recovery(const HaltRecovery& recovery) {
+  // This node may know a higher certificate than the recovery's.
+  if (!rules_.rejoin_by_recovery(recovery.view_floor, dependencies_.follower.get_highest_certificate())) return;
+  dependencies_.context.runtime.logger.warn("voting above view {}, as a recovery authorizes", recovery.view_floor);
+  write_and_sign(std::nullopt);
+}
+
 void Voter::consider_proposals() {
   const Follower& follower = dependencies_.follower;
   if (rules_.is_abstaining()) return;
@@ -189,9 +196,20 @@ void Voter::handle_tallies(const std::vector<Tally>& tallies) {
   }
 }
 
+ConsensusState Voter::get_consensus_state() const {
+  return {.highest_certificate = dependencies_.follower.get_highest_certificate(),
+          .has_record = rules_.has_record(),
+          .is_abstaining = rules_.is_abstaining(),
+          .view = rules_.get_record().view,
+          .last_vote_view = rules_.get_record().last_vote_rank.view};
+}
+
 void Voter::add_status(NodeStatus& status) const {
   status.numbers["view"] = std::max(rules_.get_record().view, dependencies_.follower.get_certified_view());
   status.numbers["abstaining"] = rules_.is_abstaining() ? 1 : 0;
+  status.numbers["has_voting_record"] = rules_.has_record() ? 1 : 0;
+  const ConsensusContext& context = dependencies_.context;
+  status.numbers["validator_stake"] = context.chain.membership.validators[context.self.index].stake;
   status.numbers["votes_total"] = vote_count_;
   status.numbers["joins_total"] = join_count_;
   status.numbers["last_vote_height"] = rules_.get_record().last_vote_tip.height;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/halt_recovery.hpp"
 #include "consensus/follower.hpp"
 #include "overlay/upstream_selector.hpp"
 
@@ -24,6 +25,10 @@ class Voter {
   void handle_tallies(const std::vector<Tally>& tallies);
   void resend_signatures(NodeId peer) const;
 
+  /// `recovery` names this process, and the follower has adopted its lock.
+  void apply_recovery(const HaltRecovery& recovery);
+
+  ConsensusState get_consensus_state() const;
   void add_status(NodeStatus& status) const;
 
  private:

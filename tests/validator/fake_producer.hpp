@@ -62,6 +62,7 @@ class FakeProducer final : public Node, private ConsensusHost {
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
   std::optional<ChainExtension> find_extension(const BlockReference& parent) override;
+  Height get_durable_height() const override { return final_height_; }
   bool has_extension(const BlockReference& parent) const override { return build_extension(parent).has_value(); }
   std::optional<ChainExtension> build_extension(const BlockReference& parent) const;
 

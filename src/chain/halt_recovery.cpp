@@ -1,0 +1,85 @@
+#include "chain/halt_recovery.hpp"
+
+#include <algorithm>
+
+#include "base/hex.hpp"
+
+namespace proofledger {
+namespace {
+
+Hash hash_survey(const ChainContext& chain, const Survey& survey) {
+  return hash_values(HashDomain("proofledger survey"), chain.chain_id, survey);
+}
+
+Hash hash_report(const ChainContext& chain, const StateReport& report) {
+  return hash_values(HashDomain("proofledger state report"), chain.chain_id, chain.membership.epoch, report);
+}
+
+}  // namespace
+
+Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {
+  return hash_values(HashDomain("proofledger halt recovery"), chain_id, recovery);
+}
+
+Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery) {
+  const auto& [view_floor, lock, process_ids] = recovery;
+  if (view_floor <= lock.vote.rank.view || view_floor > view_floor_max) {
+    return make_error("recovery_invalid", "view_floor is {}, expected above the lock's view {} and at most {}",
+                      view_floor, lock.vote.rank.view, view_floor_max);
+  }
+  if (process_ids.size() > chain.membership.validators.size() ||
+      std::ranges::adjacent_find(process_ids, std::greater_equal()) != process_ids.end()) {
+    return make_error("recovery_invalid", "process_ids has {} entries, expected at most {} in strictly ascending order",
+                      process_ids.size(), chain.membership.validators.size());
+  }
+  return verify_quorum_certificate(chain, lock);
+}
+
+Status verify_signed_recovery(const ChainContext& chain, const SignedRecovery& signed_recovery) {
+  const auto& [recovery, signatures] = signed_recovery;
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_governance_claim(chain.membership, hash_halt_recovery(chain.chain_id, recovery), signatures));
+  return validate_halt_recovery(chain, recovery);
+}
+
+SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce) {
+  const Survey survey{chain.membership.epoch, key.get_public_key(), sequence, nonce};
+  return {survey, key.sign(hash_survey(chain, survey).bytes)};
+}
+
+Status check_survey_signer(const ChainContext& chain, const PublicKey& signer) {
+  const std::optional<NodeId> member = chain.find_member(signer);
+  const bool is_holder = member && member->role == NodeRole::producer;
+  if (!is_holder && std::ranges::count(chain.membership.governance_keys, signer) == 0) {
+    return make_error("survey_unauthorized", "public key {} is neither a governance key nor a holder's key of epoch {}",
+                      format_hex(signer), chain.membership.epoch);
+  }
+  return {};
+}
+
+Status verify_survey(const ChainContext& chain, const SignedSurvey& signed_survey) {
+  const auto& [survey, signature] = signed_survey;
+  PROOFLEDGER_RETURN_IF_ERROR(check_survey_signer(chain, survey.signer));
+  if (!verify_signature(survey.signer, hash_survey(chain, survey).bytes, signature)) {
+    return make_error("survey_unauthorized", "the signature of key {} does not verify", format_hex(survey.signer));
+  }
+  return {};
+}
+
+SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_key, StateReport report) {
+  const Signature signature = identity_key.sign(hash_report(chain, report).bytes);
+  return {std::move(report), signature};
+}
+
+Status verify_report(const ChainContext& chain, const SignedReport& signed_report) {
+  const auto& [report, signature] = signed_report;
+  const size_t bitmap_size = report.state.highest_certificate.aggregate.signers.bits.size();
+  if (report.node.role == NodeRole::prover || !chain.is_member(report.node) || bitmap_size > member_count_max / 8 ||
+      !verify_signature(chain.get_identity_key(report.node), hash_report(chain, report).bytes, signature)) {
+    return make_error("report_invalid", "the report of {} is oversized, or not signed by that holder or validator",
+                      format_node_id(report.node));
+  }
+  return {};
+}
+
+}  // namespace proofledger

@@ -1,0 +1,89 @@
+#pragma once
+
+// The way out of a halt in which too many validators abstain: governance replaces the voting records that they have
+// lost. docs/halt-recovery.md has the procedure and its assumptions.
+//
+// A recovery names processes, not validators. A process without a record signs nothing, so all that it has forgotten
+// precedes its start, and an upper bound on that stays true however late it arrives. Any later process has another id.
+
+#include "chain/certificate.hpp"
+#include "chain/membership_delta.hpp"
+
+namespace proofledger {
+
+/// Leaves room for later views below 2^40.
+inline constexpr View view_floor_max = 1'000'000'000'000;
+
+struct HaltRecovery {
+  /// Above every view in which an earlier process of a named validator has signed. The chain resumes above it.
+  View view_floor = 0;
+  /// The highest quorum certificate that was found. It has the recovery's epoch.
+  QuorumCertificate lock;
+  /// In strictly ascending order.
+  std::vector<Hash> process_ids;
+};
+
+struct SignedRecovery {
+  HaltRecovery recovery;
+  /// Over hash_halt_recovery(), in strictly ascending order of key_index.
+  std::vector<GovernanceSignature> signatures;
+};
+
+Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery);
+/// Checks the lock, the view floor and the order of the process ids.
+Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery);
+/// Also checks that the threshold of the epoch's governance keys signed.
+Status verify_signed_recovery(const ChainContext& chain, const SignedRecovery& signed_recovery);
+
+/// Asks every holder and validator for a StateReport.
+struct Survey {
+  Epoch epoch = 0;
+  /// A governance key or a holder's identity key.
+  PublicKey signer;
+  /// A survey replaces those of its signer with a lower sequence.
+  uint64_t sequence = 0;
+  /// The reports sign it, which proves that they are newer than whatever it is the hash of.
+  Hash nonce;
+};
+
+struct SignedSurvey {
+  Survey survey;
+  Signature signature;
+};
+
+SignedSurvey sign_survey(const ChainContext& chain, const SigningKey& key, uint64_t sequence, const Hash& nonce);
+Status check_survey_signer(const ChainContext& chain, const PublicKey& signer);
+Status verify_survey(const ChainContext& chain, const SignedSurvey& signed_survey);
+
+/// What a node knows of its epoch's consensus.
+struct ConsensusState {
+  /// For a validator, at least its lock.
+  QuorumCertificate highest_certificate;
+  /// A holder has all block data up to this height.
+  Height durable_height = 0;
+  // The other fields describe a validator.
+  bool has_record = false;
+  bool is_abstaining = false;
+  View view = 0;
+  View last_vote_view = 0;
+};
+
+struct StateReport {
+  Hash survey_nonce;
+  NodeId node;
+  /// Random for each process.
+  Hash process_id;
+  ConsensusState state;
+};
+
+struct SignedReport {
+  StateReport report;
+  /// By the node's identity key.
+  Signature signature;
+};
+
+SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_key, StateReport report);
+/// Checks the signature, but not the reported certificate.
+Status verify_report(const ChainContext& chain, const SignedReport& signed_report);
+
+}  // namespace proofledger

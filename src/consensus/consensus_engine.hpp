@@ -1,0 +1,16 @@
+#pragma once
+
+#include "chain/halt_recovery.hpp"
+#include "runtime/node.hpp"
+
+namespace proofledger {
+
+/// A producer's or a validator's part in the consensus of one epoch.
+class ConsensusEngine : public Node {
+ public:
+  virtual ConsensusState get_consensus_state() const = 0;
+  /// `recovery` is verified, and for this epoch. `is_named` says that its process_ids has this process.
+  virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
+};
+
+}  // namespace proofledger
