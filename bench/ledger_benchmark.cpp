@@ -155,10 +155,8 @@ void measure_pipeline(benchmark::State& state) {
 
     const AccountId account_id = ledger.traffic.draw_account();
     AccountProof proof;
-    measure_phase(state, "account_proof_us", 1e-6, [&] {
-      proof =
-          ledger.committer->prove_finalized_account(account_id, *ledger.executor->find_finalized_account(account_id));
-    });
+    measure_phase(state, "account_proof_us", 1e-6,
+                  [&] { proof = ledger.committer->prove_finalized_account(account_id, /*first_nonce=*/0); });
     PROOFLEDGER_ASSERT(verify_account_proof(proof, state_roots[finalized_height]), "account {} has no valid proof",
                        account_id);
   }

@@ -170,6 +170,10 @@ paths:
         The proof also shows non-payment: a nonce that is unused at or above a transaction's expiry height.
       parameters:
         - {$ref: "#/components/parameters/AccountId"}
+        - name: first_nonce
+          in: query
+          description: The proof omits neither this nonce nor the next 1,024 used ranges. The default is 0.
+          schema: {$ref: "#/components/schemas/Uint64"}
       responses:
         "200":
           description: Both states, each with its height, and the proof of the final one.
@@ -479,6 +483,16 @@ components:
         - {$ref: "#/components/schemas/RotateKey"}
         - {$ref: "#/components/schemas/CancelNonces"}
         - {$ref: "#/components/schemas/ChangeMembership"}
+        - {$ref: "#/components/schemas/SaltAccounts"}
+    SaltAccounts:
+      description: Changes the salts of up to 32 accounts. It requires a token for all accounts.
+      type: object
+      required: [kind, first_account, last_account]
+      additionalProperties: false
+      properties:
+        kind: {const: salt_accounts}
+        first_account: {$ref: "#/components/schemas/Uint32"}
+        last_account: {$ref: "#/components/schemas/Uint32"}
     Transfer:
       description: The amount is in minor units.
       type: object
@@ -824,6 +838,12 @@ components:
         is_registrar: {type: boolean}
         next_nonce: {$ref: "#/components/schemas/Uint64"}
         used_nonces: {type: array, items: {$ref: "#/components/schemas/NonceRange"}}
+        omitted_nonces:
+          description: Nonces that may or may not be used. Ask for them with `first_nonce`.
+          type: array
+          items: {$ref: "#/components/schemas/NonceRange"}
+        salt: {$ref: "#/components/schemas/Uint64"}
+        nonce_tree: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
     NonceRange:
       type: object
       required: [first, last]

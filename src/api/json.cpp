@@ -1,5 +1,7 @@
 #include "api/json.hpp"
 
+#include <fmt/format.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "api/batch_json.hpp"
@@ -14,6 +16,7 @@ BOOST_DESCRIBE_STRUCT(OpenAccount, (), (owner_key, currency))
 BOOST_DESCRIBE_STRUCT(RotateKey, (), (new_key))
 BOOST_DESCRIBE_STRUCT(CancelNonces, (), (last_nonce))
 BOOST_DESCRIBE_STRUCT(ChangeMembership, (), (change))
+BOOST_DESCRIBE_STRUCT(SaltAccounts, (), (first_account, last_account))
 BOOST_DESCRIBE_STRUCT(Transaction, (), (sender, nonce, expiry_height, operation, public_key, signature))
 
 BOOST_DESCRIBE_STRUCT(BlockHeader, (),
@@ -33,9 +36,51 @@ BOOST_DESCRIBE_STRUCT(OutcomeProof, (), (indexes, records, siblings, finality))
 BOOST_DESCRIBE_STRUCT(Receipt, (), (transaction, proof))
 
 BOOST_DESCRIBE_STRUCT(NonceRange, (), (first, last))
-BOOST_DESCRIBE_STRUCT(Account, (), (key, balance, currency, is_registrar, next_nonce, used_nonces))
 BOOST_DESCRIBE_STRUCT(AccountProof, (), (account_id, account, account_count, siblings))
 BOOST_DESCRIBE_STRUCT(AccountProofAnswer, (), (proof, finality))
+
+/// An Account whose unset fields are absent, as in the proofs of version 1.
+struct AccountJson {
+  PublicKey key;
+  Amount balance = 0;
+  CurrencyCode currency{};
+  bool is_registrar = false;
+  Nonce next_nonce = 0;
+  std::vector<NonceRange> used_nonces;
+  std::optional<uint64_t> salt;
+  std::optional<std::vector<NonceRange>> omitted_nonces;
+  std::optional<Bytes> nonce_tree;
+};
+BOOST_DESCRIBE_STRUCT(AccountJson, (),
+                      (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree))
+
+template <>
+struct JsonCodec<Account> {
+  template <typename Value>
+  static std::optional<Value> omit_if_unset(const Value& value) {
+    return value == Value() ? std::nullopt : std::optional(value);
+  }
+
+  static json::value write(const Account& account) {
+    return write_json(AccountJson{account.key, account.balance, account.currency, account.is_registrar,
+                                  account.next_nonce, account.used_nonces, omit_if_unset(account.salt),
+                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree)});
+  }
+
+  static Status read(const json::value& value, const std::string& path, Account& account) {
+    return read_json<AccountJson>(value, path).map([&](const AccountJson& fields) {
+      account = {fields.key,
+                 fields.balance,
+                 fields.currency,
+                 fields.is_registrar,
+                 fields.next_nonce,
+                 fields.used_nonces,
+                 fields.salt.value_or(0),
+                 fields.omitted_nonces.value_or(std::vector<NonceRange>()),
+                 fields.nonce_tree.value_or(Bytes())};
+    });
+  }
+};
 
 template <>
 struct JsonCodec<Outcome> {
@@ -71,7 +116,7 @@ struct JsonCodec<std::shared_ptr<const MembershipChange>> {
 template <>
 struct JsonCodec<Operation> {
   static constexpr std::array<std::string_view, std::variant_size_v<Operation>> kinds{
-      "transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership"};
+      "transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership", "salt_accounts"};
 
   static json::value write(const Operation& operation) {
     json::value value = std::visit([](const auto& alternative) { return write_json(alternative); }, operation);
@@ -86,8 +131,7 @@ struct JsonCodec<Operation> {
     fields.get_object().erase("kind");
     const auto* name = kind.is_string() ? std::ranges::find(kinds, std::string_view(kind.get_string())) : kinds.end();
     if (name == kinds.end()) {
-      return make_json_error(path + ".kind", kind,
-                             "transfer, open_account, rotate_key, cancel_nonces or change_membership");
+      return make_json_error(path + ".kind", kind, fmt::format("one of {}", fmt::join(kinds, ", ")));
     }
     return boost::mp11::mp_with_index<kinds.size()>(name - kinds.begin(), [&](auto index) {
       return JsonCodec<std::variant_alternative_t<index, Operation>>::read(fields, path, operation.emplace<index>());

@@ -53,6 +53,8 @@ struct AccountsQuery {
 
 struct AccountProofQuery {
   AccountId account_id = 0;
+  /// The proof does not omit this nonce, nor the next nonce_range_count_max used ranges.
+  Nonce first_nonce = 0;
 };
 
 /// Reads final headers from `first_height` on, up to some certificate.

@@ -75,17 +75,18 @@ std::vector<TransactionStatus> classify_transactions(std::span<const StatusReque
 
 Result<std::vector<TransactionStatus>> verify_statuses(
     std::span<const StatusRequest> requests, const BulkLookupAnswer& answer,
-    const std::function<Result<AccountProofAnswer>(AccountId)>& prove_account) {
+    const std::function<Result<AccountProofAnswer>(const AccountProofQuery&)>& prove_account) {
   std::vector<TransactionStatus> statuses = classify_transactions(requests, answer);
   std::map<AccountId, Result<AccountProofAnswer>> proofs;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (statuses[index].state != TransactionState::expired) continue;
     const auto& [sender, nonce] = requests[index].key;
-    if (!proofs.contains(sender)) proofs.emplace(sender, prove_account(sender));
-    const Result<AccountProofAnswer>& proof = proofs.at(sender);
+    const auto [entry, is_new] = proofs.try_emplace(sender);
+    Result<AccountProofAnswer>& proof = entry->second;
+    if (is_new || (proof && proof->proof.account.is_nonce_omitted(nonce))) proof = prove_account({sender, nonce});
     if (!proof && proof.error().code != "unknown_account") return tl::unexpected(proof.error());
     if (proof && proof->finality.headers.front().height >= requests[index].expiry_height &&
-        !proof->proof.account.is_nonce_used(nonce)) {
+        proof->proof.account.is_nonce_unused(nonce)) {
       statuses[index].finalized_height = proof->finality.headers.front().height;
     } else {
       statuses[index].state = TransactionState::unknown;

@@ -65,6 +65,6 @@ std::vector<TransactionStatus> classify_transactions(std::span<const StatusReque
 /// `unknown` otherwise.
 Result<std::vector<TransactionStatus>> verify_statuses(
     std::span<const StatusRequest> requests, const BulkLookupAnswer& answer,
-    const std::function<Result<AccountProofAnswer>(AccountId)>& prove_account);
+    const std::function<Result<AccountProofAnswer>(const AccountProofQuery&)>& prove_account);
 
 }  // namespace proofledger

@@ -53,7 +53,8 @@ std::string format_time(uint64_t time_ms) {
 }
 
 StatementRow format_entry(const StatementEntry& statement_entry, const WalletSession& session) {
-  constexpr std::array kind_names{"transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership"};
+  constexpr std::array kind_names{"transfer",      "open_account",      "rotate_key",
+                                  "cancel_nonces", "change_membership", "salt_accounts"};
   const OutcomeEntry& entry = statement_entry.entry;
   const OutcomeRecord& record = entry.record;
   const bool is_sender = record.sender == session.wallet.get_id();

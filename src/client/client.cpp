@@ -157,11 +157,16 @@ Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const St
     }
   }
   return verify_statuses(requests, lookup.get_answer(),
-                         [&](AccountId sender) { return prove_account(sender, producer_index); });
+                         [&](const AccountProofQuery& query) { return prove_nonces(query, producer_index); });
 }
 
 Result<AccountProofAnswer> Client::prove_account(AccountId account_id, std::optional<uint32_t> producer_index) {
-  return state_->run_query<AccountProofAnswer>(AccountProofQuery{account_id}, producer_index);
+  return prove_nonces({account_id}, producer_index);
+}
+
+Result<AccountProofAnswer> Client::prove_nonces(const AccountProofQuery& query,
+                                                std::optional<uint32_t> producer_index) {
+  return state_->run_query<AccountProofAnswer>(query, producer_index);
 }
 
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {

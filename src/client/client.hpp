@@ -54,6 +54,8 @@ class Client {
                                                         std::optional<uint32_t> producer_index = {});
   /// Returns the account at the final height finality.headers.front().height, which may not be the latest.
   Result<AccountProofAnswer> prove_account(AccountId account_id, std::optional<uint32_t> producer_index = {});
+  /// The same, for nonces that prove_account() omits.
+  Result<AccountProofAnswer> prove_nonces(const AccountProofQuery& query, std::optional<uint32_t> producer_index = {});
   /// Returns one or more final headers, starting exactly at `first_height`.
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
 

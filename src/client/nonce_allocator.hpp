@@ -10,8 +10,8 @@ namespace proofledger {
 /// account return the same nonces: concurrent senders must share one, or handle SubmissionStatus::conflict.
 class NonceAllocator {
  public:
-  explicit NonceAllocator(const Account& account)
-      : next_nonce_(account.next_nonce), used_ranges_(account.used_nonces.rbegin(), account.used_nonces.rend()) {}
+  /// Skips account.omitted_nonces too.
+  explicit NonceAllocator(const Account& account);
 
   /// Returns nothing once all nonces up to nonce_max are used.
   std::optional<Nonce> allocate_nonce();

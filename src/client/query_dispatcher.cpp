@@ -58,6 +58,8 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
           },
           [&](const AccountProofQuery& account, const AccountProofAnswer& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(expect_subject(result.proof.account_id == account.account_id, "account id"));
+            PROOFLEDGER_RETURN_IF_ERROR(
+                expect_subject(!result.proof.account.is_nonce_omitted(account.first_nonce), "first nonce"));
             PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result.finality));
             return verify_account_proof(result.proof, result.finality.headers.front().state_root);
           },

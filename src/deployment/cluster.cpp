@@ -99,6 +99,7 @@ Result<Cluster> parse_description(const ClusterLayout& layout, const json::value
     cluster.hosts.emplace_back().visit_settings(make_member_reader(host));
   }
   cluster.has_topology = document.as_object().contains("has_topology");
+  cluster.has_salted_genesis = document.as_object().contains("has_salted_genesis");
   PROOFLEDGER_RETURN_IF_ERROR(validate_topology(cluster.hosts));
   cluster.nodes = plan_nodes(cluster.hosts, cluster.base_port);
   PROOFLEDGER_RETURN_IF_ERROR(read_node_changes(document.as_object(), cluster));
@@ -173,6 +174,7 @@ void save_cluster(const Cluster& cluster) {
     host.visit_settings(make_member_writer(hosts.emplace_back(json::object()).get_object()));
   }
   if (cluster.has_topology) document["has_topology"] = true;
+  if (cluster.has_salted_genesis) document["has_salted_genesis"] = true;
   write_node_changes(cluster, document);
   replace_text_file(cluster.layout.get_description_file(), json::serialize(document) + '\n', Durability::synced);
 }
@@ -186,6 +188,7 @@ Status restore_genesis_accounts(const Cluster& cluster, const ProgressReporter& 
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   return cluster.load_opening_balances().map([&](OpeningBalances balances) {
     balances.currency = (*chain)->genesis.currencies.front().code;
+    balances.has_salts = cluster.has_salted_genesis;
     write_genesis_accounts(path, *wallet_seed, balances, report_progress);
   });
 }

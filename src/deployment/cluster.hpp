@@ -22,6 +22,8 @@ struct Cluster {
   std::vector<HostPlan> hosts;
   /// False if the only host is the default one, because no topology file was given.
   bool has_topology = false;
+  /// False for a cluster that version 0.1 created.
+  bool has_salted_genesis = true;
   /// Those that follow from hosts and base_port, without the retired ones, and then the added ones.
   std::vector<NodePlan> nodes;
 

@@ -33,13 +33,19 @@ std::vector<Account> derive_chunk(const KeySeed& wallet_seed, const OpeningBalan
       accounts[first_index + offset] = {.key = keys[offset],
                                         .balance = balances.get_balance(wallet),
                                         .currency = balances.currency,
-                                        .is_registrar = wallet == 0};
+                                        .is_registrar = wallet == 0,
+                                        .salt = balances.has_salts ? derive_genesis_salt(wallet_seed, wallet) : 0};
     }
   });
   return accounts;
 }
 
 }  // namespace
+
+uint64_t derive_genesis_salt(const KeySeed& secret, AccountId account_id) {
+  const Hash hash = hash_values(HashDomain("proofledger genesis salt"), secret, account_id);
+  return Reader(hash.bytes).read<uint64_t>();
+}
 
 Amount OpeningBalances::get_balance(AccountId wallet) const {
   if (!listed_balances) return default_opening_balance;

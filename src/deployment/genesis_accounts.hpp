@@ -26,6 +26,7 @@ struct OpeningBalances {
   std::optional<std::vector<Amount>> listed_balances;
   /// Of every wallet.
   CurrencyCode currency = development_currency;
+  bool has_salts = true;
 
   Amount get_balance(AccountId wallet) const;
   Amount compute_supply() const;
@@ -37,6 +38,8 @@ struct OpeningBalances {
 /// the file needs. A repeated or unknown wallet, a malformed number and a supply above amount_max are errors that name
 /// the line.
 Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count);
+
+uint64_t derive_genesis_salt(const KeySeed& secret, AccountId account_id);
 
 using AccountConsumer = std::function<void(std::span<const Account>)>;
 

@@ -101,10 +101,10 @@ void Pipeline::compute_checkpoint(Height height, uint32_t transaction_index, std
       std::move(on_done));
 }
 
-void Pipeline::prove_finalized_account(AccountId account_id, const Account& account,
+void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
                                        std::function<void(AccountProof)> on_done) {
   run_job(
-      commit_queue_, [=, this] { return committer_->prove_finalized_account(account_id, account); },
+      commit_queue_, [=, this] { return committer_->prove_finalized_account(account_id, first_nonce); },
       std::move(on_done));
 }
 

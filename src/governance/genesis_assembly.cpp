@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
 #include "csv/csv_reader.hpp"
+#include "deployment/genesis_accounts.hpp"
 #include "files/directory_lock.hpp"
 #include "files/text_file.hpp"
 #include "history/snapshot.hpp"
@@ -119,12 +120,17 @@ Result<Hash> write_accounts(const GenesisParts& parts, const ChainContext& provi
   const uint32_t account_count = provisional_chain.genesis.account_count;
   const auto committer = Committer::create();
   const auto writer = SnapshotWriter::create(get_native_file_system(), path, {.account_count = account_count});
+  KeySeed salt_secret;
+  get_native_random_source().fill_bytes(salt_secret.bytes);
   Hash digest;
   PROOFLEDGER_RETURN_IF_ERROR(read_accounts(parts, [&](uint64_t first_wallet, std::span<const Account> accounts) {
     digest = extend_digest(digest, accounts);
     if (first_wallet + accounts.size() <= account_count) {
-      writer->append_accounts(accounts);
-      committer->append_accounts(accounts);
+      std::vector salted(accounts.begin(), accounts.end());
+      auto account_id = static_cast<AccountId>(first_wallet);
+      for (Account& account : salted) account.salt = derive_genesis_salt(salt_secret, account_id++);
+      writer->append_accounts(salted);
+      committer->append_accounts(salted);
     }
     return Status();
   }));

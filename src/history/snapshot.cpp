@@ -6,7 +6,7 @@
 namespace proofledger {
 namespace {
 
-constexpr FileIdentity snapshot_identity{.format = {{'P', 'L', 'S', 'N', 'A', 'P', 'S', 'H'}, 1}};
+constexpr FileIdentity snapshot_identity{.format = {{'P', 'L', 'S', 'N', 'A', 'P', 'S', 'H'}, 2}};
 constexpr std::string_view snapshot_extension = ".snapshot";
 constexpr std::string_view temporary_extension = ".tmp";
 
@@ -72,8 +72,9 @@ bool decode_snapshot_chunk(ByteSpan chunk, size_t count_max, std::vector<Account
   Reader reader(chunk);
   accounts.clear();
   while (reader.get_remaining_size() != 0 && accounts.size() < count_max) reader.read(accounts.emplace_back());
-  return reader.finish().has_value() && !accounts.empty() &&
-         std::ranges::all_of(accounts, [](const Account& account) { return validate_account(account).has_value(); });
+  return reader.finish().has_value() && !accounts.empty() && std::ranges::all_of(accounts, [](const Account& account) {
+           return validate_complete_account(account).has_value();
+         });
 }
 
 std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, const std::filesystem::path& path,
@@ -88,7 +89,7 @@ std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, 
 
 Result<SnapshotReader> SnapshotReader::open(FileSystem& file_system, const std::filesystem::path& path) {
   if (!file_system.exists(path)) return make_error("not_found", "snapshot {} does not exist", path.string());
-  auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity);
+  auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
   PROOFLEDGER_RETURN_IF_ERROR(log);
   const auto info = read_value<SnapshotInfo>(*log, RecordLog::first_record_offset);
   PROOFLEDGER_RETURN_IF_ERROR(info);
@@ -131,7 +132,7 @@ Result<SnapshotInfo> read_snapshot(FileSystem& file_system, const std::filesyste
 Status check_snapshot_space(const FileSystem& file_system, const std::filesystem::path& directory,
                             uint32_t account_count) {
   // The reserve holds the blocks that arrive while the snapshot is written.
-  const uint64_t snapshot_size = encode(Account{}).size() * account_count;
+  const uint64_t snapshot_size = encode(Account{.salt = 1}).size() * account_count;
   const uint64_t required_size = snapshot_size + snapshot_size / 2 + (uint64_t{16} << 20);
   if (const uint64_t available_size = file_system.get_available_size(directory); available_size < required_size) {
     return make_error("disk_space_low", "{} has {} bytes available, but a snapshot of {} accounts requires {}",

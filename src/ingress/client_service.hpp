@@ -28,8 +28,7 @@ class IngressHost {
   /// Its finalized height is that of the last ClientService::on_block_finalized().
   virtual const Executor& get_executor() const = 0;
   /// Proves an account against the state at the executor's finalized height at the time of the call.
-  virtual void prove_account(AccountId account_id, const Account& finalized_account,
-                             std::function<void(AccountProof)> on_done) = 0;
+  virtual void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) = 0;
   /// Reports that the stored copy of a final block is missing or corrupt.
   virtual void request_repair(const BlockKey& key) = 0;
 };

@@ -115,7 +115,7 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
   } else if (const auto* accounts = std::get_if<AccountsQuery>(&request.query)) {
     finish_query(ticket, read_accounts(*accounts));
   } else if (const auto* account = std::get_if<AccountProofQuery>(&request.query)) {
-    prove_account(ticket, account->account_id);
+    prove_account(ticket, *account);
   } else if (const auto* lookup = std::get_if<BulkLookupQuery>(&request.query)) {
     look_up_keys(ticket, *lookup);
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
@@ -136,8 +136,11 @@ Answer QueryServer::read_accounts(const AccountsQuery& query) const {
   answer.accounts.reserve(query.account_ids.size());
   size_t range_count = 0;
   for (const AccountId account_id : query.account_ids) {
-    const auto& account = answer.accounts.emplace_back(executor.find_executed_account(account_id));
-    if (account) range_count += account->used_nonces.size();
+    auto& account = answer.accounts.emplace_back(executor.find_executed_account(account_id));
+    if (!account) continue;
+    // Only a proof needs the salt.
+    account->salt = 0;
+    range_count += account->used_nonces.size();
     if (range_count > answer_nonce_range_count_max) {
       return QueryError{"answer_too_large",
                         fmt::format("the first {} accounts have {} nonce ranges, expected at most {}",
@@ -147,7 +150,18 @@ Answer QueryServer::read_accounts(const AccountsQuery& query) const {
   return answer;
 }
 
-void QueryServer::prove_account(const Ticket& ticket, AccountId account_id) {
+std::optional<QueryError> QueryServer::check_proof_privacy(NodeId client, AccountId account_id) const {
+  const Result<GrantPtr>& grant = sessions_.get_identity(client).grant;
+  if (grant && (*grant)->can_read_all()) return {};
+  const std::optional<AccountId> exposed_id = dependencies_.host.get_executor().find_exposed_account(account_id);
+  if (!exposed_id) return {};
+  return QueryError{"forbidden", fmt::format("the proof of account {} would expose account {}, which has no salt; the "
+                                             "operator must run `proofledger salt-accounts` once",
+                                             account_id, *exposed_id)};
+}
+
+void QueryServer::prove_account(const Ticket& ticket, const AccountProofQuery& query) {
+  const AccountId account_id = query.account_id;
   const Executor& executor = dependencies_.host.get_executor();
   const Height height = executor.get_finalized_height();
   const auto account = executor.find_finalized_account(account_id);
@@ -155,8 +169,10 @@ void QueryServer::prove_account(const Ticket& ticket, AccountId account_id) {
     finish_query(ticket, make_unknown_account_error(account_id, height));
   } else if (height == 0) {
     finish_query(ticket, make_retryable_error("not_ready", "the finalized height is 0, which has no certificate"));
+  } else if (auto error = check_proof_privacy(ticket.client, account_id)) {
+    finish_query(ticket, std::move(*error));
   } else {
-    dependencies_.host.prove_account(account_id, *account, [this, ticket, height](AccountProof proof) {
+    dependencies_.host.prove_account(account_id, query.first_nonce, [this, ticket, height](AccountProof proof) {
       finish_query(ticket, [this, height, proof = std::move(proof)]() mutable -> Answer {
         auto finality = dependencies_.header_store.read_finality_proof(height, 1);
         if (!finality) return make_read_error(height, finality.error());

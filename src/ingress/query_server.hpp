@@ -24,7 +24,9 @@ class QueryServer {
   std::optional<QueryError> find_obstacle(NodeId client) const;
   void start_query(NodeId client, const QueryRequest& request);
   Answer read_accounts(const AccountsQuery& query) const;
-  void prove_account(const Ticket& ticket, AccountId account_id);
+  /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
+  std::optional<QueryError> check_proof_privacy(NodeId client, AccountId account_id) const;
+  void prove_account(const Ticket& ticket, const AccountProofQuery& query);
   void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
   void start_statement(const Ticket& ticket, const StatementQuery& query);
   /// Runs `read`, which takes a HistoryReader and returns a Result, once the index has the blocks finalized so far.

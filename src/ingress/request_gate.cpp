@@ -47,7 +47,11 @@ void RequestGate::filter_transactions(NodeId client, std::vector<Transaction>& t
     return sessions_.send_refusals(client, std::exchange(transactions, {}), RefusalReason::unauthenticated);
   }
   const AccessGrant& grant = **identity;
-  const auto is_forbidden = [&](const Transaction& transaction) { return !grant.can_submit_for(transaction.sender); };
+  const auto is_forbidden = [&](const Transaction& transaction) {
+    // Whoever salts an account may be able to compute its salt.
+    return !grant.can_submit_for(transaction.sender) ||
+           (std::holds_alternative<SaltAccounts>(transaction.operation) && !grant.can_read_all());
+  };
   std::vector<Transaction> forbidden;
   std::ranges::copy_if(transactions, std::back_inserter(forbidden), is_forbidden);
   sessions_.send_refusals(client, forbidden, RefusalReason::forbidden);

@@ -1,19 +1,24 @@
 #include "ledger/account.hpp"
 
 #include "crypto/merkle.hpp"
-#include "ledger/nonce_set.hpp"
+#include "ledger/nonce_list.hpp"
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
+namespace {
 
-bool Account::is_nonce_used(Nonce nonce) const {
-  return is_any_nonce_used(next_nonce, used_nonces, {nonce, nonce});
+constexpr uint8_t registrar_flag = 1;
+constexpr uint8_t salt_flag = 2;
+constexpr uint8_t nonce_tree_flag = 4;
+
+uint8_t get_flags(const Account& account) {
+  const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
+  return static_cast<uint8_t>((account.is_registrar ? registrar_flag : 0) | (account.salt != 0 ? salt_flag : 0) |
+                              (has_tree_fields ? nonce_tree_flag : 0));
 }
 
-Status validate_account(const Account& account) {
-  if (account.balance > amount_max) {
-    return make_error("account_invalid", "balance {} exceeds the maximum {}", account.balance, amount_max);
-  }
+Status validate_nonce_list(const Account& account) {
+  if (!account.omitted_nonces.empty()) return make_error("account_invalid", "omitted_nonces requires a nonce_tree");
   if (account.used_nonces.size() > nonce_range_count_max) {
     return make_error("account_invalid", "{} used nonce ranges exceed the maximum {}", account.used_nonces.size(),
                       nonce_range_count_max);
@@ -29,8 +34,92 @@ Status validate_account(const Account& account) {
   return {};
 }
 
+Status validate_stored_account(const Account& account, bool may_omit_subtrees) {
+  if (account.balance > amount_max) {
+    return make_error("account_invalid", "balance {} exceeds the maximum {}", account.balance, amount_max);
+  }
+  if (account.nonce_tree.empty()) return validate_nonce_list(account);
+  if (account.next_nonce != 0 || !account.used_nonces.empty() || account.omitted_nonces != std::vector{all_nonces}) {
+    return make_error("account_invalid", "an account with a nonce_tree also lists nonces");
+  }
+  const Result<NonceTree> tree = NonceTree::decode_nodes(account.nonce_tree);
+  PROOFLEDGER_RETURN_IF_ERROR(tree);
+  if (may_omit_subtrees || tree->is_complete()) return {};
+  return make_error("account_invalid", "nonce_tree omits a subtree");
+}
+
+Status validate_proven_account(const Account& account) {
+  if (account.nonce_tree.empty()) return validate_account(account);
+  Account expected = account;
+  PROOFLEDGER_RETURN_IF_ERROR(list_tree_nonces(expected));
+  if (expected == account) return {};
+  return make_error("account_invalid", "next_nonce, used_nonces or omitted_nonces differs from nonce_tree");
+}
+
+}  // namespace
+
+bool Account::is_nonce_used(Nonce nonce) const {
+  return is_any_nonce_used(next_nonce, used_nonces, {nonce, nonce});
+}
+
+bool Account::is_nonce_omitted(Nonce nonce) const {
+  return is_any_nonce_used(0, omitted_nonces, {nonce, nonce});
+}
+
+void Account::encode_to(Writer& writer) const {
+  const uint8_t flags = get_flags(*this);
+  writer.write(key);
+  writer.write(balance);
+  writer.write(currency);
+  writer.write(flags);
+  writer.write(next_nonce);
+  writer.write(used_nonces);
+  if ((flags & salt_flag) != 0) writer.write(salt);
+  if ((flags & nonce_tree_flag) == 0) return;
+  writer.write(omitted_nonces);
+  writer.write(nonce_tree);
+}
+
+void Account::decode_from(Reader& reader) {
+  *this = {};
+  reader.read(key);
+  reader.read(balance);
+  reader.read(currency);
+  const auto flags = reader.read<uint8_t>();
+  is_registrar = (flags & registrar_flag) != 0;
+  reader.read(next_nonce);
+  reader.read(used_nonces);
+  if ((flags & salt_flag) != 0) reader.read(salt);
+  if ((flags & nonce_tree_flag) != 0) {
+    reader.read(omitted_nonces);
+    reader.read(nonce_tree);
+  }
+  if (flags != get_flags(*this)) reader.fail("the flags of an account do not match its fields");
+}
+
+Status validate_account(const Account& account) {
+  return validate_stored_account(account, true);
+}
+
+Status validate_complete_account(const Account& account) {
+  return validate_stored_account(account, false);
+}
+
+Status list_tree_nonces(Account& account) {
+  if (account.nonce_tree.empty()) return {};
+  const Result<NonceTree> tree = NonceTree::decode_nodes(account.nonce_tree);
+  PROOFLEDGER_RETURN_IF_ERROR(tree);
+  const std::optional<Nonce> next_nonce = tree->find_lowest_unused_nonce();
+  if (!next_nonce) return make_error("account_invalid", "nonce_tree omits the lowest unused nonce");
+  NonceTree::Listing listing = tree->list_ranges(*next_nonce, SIZE_MAX);
+  account.next_nonce = *next_nonce;
+  account.used_nonces = std::move(listing.used_ranges);
+  account.omitted_nonces = std::move(listing.omitted_ranges);
+  return {};
+}
+
 Status verify_account_proof(const AccountProof& proof, const Hash& state_root) {
-  PROOFLEDGER_RETURN_IF_ERROR(validate_account(proof.account));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_proven_account(proof.account));
   const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
   const std::optional<Hash> tree_root = compute_multiproof_root({.leaf_count = proof.account_count,
                                                                  .indexes = {&proof.account_id, 1},

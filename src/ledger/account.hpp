@@ -14,9 +14,11 @@ struct NonceRange {
   bool operator==(const NonceRange&) const = default;
 };
 
+inline constexpr NonceRange all_nonces{0, UINT64_MAX};
+/// An account with at most this many ranges is described without omitted_nonces. Version 1 allows no more.
 inline constexpr size_t nonce_range_count_max = 1024;
 
-/// The full state of one account, as snapshots, witnesses and clients see it.
+/// The state of one account, as snapshots, witnesses and clients see it.
 struct Account {
   PublicKey key;
   Amount balance = 0;
@@ -26,13 +28,32 @@ struct Account {
   Nonce next_nonce = 0;
   /// Used nonces above next_nonce: ascending, neither overlapping nor adjacent, and usually empty.
   std::vector<NonceRange> used_nonces;
+  /// Prevents guesses of the account from its hash, which other accounts' proofs contain. 0 if the account has none.
+  uint64_t salt = 0;
+  /// The ascending nonces that next_nonce and used_nonces say nothing about; usually none. Snapshots and witnesses omit
+  /// all nonces of an account that has a nonce_tree.
+  std::vector<NonceRange> omitted_nonces;
+  /// The encoded NonceTree of an account that has had many gaps. Only proofs, snapshots and witnesses carry it.
+  Bytes nonce_tree;
 
+  // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
+  bool is_nonce_omitted(Nonce nonce) const;
+  bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
+
+  /// The last three fields take no bytes if they are unset, which gives the encoding of version 1.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;
 };
 
-/// Checks the balance against amount_max, and the count, order and bounds of used_nonces.
+/// Checks an account of a witness: the balance against amount_max, and the form of its nonces.
 Status validate_account(const Account& account);
+/// Checks an account of a snapshot, whose nonce_tree must also omit no subtree.
+Status validate_complete_account(const Account& account);
+
+/// Sets next_nonce, used_nonces and omitted_nonces to what nonce_tree shows, if there is one.
+Status list_tree_nonces(Account& account);
 
 /// Proves the state of an account against a state root.
 struct AccountProof {

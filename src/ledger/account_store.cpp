@@ -37,10 +37,10 @@ void visit_named_records(const FlatArray<AccountRecord>& records, std::span<cons
 }  // namespace
 
 void AccountStore::append_accounts(std::span<const Account> accounts) {
-  PROOFLEDGER_ASSERT(free_finalized_indexes_.size() == finalized_records_.size(), "transactions are unfinalized");
+  PROOFLEDGER_ASSERT(free_finalized_indexes_.size() + 1 == finalized_records_.size(), "transactions are unfinalized");
   PROOFLEDGER_ASSERT(accounts.size() <= UINT32_MAX - records_.size(), "{} more accounts exceed the id range",
                      accounts.size());
-  for (const Account& account : accounts) records_.push_back(range_table_.create_record(account));
+  for (const Account& account : accounts) records_.push_back(nonce_table_.create_record(account));
   finalized_account_count_ = get_account_count();
 }
 
@@ -48,16 +48,18 @@ ExecutionResult AccountStore::evaluate(const Transaction& transaction, Transitio
   const auto [sender, recipient] =
       find_participants(transaction, [this](AccountId account_id) { return find_record(records_, account_id); });
   context.account_count = get_account_count();
-  return evaluate_transaction(transaction, context, sender, recipient, range_table_);
+  return evaluate_transaction(transaction, context, sender, recipient, nonce_table_);
 }
 
-std::vector<ExecutionResult> AccountStore::execute(std::span<const Transaction> transactions,
-                                                   TransitionContext& context) {
+std::vector<ExecutionResult> AccountStore::execute(const Block& block, TransitionContext& context) {
+  const std::span<const Transaction> transactions = block.transactions;
   std::vector<ExecutionResult> results(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
     prefetch_records(find_prefetch_batch(transactions, index));
     results[index] = evaluate(transactions[index], context);
-    if (const auto* outcome = std::get_if<Outcome>(&results[index])) apply_transaction(transactions[index], *outcome);
+    if (const auto* outcome = std::get_if<Outcome>(&results[index])) {
+      apply_transaction(transactions[index], *outcome, block.descriptor);
+    }
     if (changes_membership(transactions[index], results[index])) context.membership = nullptr;
   }
   return results;
@@ -67,7 +69,7 @@ void AccountStore::apply(ExecutedSpan executed) {
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
     prefetch_records(find_prefetch_batch(executed.transactions, index));
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
-    if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome);
+    if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome, executed.descriptor);
   }
 }
 
@@ -81,7 +83,9 @@ void AccountStore::revert(ExecutedSpan executed) {
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
     if (opens_account(transaction, *outcome)) records_.resize(records_.size() - 1);
-    revert_outcome(transaction, *outcome, find_current_participants(transaction), range_table_);
+    revert_outcome(
+        transaction, *outcome, executed.descriptor,
+        [this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_);
     visit_modified_accounts(transaction, *outcome, [this](AccountId account_id) { remove_modification(account_id); });
   }
 }
@@ -89,34 +93,35 @@ void AccountStore::revert(ExecutedSpan executed) {
 void AccountStore::finalize(ExecutedSpan executed) {
   const auto find_finalized_record = [this](AccountId account_id) -> AccountRecord* {
     const AccountRecord* record = find_record(records_, account_id);
-    const bool is_modified = record != nullptr && record->modification_count != 0;
-    return is_modified ? &finalized_records_[record->finalized_index] : nullptr;
+    const bool is_modified = record != nullptr && record->store_value != 0;
+    return is_modified ? &finalized_records_[record->store_value] : nullptr;
   };
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
     prefetch_both_versions(find_prefetch_batch(executed.transactions, index));
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
-    apply_outcome(transaction, *outcome, find_participants(transaction, find_finalized_record), range_table_);
+    apply_outcome(transaction, *outcome, executed.descriptor, find_finalized_record, nonce_table_);
     if (opens_account(transaction, *outcome)) ++finalized_account_count_;
     visit_modified_accounts(transaction, *outcome, [this](AccountId account_id) { remove_modification(account_id); });
   }
 }
 
-void AccountStore::apply_transaction(const Transaction& transaction, Outcome outcome) {
+void AccountStore::apply_transaction(const Transaction& transaction, Outcome outcome,
+                                     const BlockDescriptor& descriptor) {
   visit_modified_accounts(transaction, outcome, [this](AccountId account_id) { add_modification(account_id); });
-  apply_outcome(transaction, outcome, find_current_participants(transaction), range_table_);
-  if (opens_account(transaction, outcome)) records_.push_back(make_opened_record(transaction));
-}
-
-Participants<AccountRecord> AccountStore::find_current_participants(const Transaction& transaction) {
-  return find_participants(transaction, [this](AccountId account_id) { return find_record(records_, account_id); });
+  apply_outcome(
+      transaction, outcome, descriptor, [this](AccountId account_id) { return find_record(records_, account_id); },
+      nonce_table_);
+  if (opens_account(transaction, outcome)) {
+    records_.push_back(make_opened_record(transaction, descriptor, get_account_count()));
+  }
 }
 
 void AccountStore::add_modification(AccountId account_id) {
   PROOFLEDGER_ASSERT(account_id < records_.size(), "an outcome modifies account {} of {}", account_id, records_.size());
   AccountRecord& record = records_[account_id];
-  if (record.modification_count == 0) {
+  if (record.store_value == 0) {
     uint32_t finalized_index = 0;
     if (free_finalized_indexes_.empty()) {
       finalized_index = static_cast<uint32_t>(finalized_records_.size());
@@ -129,21 +134,24 @@ void AccountStore::add_modification(AccountId account_id) {
       prefetch_address(
           &finalized_records_[free_finalized_indexes_[free_finalized_indexes_.size() - prefetch_distance]]);
     }
-    finalized_records_[finalized_index] = range_table_.copy_record(record);
-    record.finalized_index = finalized_index;
+    finalized_records_[finalized_index] = nonce_table_.copy_record(record);
+    record.store_value = finalized_index & INT32_MAX;
   }
-  ++record.modification_count;
+  ++finalized_records_[record.store_value].store_value;
 }
 
 void AccountStore::remove_modification(AccountId account_id) {
   AccountRecord& record = records_[account_id];
-  if (--record.modification_count != 0) return;
-  AccountRecord& finalized = finalized_records_[record.finalized_index];
-  PROOFLEDGER_ASSERT(finalized.balance == record.balance && finalized.next_nonce == record.next_nonce,
-                     "account {} has balance {} and next_nonce {}, but its finalized version has {} and {}", account_id,
-                     record.balance, record.next_nonce, finalized.balance, finalized.next_nonce);
-  range_table_.release_ranges(finalized);
-  free_finalized_indexes_.push_back(record.finalized_index);
+  const uint32_t finalized_index = record.store_value;
+  AccountRecord& finalized = finalized_records_[finalized_index];
+  if (--finalized.store_value != 0) return;
+  PROOFLEDGER_ASSERT(finalized.balance == record.balance && finalized.has_nonce_set == record.has_nonce_set &&
+                         (record.has_nonce_set || finalized.nonce_value == record.nonce_value),
+                     "account {} has balance {} and nonce_value {}, but its finalized version has {} and {}",
+                     account_id, record.balance, record.nonce_value, finalized.balance, finalized.nonce_value);
+  nonce_table_.release_set(finalized);
+  free_finalized_indexes_.push_back(finalized_index);
+  record.store_value = 0;
 }
 
 void AccountStore::prefetch_records(std::span<const Transaction> transactions) const {
@@ -153,7 +161,7 @@ void AccountStore::prefetch_records(std::span<const Transaction> transactions) c
 void AccountStore::prefetch_both_versions(std::span<const Transaction> transactions) const {
   prefetch_records(transactions);
   visit_named_records(records_, transactions, [this](const AccountRecord& record) {
-    prefetch_address(finalized_records_.data() + record.finalized_index);
+    prefetch_address(finalized_records_.data() + record.store_value);
   });
 }
 

@@ -6,13 +6,14 @@
 
 namespace proofledger {
 
-/// Consecutive transactions with their results.
+/// Consecutive transactions of one block, with their results.
 struct ExecutedSpan {
+  const BlockDescriptor& descriptor;
   std::span<const Transaction> transactions;
   std::span<const ExecutionResult> results;
 
   ExecutedSpan get_subspan(size_t begin, size_t end) const {
-    return {transactions.subspan(begin, end - begin), results.subspan(begin, end - begin)};
+    return {descriptor, transactions.subspan(begin, end - begin), results.subspan(begin, end - begin)};
   }
 
   /// Calls visit(transaction, outcome) for each transaction that has an outcome, in order.
@@ -25,21 +26,23 @@ struct ExecutedSpan {
 };
 
 inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
-  return {executed.block->transactions, executed.results.results};
+  return {executed.block->descriptor, executed.block->transactions, executed.results.results};
 }
 
 /// All accounts in two versions: current and finalized. Only an account with unfinalized modifications has a second
 /// record. There is no undo log: a transaction and its result determine the inverse change.
 class AccountStore {
  public:
+  AccountStore() { finalized_records_.resize(1); }
+
   /// Appends finalized accounts. There must be no unfinalized transaction.
   void append_accounts(std::span<const Account> accounts);
 
   // The next two take context.account_count from the store.
   /// Returns the result that `transaction` would have in the current state.
   ExecutionResult evaluate(const Transaction& transaction, TransitionContext& context) const;
-  /// Evaluates and applies `transactions`, and returns their results. Resets context.membership if they change it.
-  std::vector<ExecutionResult> execute(std::span<const Transaction> transactions, TransitionContext& context);
+  /// Evaluates and applies the transactions of `block`. Resets context.membership if they change it.
+  std::vector<ExecutionResult> execute(const Block& block, TransitionContext& context);
   /// Applies transactions that were executed on an equal current state.
   void apply(ExecutedSpan executed);
   /// Undoes the most recently applied transactions, which must be unfinalized.
@@ -53,18 +56,13 @@ class AccountStore {
   const AccountRecord& get_record(AccountId account_id) const { return records_[account_id]; }
   const AccountRecord& get_finalized_record(AccountId account_id) const {
     const AccountRecord& record = records_[account_id];
-    return record.modification_count == 0 ? record : finalized_records_[record.finalized_index];
+    return record.store_value == 0 ? record : finalized_records_[record.store_value];
   }
-  Account get_account(AccountId account_id) const { return range_table_.export_account(get_record(account_id)); }
-  Account get_finalized_account(AccountId account_id) const {
-    return range_table_.export_account(get_finalized_record(account_id));
-  }
-  const NonceRangeTable& get_range_table() const { return range_table_; }
+  const NonceTable& get_nonce_table() const { return nonce_table_; }
   void prefetch_both_versions(std::span<const Transaction> transactions) const;
 
  private:
-  void apply_transaction(const Transaction& transaction, Outcome outcome);
-  Participants<AccountRecord> find_current_participants(const Transaction& transaction);
+  void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
   /// Counts a modification that is about to happen. The first one saves the finalized version.
   void add_modification(AccountId account_id);
   /// Uncounts a modification that was reverted or finalized. The last one releases the finalized version.
@@ -72,9 +70,10 @@ class AccountStore {
   void prefetch_records(std::span<const Transaction> transactions) const;
 
   FlatArray<AccountRecord> records_;
+  /// Index 0 is unused.
   FlatArray<AccountRecord> finalized_records_;
   std::vector<uint32_t> free_finalized_indexes_;
-  NonceRangeTable range_table_;
+  NonceTable nonce_table_;
   uint32_t finalized_account_count_ = 0;
 };
 

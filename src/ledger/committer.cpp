@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/assert.hpp"
 #include "ledger/block_progress.hpp"
@@ -100,8 +101,7 @@ class CursorCommitter final : public Committer {
     witness.account_count = store_.get_account_count();
     witness.account_ids = list_witness_accounts(witness.transactions, witness.account_count);
     witness.state_siblings = tree_.create_multiproof(witness.account_ids);
-    witness.accounts.reserve(witness.account_ids.size());
-    for (const AccountId account_id : witness.account_ids) witness.accounts.push_back(store_.get_account(account_id));
+    witness.accounts = export_witness_accounts(witness);
     return witness;
   }
 
@@ -114,11 +114,13 @@ class CursorCommitter final : public Committer {
     return derive_checkpoint(parent, descriptor, compute_progress({height, transaction_index}));
   }
 
-  AccountProof prove_finalized_account(AccountId account_id, const Account& account) const override {
+  AccountProof prove_finalized_account(AccountId account_id, Nonce first_nonce) const override {
     const uint32_t account_count = store_.get_finalized_account_count();
     PROOFLEDGER_ASSERT(account_id < account_count, "account {} is not among {} finalized accounts", account_id,
                        account_count);
-    return {account_id, account, account_count, finalized_tree_.create_proof(store_, account_id)};
+    return {account_id,
+            store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce),
+            account_count, finalized_tree_.create_proof(store_, account_id)};
   }
 
  private:
@@ -129,6 +131,24 @@ class CursorCommitter final : public Committer {
                        "height {} is outside the unfinalized heights ({}, {}]", height, finalized_header_.height,
                        get_last_height());
     return tail_[height - finalized_header_.height - 1];
+  }
+
+  std::vector<Account> export_witness_accounts(const SegmentWitness& witness) const {
+    std::map<AccountId, std::vector<NonceRange>> revealed_nonces;
+    for (const Transaction& transaction : witness.transactions) {
+      if (transaction.sender >= witness.account_count || !store_.get_record(transaction.sender).has_nonce_set) continue;
+      std::vector<NonceRange>& ranges = revealed_nonces[transaction.sender];
+      ranges.push_back({transaction.nonce, transaction.nonce});
+      if (const Nonce last = get_last_nonce(transaction); last != transaction.nonce) ranges.push_back({last, last});
+    }
+    std::vector<Account> accounts;
+    accounts.reserve(witness.account_ids.size());
+    for (const AccountId account_id : witness.account_ids) {
+      const AccountRecord& record = store_.get_record(account_id);
+      const auto ranges = record.has_nonce_set ? std::span(revealed_nonces[account_id]) : std::span<NonceRange>();
+      accounts.push_back(store_.get_nonce_table().export_account(record, ranges));
+    }
+    return accounts;
   }
 
   uint32_t get_transaction_count(Height height) {

@@ -49,8 +49,9 @@ class Committer {
   /// Returns the checkpoint after the first `transaction_index` transactions of a block, which must have more.
   virtual Checkpoint compute_checkpoint(Height height, uint32_t transaction_index) = 0;
 
-  /// Proves an account against the finalized state root, without moving the cursor. `account` is its finalized state.
-  virtual AccountProof prove_finalized_account(AccountId account_id, const Account& account) const = 0;
+  /// Proves an account against the finalized state root, without moving the cursor. It must exist in that state.
+  /// If it has too many nonce ranges to list, those from `first_nonce` on are listed.
+  virtual AccountProof prove_finalized_account(AccountId account_id, Nonce first_nonce) const = 0;
 };
 
 }  // namespace proofledger

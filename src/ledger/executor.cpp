@@ -40,7 +40,8 @@ class SequentialExecutor final : public Executor {
     auto executed = std::make_shared<ExecutedBlock>();
     executed->results.initial_account_count = store_.get_account_count();
     TransitionContext context = make_next_context();
-    executed->results.results = store_.execute(block->transactions, context);
+    context.rules_version = block->descriptor.rules_version;
+    executed->results.results = store_.execute(*block, context);
     executed->block = std::move(block);
     executed->membership = executed->next_membership = get_next_membership();
     if (context.membership == nullptr) record_membership_change(*executed);
@@ -79,14 +80,32 @@ class SequentialExecutor final : public Executor {
     return reason != nullptr ? std::optional(*reason) : std::nullopt;
   }
 
+  NonceState get_nonce_state(AccountId account_id, Nonce nonce) const override {
+    const auto is_used = [&](const AccountRecord& record) {
+      return store_.get_nonce_table().is_any_nonce_used(record, {nonce, nonce});
+    };
+    if (account_id >= store_.get_account_count() || !is_used(store_.get_record(account_id))) return NonceState::unused;
+    return is_used(store_.get_finalized_record(account_id)) ? NonceState::finalized : NonceState::pending;
+  }
+
+  // One salt hides a whole subtree. Its first account is the oldest, and so the last to get one.
+  std::optional<AccountId> find_exposed_account(AccountId account_id) const override {
+    for (const MerklePosition sibling :
+         list_sibling_positions(store_.get_finalized_account_count(), {&account_id, 1})) {
+      const AccountId first_id = sibling.index << sibling.level;
+      if (store_.get_finalized_record(first_id).salt == 0) return first_id;
+    }
+    return std::nullopt;
+  }
+
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     if (account_id >= store_.get_account_count()) return std::nullopt;
-    return store_.get_account(account_id);
+    return store_.get_nonce_table().describe_account(store_.get_record(account_id));
   }
 
   std::optional<Account> find_finalized_account(AccountId account_id) const override {
     if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
-    return store_.get_finalized_account(account_id);
+    return store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
   }
 
   uint32_t begin_snapshot() override {

@@ -26,6 +26,8 @@ struct ExecutedBlock {
 };
 using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
 
+enum class NonceState : uint8_t { unused, pending, finalized };
+
 /// The accounts after the last executed block and after the finalized block. It keeps the blocks in between, to undo
 /// them. Except for a membership change, it hashes nothing and checks no signature, so it is fast enough for the
 /// protocol thread. Not thread-safe.
@@ -53,6 +55,11 @@ class Executor {
   virtual Epoch get_next_epoch() const = 0;
   /// Returns why the next block would skip `transaction`, or nothing if it would consume its nonce.
   virtual std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const = 0;
+  /// Returns `unused` if the account does not exist.
+  virtual NonceState get_nonce_state(AccountId account_id, Nonce nonce) const = 0;
+  /// Returns an account without a salt that the finalized proof of the existing `account_id` would expose to guesses.
+  virtual std::optional<AccountId> find_exposed_account(AccountId account_id) const = 0;
+  // The next two have no nonce_tree, and omit the nonces beyond nonce_range_count_max ranges.
   virtual std::optional<Account> find_executed_account(AccountId account_id) const = 0;
   virtual std::optional<Account> find_finalized_account(AccountId account_id) const = 0;
 

@@ -50,7 +50,7 @@ std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, Account
   for (uint32_t index = 0; index < records.size(); ++index)
     records[index] = &store.get_finalized_record(first_id + index);
   std::vector<Hash> leaves(records.size());
-  hash_account_records(records, store.get_range_table(), leaves);
+  hash_account_records(records, store.get_nonce_table(), leaves);
 
   std::vector<Hash> siblings;
   append_siblings(std::move(leaves), leaf_index, siblings);

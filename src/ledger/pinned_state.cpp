@@ -39,11 +39,15 @@ void PinnedState::save_account(AccountId account_id, bool is_transfer) {
   if (is_transfer && (word & bit) != 0) return;
   word |= bit;
   const AccountRecord& record = store_.get_finalized_record(account_id);
-  if (is_transfer && store_.get_range_table().get_ranges(record).empty()) {
-    buckets_[account_id / bucket_account_count].push_back({account_id, record.balance, record.next_nonce});
-  } else {
-    saved_accounts_.try_emplace(account_id, store_.get_finalized_account(account_id));
+  if (is_transfer && !record.has_nonce_set) {
+    buckets_[account_id / bucket_account_count].push_back({account_id, record.balance, record.nonce_value});
+  } else if (!saved_accounts_.contains(account_id)) {
+    saved_accounts_.emplace(account_id, export_account(account_id));
   }
+}
+
+Account PinnedState::export_account(AccountId account_id) const {
+  return store_.get_nonce_table().export_account(store_.get_finalized_record(account_id), {&all_nonces, 1});
 }
 
 std::vector<Account> PinnedState::read_accounts(uint32_t count_max) {
@@ -52,7 +56,7 @@ std::vector<Account> PinnedState::read_accounts(uint32_t count_max) {
   std::vector<Account> accounts;
   accounts.reserve(end - begin);
   for (AccountId account_id = begin; account_id < end; ++account_id) {
-    accounts.push_back(store_.get_finalized_account(account_id));
+    accounts.push_back(export_account(account_id));
   }
   while (!saved_accounts_.empty() && saved_accounts_.begin()->first < end) {
     auto saved = saved_accounts_.extract(saved_accounts_.begin());
@@ -65,6 +69,8 @@ std::vector<Account> PinnedState::read_accounts(uint32_t count_max) {
       account.balance = balance;
       account.next_nonce = next_nonce;
       account.used_nonces.clear();
+      account.omitted_nonces.clear();
+      account.nonce_tree.clear();
     }
     if ((index + 1) * bucket_account_count <= end) buckets_[index].clear();
   }

@@ -25,7 +25,7 @@ class PinnedState {
   const CurrencyTotals& get_read_totals() const { return read_totals_; }
 
  private:
-  /// All that transfers change in an account that had no used nonce ranges.
+  /// All that transfers change in an account that had no nonce set.
   struct SavedCounters {
     AccountId account_id = 0;
     Amount balance = 0;
@@ -33,6 +33,7 @@ class PinnedState {
   };
 
   void save_account(AccountId account_id, bool is_transfer);
+  Account export_account(AccountId account_id) const;
 
   const AccountStore& store_;
   AccountId next_account_id_ = 0;
@@ -41,7 +42,7 @@ class PinnedState {
   std::vector<uint64_t> saved_bits_;
   /// Each bucket holds the counters of a fixed range of ids, unsorted. They take precedence over `saved_accounts_`.
   std::vector<std::deque<SavedCounters>> buckets_;
-  /// The accounts that had used nonce ranges, or that another operation than a transfer changed.
+  /// The accounts that had a nonce set, or that another operation than a transfer changed.
   std::map<AccountId, Account> saved_accounts_;
   CurrencyTotals read_totals_;
 };

@@ -17,29 +17,38 @@ class PartialState {
   /// `witness` must have passed check_accounts(), and must outlive this object.
   explicit PartialState(const SegmentWitness& witness)
       : account_count_(witness.account_count), account_ids_(witness.account_ids), siblings_(witness.state_siblings) {
-    for (const Account& account : witness.accounts) records_.push_back(range_table_.create_record(account));
+    for (const Account& account : witness.accounts) records_.push_back(nonce_table_.create_record(account));
   }
 
-  ExecutionResult execute(const Transaction& transaction, TransitionContext context) {
+  ExecutionResult execute(const Transaction& transaction, const BlockDescriptor& descriptor,
+                          TransitionContext context) {
     context.account_count = account_count_;
-    const auto participants =
-        find_participants(transaction, [this](AccountId account_id) { return find_record(account_id); });
+    const auto find = [this](AccountId account_id) { return find_record(account_id); };
+    const auto participants = find_participants(transaction, find);
     const ExecutionResult result =
-        evaluate_transaction(transaction, context, participants.sender, participants.recipient, range_table_);
+        evaluate_transaction(transaction, context, participants.sender, participants.recipient, nonce_table_);
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
-      apply_outcome(transaction, *outcome, participants, range_table_);
+      apply_outcome(transaction, *outcome, descriptor, find, nonce_table_);
       if (opens_account(transaction, *outcome)) {
+        records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
-        records_.push_back(make_opened_record(transaction));
       }
     }
     return result;
   }
 
+  /// Returns false if the sender's nonce tree omits a nonce that execute() reads.
+  bool are_nonces_revealed(const Transaction& transaction) {
+    const AccountRecord* sender = find_record(transaction.sender);
+    const UsedNonces* set = sender != nullptr ? nonce_table_.find_set(*sender) : nullptr;
+    return set == nullptr ||
+           (set->tree.is_nonce_revealed(transaction.nonce) && set->tree.is_nonce_revealed(get_last_nonce(transaction)));
+  }
+
   /// Appending accounts does not change the siblings, because the old last account is among the known leaves.
   Result<Hash> compute_root() const {
     if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash());
-    const std::vector<Hash> leaves = hash_account_records(records_, range_table_);
+    const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
     const std::optional<Hash> tree_root = compute_multiproof_root({account_count_, account_ids_, leaves, siblings_});
     if (!tree_root) {
       return make_error("witness_invalid", "{} siblings are not a multiproof of {} among {} accounts", siblings_.size(),
@@ -67,7 +76,7 @@ class PartialState {
   uint32_t account_count_;
   std::vector<AccountId> account_ids_;
   std::vector<AccountRecord> records_;
-  NonceRangeTable range_table_;
+  NonceTable nonce_table_;
   std::span<const Hash> siblings_;
 };
 
@@ -149,11 +158,17 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
     return make_error("witness_invalid", "the balances of a currency sum to more than {}", amount_max);
   }
   BlockResults results{.initial_account_count = witness.account_count};
-  TransitionContext context{
-      .currencies = chain.genesis.currencies, .height = witness.descriptor.height, .chain_id = chain.chain_id};
+  TransitionContext context{.currencies = chain.genesis.currencies,
+                            .height = witness.descriptor.height,
+                            .chain_id = chain.chain_id,
+                            .rules_version = witness.descriptor.rules_version};
   for (const Transaction& transaction : witness.transactions) {
     context.membership = progress.next_membership_hash == chain.membership_hash ? &chain.membership : nullptr;
-    results.results.push_back(state.execute(transaction, context));
+    if (!state.are_nonces_revealed(transaction)) {
+      return make_error("witness_invalid", "the nonce_tree of account {} omits the nonces from {}", transaction.sender,
+                        transaction.nonce);
+    }
+    results.results.push_back(state.execute(transaction, witness.descriptor, context));
     if (changes_membership(transaction, results.results.back())) {
       progress.next_membership_hash = hash_membership(derive_next_membership(chain.membership, transaction));
     }
@@ -190,6 +205,7 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
     if (const auto* transfer = std::get_if<Transfer>(&transaction.operation))
       account_ids.push_back(transfer->recipient);
     if (std::holds_alternative<OpenAccount>(transaction.operation)) account_ids.push_back(account_count - 1);
+    visit_salted_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
   }
   std::erase_if(account_ids, [&](AccountId account_id) { return account_id >= account_count; });
   if (account_ids.empty()) return {account_count - 1};

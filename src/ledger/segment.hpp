@@ -25,9 +25,9 @@ struct SegmentWitness {
   std::vector<Hash> state_siblings;
 };
 
-/// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing sender and
-/// recipient, and the last account if a transaction may open one or the list would otherwise be empty. The last
-/// account's path holds every sibling that appended leaves need.
+/// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing sender,
+/// recipient and salted account, and the last account if a transaction may open one or the list would otherwise be
+/// empty. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
 
 /// The program that a segment proof attests. It trusts nothing in `witness`: it derives the initial state root from the

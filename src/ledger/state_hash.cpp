@@ -7,20 +7,24 @@ namespace proofledger {
 namespace {
 
 constexpr HashDomain leaf_domain("proofledger account");
+constexpr HashDomain tree_leaf_domain("proofledger nonce tree account");
 constexpr HashDomain state_root_domain("proofledger state root");
 
-/// A leaf's preimage is this block, followed by the account's used nonce ranges.
+/// A leaf's preimage is this block, followed by the account's used nonce ranges or the root of its nonce tree.
 using LeafBlock = std::array<uint8_t, hash_block_size>;
 
-/// The block starts with the fields from `key` to `is_registrar`, whose memory layout is their encoding.
-constexpr size_t leaf_field_size = 52;
-static_assert(offsetof(AccountRecord, range_set_index) == leaf_field_size);
-static_assert(sizeof(NonceRange) == 2 * sizeof(Nonce));
+/// The block is the memory of a record, with zeros in place of its bit fields.
+constexpr size_t bit_field_offset = offsetof(AccountRecord, is_registrar) + sizeof(bool);
+constexpr size_t bit_field_size = offsetof(AccountRecord, salt) - bit_field_offset;
+static_assert(bit_field_offset == 52 && bit_field_size == 4 && sizeof(NonceRange) == 2 * sizeof(Nonce));
 
 /// Number of leaves that are encoded and hashed together.
 constexpr size_t hash_batch_size = 64;
 
-Hash hash_leaf_with_ranges(const LeafBlock& block, std::span<const NonceRange> ranges) {
+Hash hash_leaf_with_gaps(LeafBlock block, const UsedNonces& set) {
+  std::memcpy(&block[offsetof(AccountRecord, nonce_value)], &set.next_nonce, sizeof(Nonce));
+  if (!set.tree.is_empty()) return hash_values(tree_leaf_domain, block, set.tree.compute_root());
+  const std::span ranges(set.ranges);
   Writer writer(block.size() + ranges.size_bytes());
   writer.write(block);
   writer.write_raw(ranges.data(), ranges.size_bytes());
@@ -29,38 +33,39 @@ Hash hash_leaf_with_ranges(const LeafBlock& block, std::span<const NonceRange> r
 
 }  // namespace
 
-void hash_account_records(std::span<const AccountRecord* const> records, const NonceRangeTable& range_table,
+void hash_account_records(std::span<const AccountRecord* const> records, const NonceTable& nonce_table,
                           std::span<Hash> leaves) {
   alignas(hash_block_size) std::array<LeafBlock, hash_batch_size> blocks{};
   for (size_t offset = 0; offset < records.size(); offset += hash_batch_size) {
     const auto batch = records.subspan(offset, std::min(hash_batch_size, records.size() - offset));
     for (size_t index = 0; index < batch.size(); ++index) {
-      std::memcpy(blocks[index].data(), batch[index], leaf_field_size);
+      std::memcpy(blocks[index].data(), batch[index], sizeof(AccountRecord));
+      std::memset(&blocks[index][bit_field_offset], 0, bit_field_size);
     }
     hash_contiguous(leaf_domain, {reinterpret_cast<const uint8_t*>(blocks.data()), batch.size() * hash_block_size},
                     leaves.subspan(offset, batch.size()));
     for (size_t index = 0; index < batch.size(); ++index) {
-      if (batch[index]->range_set_index == 0) continue;
-      leaves[offset + index] = hash_leaf_with_ranges(blocks[index], range_table.get_ranges(*batch[index]));
+      const UsedNonces* set = nonce_table.find_set(*batch[index]);
+      if (set != nullptr) leaves[offset + index] = hash_leaf_with_gaps(blocks[index], *set);
     }
   }
 }
 
-std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceRangeTable& range_table) {
+std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceTable& nonce_table) {
   std::vector<const AccountRecord*> pointers;
   pointers.reserve(records.size());
   for (const AccountRecord& record : records) pointers.push_back(&record);
   std::vector<Hash> leaves(records.size());
-  hash_account_records(pointers, range_table, leaves);
+  hash_account_records(pointers, nonce_table, leaves);
   return leaves;
 }
 
 std::vector<Hash> hash_accounts(std::span<const Account> accounts) {
-  NonceRangeTable range_table;
+  NonceTable nonce_table;
   std::vector<AccountRecord> records;
   records.reserve(accounts.size());
-  for (const Account& account : accounts) records.push_back(range_table.create_record(account));
-  return hash_account_records(records, range_table);
+  for (const Account& account : accounts) records.push_back(nonce_table.create_record(account));
+  return hash_account_records(records, nonce_table);
 }
 
 Hash hash_state_root(uint32_t account_count, const Hash& tree_root) {

@@ -3,15 +3,15 @@
 // The definition of the state root: the hash of the account count and of the Merkle root (crypto/merkle.hpp) of the
 // account leaves in order of id.
 
-#include "ledger/account_record.hpp"
+#include "ledger/nonce_table.hpp"
 
 namespace proofledger {
 
 /// Sets leaves[i] to the leaf hash of *records[i].
-void hash_account_records(std::span<const AccountRecord* const> records, const NonceRangeTable& range_table,
+void hash_account_records(std::span<const AccountRecord* const> records, const NonceTable& nonce_table,
                           std::span<Hash> leaves);
 
-std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceRangeTable& range_table);
+std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceTable& nonce_table);
 std::vector<Hash> hash_accounts(std::span<const Account> accounts);
 
 Hash hash_state_root(uint32_t account_count, const Hash& tree_root);

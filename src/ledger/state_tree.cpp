@@ -49,7 +49,7 @@ class BucketNodes {
       }
     }
     levels_[0].resize(records_.size());
-    hash_account_records(records_, store.get_range_table(), levels_[0]);
+    hash_account_records(records_, store.get_nonce_table(), levels_[0]);
     for (uint32_t level = 1; level <= bucket_level; ++level) {
       levels_[level].resize(get_level_width(records_.size(), level));
       hash_merkle_level(levels_[level - 1], levels_[level]);

@@ -57,7 +57,17 @@ struct ChangeMembership {
 inline constexpr size_t membership_change_size_max =
     membership_delta_size_max + sizeof(uint32_t) + governance_key_count_max * sizeof(GovernanceSignature);
 
-using Operation = std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership>;
+/// Changes the salts of the accounts from `first_account` to `last_account` inclusive, for accounts that were created
+/// without one. Any account may send it.
+struct SaltAccounts {
+  AccountId first_account = 0;
+  AccountId last_account = 0;
+
+  bool operator==(const SaltAccounts&) const = default;
+};
+inline constexpr uint32_t salted_account_count_max = 32;
+
+using Operation = std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts>;
 
 struct Transaction {
   AccountId sender = 0;

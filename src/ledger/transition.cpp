@@ -4,7 +4,6 @@
 
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
-#include "ledger/nonce_set.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,27 +17,30 @@ bool have_same_currency(const AccountRecord& left, const AccountRecord& right) {
   return std::ranges::equal(left.currency, right.currency, [](char first, char second) { return first == second; });
 }
 
-bool has_valid_fields(const Transaction& transaction, Nonce next_nonce, std::span<const NonceRange> used_ranges) {
+bool has_valid_fields(const Transaction& transaction, const TransitionContext& context, const AccountRecord& sender,
+                      const NonceTable& nonce_table) {
   const NonceRange range = get_nonce_range(transaction);
   if (range.last < range.first || range.last > nonce_max) return false;
   return std::visit(
       Overloaded{[](const Transfer& transfer) { return transfer.amount != 0 && transfer.amount <= amount_max; },
                  [](const OpenAccount&) { return true; }, [](const RotateKey&) { return true; },
                  [](const ChangeMembership&) { return true; },
-                 [&](const CancelNonces&) { return !is_any_nonce_used(next_nonce, used_ranges, range); }},
+                 [&](const CancelNonces&) { return !nonce_table.is_any_nonce_used(sender, range); },
+                 [&](const SaltAccounts& salting) {
+                   return context.rules_version != RulesVersion::version_1 && is_account_range_valid(salting) &&
+                          salting.last_account < context.account_count;
+                 }},
       transaction.operation);
 }
 
 // Nonce use comes first, so that a resubmission is recognized even after its expiry or a key rotation.
-std::optional<SkipReason> find_skip_reason(const Transaction& transaction, Height height, const AccountRecord& sender,
-                                           std::span<const NonceRange> used_ranges) {
-  if (is_any_nonce_used(sender.next_nonce, used_ranges, {transaction.nonce, transaction.nonce})) {
-    return SkipReason::nonce_used;
-  }
-  if (transaction.expiry_height < height) return SkipReason::expired;
+std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const TransitionContext& context,
+                                           const AccountRecord& sender, const NonceTable& nonce_table) {
+  if (nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})) return SkipReason::nonce_used;
+  if (transaction.expiry_height < context.height) return SkipReason::expired;
   if (transaction.public_key != sender.key) return SkipReason::wrong_key;
-  if (!has_valid_fields(transaction, sender.next_nonce, used_ranges)) return SkipReason::invalid_fields;
-  if (!can_insert_nonces(sender.next_nonce, used_ranges, get_nonce_range(transaction))) {
+  if (!has_valid_fields(transaction, context, sender, nonce_table)) return SkipReason::invalid_fields;
+  if (!nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
     return SkipReason::nonce_ranges_full;
   }
   return std::nullopt;
@@ -81,9 +83,9 @@ void move_funds(AccountRecord& source, AccountRecord& destination, Amount amount
 
 ExecutionResult evaluate_transaction(const Transaction& transaction, const TransitionContext& context,
                                      const AccountRecord* sender, const AccountRecord* recipient,
-                                     const NonceRangeTable& range_table) {
+                                     const NonceTable& nonce_table) {
   if (sender == nullptr) return SkipReason::unknown_sender;
-  if (const auto reason = find_skip_reason(transaction, context.height, *sender, range_table.get_ranges(*sender))) {
+  if (const auto reason = find_skip_reason(transaction, context, *sender, nonce_table)) {
     return *reason;
   }
   if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
@@ -96,9 +98,16 @@ ExecutionResult evaluate_transaction(const Transaction& transaction, const Trans
   return Outcome::applied;
 }
 
-void apply_outcome(const Transaction& transaction, Outcome outcome, Participants<AccountRecord> participants,
-                   NonceRangeTable& range_table) {
-  range_table.consume_nonces(*participants.sender, get_nonce_range(transaction));
+uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id) {
+  static constexpr HashDomain salt_domain("proofledger account salt");
+  const Hash hash = hash_values(salt_domain, transaction.signature, descriptor.batch_list_hash, account_id);
+  return Reader(hash.bytes).read<uint64_t>();
+}
+
+void transition_detail::apply_to_participants(const Transaction& transaction, Outcome outcome,
+                                              RulesVersion rules_version, Participants<AccountRecord> participants,
+                                              NonceTable& nonce_table) {
+  nonce_table.consume_nonces(*participants.sender, get_nonce_range(transaction), rules_version);
   if (outcome != Outcome::applied) return;
   if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
     move_funds(*participants.sender, *participants.recipient, transfer->amount);
@@ -107,9 +116,9 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, Participants
   }
 }
 
-void revert_outcome(const Transaction& transaction, Outcome outcome, Participants<AccountRecord> participants,
-                    NonceRangeTable& range_table) {
-  range_table.restore_nonces(*participants.sender, get_nonce_range(transaction));
+void transition_detail::revert_participants(const Transaction& transaction, Outcome outcome,
+                                            Participants<AccountRecord> participants, NonceTable& nonce_table) {
+  nonce_table.restore_nonces(*participants.sender, get_nonce_range(transaction));
   // A transaction has an outcome only if it carries the sender's key.
   participants.sender->key = transaction.public_key;
   const auto* transfer = std::get_if<Transfer>(&transaction.operation);
@@ -118,9 +127,13 @@ void revert_outcome(const Transaction& transaction, Outcome outcome, Participant
   }
 }
 
-AccountRecord make_opened_record(const Transaction& transaction) {
+AccountRecord make_opened_record(const Transaction& transaction, const BlockDescriptor& descriptor,
+                                 AccountId account_id) {
   const auto& opening = std::get<OpenAccount>(transaction.operation);
-  return {.key = opening.owner_key, .currency = opening.currency};
+  const bool has_salt = descriptor.rules_version != RulesVersion::version_1;
+  return {.key = opening.owner_key,
+          .currency = opening.currency,
+          .salt = has_salt ? derive_salt(transaction, descriptor, account_id) : 0};
 }
 
 Membership derive_next_membership(Membership membership, const Transaction& transaction) {

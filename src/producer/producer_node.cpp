@@ -215,9 +215,8 @@ void ProducerNode::append_to_lane(std::vector<Transaction> transactions) {
   ordering_.get_lane().append(transactions);
 }
 
-void ProducerNode::prove_account(AccountId account_id, const Account& finalized_account,
-                                 std::function<void(AccountProof)> on_done) {
-  pipeline_.prove_finalized_account(account_id, finalized_account, std::move(on_done));
+void ProducerNode::prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) {
+  pipeline_.prove_finalized_account(account_id, first_nonce, std::move(on_done));
 }
 
 std::optional<Height> ProducerNode::find_final_height() const {

@@ -51,8 +51,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   size_t get_lane_capacity() const override { return ordering_.get_lane_capacity(); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
-  void prove_account(AccountId account_id, const Account& finalized_account,
-                     std::function<void(AccountProof)> on_done) override;
+  void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { ordering_.get_fetcher().request_repair(key); }
 
   std::optional<Height> find_final_height() const override;

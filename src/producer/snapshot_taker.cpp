@@ -51,12 +51,11 @@ void SnapshotTaker::handle_finalized_block(const BlockHeader& header) {
   start_time_ = now;
   draw_interval();
   Executor& executor = dependencies_.pipeline.get_executor();
-  const auto first_account = executor.find_finalized_account(0);
-  if (!first_account) return;
+  if (!executor.find_finalized_account(0)) return;
   current_ = SnapshotInfo{header.height, executor.begin_snapshot()};
   written_count_ = 0;
   status_ = {};
-  dependencies_.pipeline.prove_finalized_account(0, *first_account, [this](const AccountProof& proof) {
+  dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
     current_->tree_root = compute_tree_root(proof);
     // A restart can use the snapshot at once only if the index and the headers reach its height.
     dependencies_.clients.flush_index(

@@ -9,7 +9,7 @@ constexpr size_t witness_size_max = message_size_max / 2;
 size_t estimate_size(const SegmentWitness& witness) {
   size_t size = witness.transactions.size() * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
   for (const Account& account : witness.accounts)
-    size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange);
+    size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
   return size;
 }
 

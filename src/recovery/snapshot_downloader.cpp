@@ -10,11 +10,6 @@ constexpr uint64_t window_chunk_count = 8;
 /// How far a holder may fall behind the minimum rate.
 constexpr Duration chunk_timeout = 3s;
 
-/// An account takes 56 bytes, and 16 more for each of its nonce ranges, which are rare. A larger state is replayed.
-uint64_t get_snapshot_size_max(uint32_t account_count) {
-  return uint64_t{128} * account_count + (uint64_t{64} << 20);
-}
-
 }  // namespace
 
 SnapshotDownloader::SnapshotDownloader(const RecoveryContext& context)
@@ -74,9 +69,9 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
   if (chunk.chunk_index >= download_->written_chunk_count + window_chunk_count) {
     return make_error("snapshot_invalid", "chunk {} was not requested", chunk.chunk_index);
   }
-  if (download_->received_size + chunk.accounts.size() > get_snapshot_size_max(info.account_count)) {
-    return make_error("snapshot_invalid", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
-                      get_snapshot_size_max(info.account_count));
+  if (download_->received_size + chunk.accounts.size() > download_->request.get_size_max(info.account_count)) {
+    return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
+                      download_->request.get_size_max(info.account_count));
   }
   if (context_.holder.get_time() >= download_->deadline + chunk_timeout) {
     return make_error("timeout", "chunk {} is late", chunk.chunk_index);

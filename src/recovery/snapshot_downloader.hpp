@@ -14,8 +14,16 @@ class SnapshotDownloader {
     BlockHeader header;
     /// The download fails if the holder sends more slowly.
     uint64_t bytes_per_second_min = 0;
+    /// The holders whose snapshots exceeded get_size_max().
+    uint32_t oversized_source_count = 0;
     /// Fails with "snapshot_invalid" only if the holder sent what no honest one does.
     std::function<void(const Status&)> on_done;
+
+    /// An account takes 64 bytes, and more only for gaps among its nonces. Nothing proves their size in advance, so the
+    /// allowance for them starts at 64 MiB and grows eightfold with each holder that exceeds it.
+    uint64_t get_size_max(uint32_t account_count) const {
+      return uint64_t{128} * account_count + (uint64_t{64} << (20 + 3 * std::min(oversized_source_count, 4U)));
+    }
   };
 
   explicit SnapshotDownloader(const RecoveryContext& context);

@@ -123,7 +123,8 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     context_.holder.runtime.logger.warn("the download of a snapshot from {} ended: {}", peer_name, message);
     ++failed_count_;
     if (code == "io_error" || code == "disk_space_low") return finish_attempt(disk_retry_delay);
-    if (code == "snapshot_invalid") context_.ban_peer(peer_index, message);
+    if (code == "snapshot_too_large") ++oversized_source_count_;
+    if (code == "snapshot_invalid" || code == "snapshot_too_large") context_.ban_peer(peer_index, message);
     ++failure_counts_[peer_index];
     finish_attempt(retry_delay);
   };
@@ -131,6 +132,7 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
   downloader_.start_download({.peer_index = peer_index,
                               .header = header,
                               .bytes_per_second_min = first_bytes_per_second_min >> halving_count,
+                              .oversized_source_count = oversized_source_count_,
                               .on_done = on_done});
 }
 

@@ -60,6 +60,7 @@ class SnapshotSync {
   TimePoint next_attempt_time_ = TimePoint::min();
   uint64_t loaded_count_ = 0;
   uint64_t failed_count_ = 0;
+  uint32_t oversized_source_count_ = 0;
 };
 
 }  // namespace proofledger

@@ -16,11 +16,11 @@ constexpr uint64_t invented_job_flag = uint64_t{1} << 63;
 void invent_state(SegmentWitness& witness) {
   witness.accounts.front().balance ^= 1;
   if (witness.data_frontier.leaf_count != 0) return;
-  NonceRangeTable range_table;
+  NonceTable nonce_table;
   std::vector<AccountRecord> records;
   records.reserve(witness.accounts.size());
-  for (const Account& account : witness.accounts) records.push_back(range_table.create_record(account));
-  const std::vector<Hash> leaves = hash_account_records(records, range_table);
+  for (const Account& account : witness.accounts) records.push_back(nonce_table.create_record(account));
+  const std::vector<Hash> leaves = hash_account_records(records, nonce_table);
   const auto root =
       compute_multiproof_root({witness.account_count, witness.account_ids, leaves, witness.state_siblings});
   witness.parent_header.state_root = hash_state_root(witness.account_count, root.value());

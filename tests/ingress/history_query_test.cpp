@@ -105,9 +105,10 @@ TEST_F(HistoryQueryTest, StatementWithoutAnEndKeepsThatOfItsFirstPage) {
 TEST_F(HistoryQueryTest, ExpiryThatTheAccountProofContradictsIsUnknown) {
   commit_block({make_transfer()});
   const std::vector<StatusRequest> requests{{{0, 0}, 1}, {{0, 1}, 1}, {{0, 1}, 2}};
-  const auto statuses = verify_statuses(requests, BulkLookupAnswer{.finalized_height = 9}, [&](AccountId account_id) {
-                          return std::get<AccountProofAnswer>(query(AccountProofQuery{account_id}));
-                        }).value();
+  const auto statuses =
+      verify_statuses(requests, BulkLookupAnswer{.finalized_height = 9}, [&](const AccountProofQuery& request) {
+        return std::get<AccountProofAnswer>(query(request));
+      }).value();
   EXPECT_THAT((std::array{statuses[0].state, statuses[1].state, statuses[2].state}),
               ElementsAre(TransactionState::unknown, TransactionState::expired, TransactionState::unknown));
 }

@@ -182,10 +182,9 @@ void IngressTest::append_to_lane(std::vector<Transaction> transactions) {
   lane.insert(lane.end(), transactions.begin(), transactions.end());
 }
 
-void IngressTest::prove_account(AccountId account_id, const Account& account,
-                                std::function<void(AccountProof)> on_done) {
+void IngressTest::prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) {
   scheduler->schedule(
-      10ms, std::bind_front(std::move(on_done), ledger.committer->prove_finalized_account(account_id, account)));
+      10ms, std::bind_front(std::move(on_done), ledger.committer->prove_finalized_account(account_id, first_nonce)));
 }
 
 }  // namespace proofledger

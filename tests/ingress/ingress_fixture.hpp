@@ -152,7 +152,7 @@ class IngressTest : public testing::Test, private IngressHost {
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }
-  void prove_account(AccountId account_id, const Account& account, std::function<void(AccountProof)> on_done) override;
+  void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { repair_requests.push_back(key); }
 };
 

@@ -7,7 +7,7 @@ class ExecutorTest : public LedgerFixture {
  protected:
   /// Executes a block of one transaction and returns the name of its result.
   std::string execute_transaction(const Transaction& transaction) {
-    const ExecutionResult result = ledger.append_block({transaction})->results.results.front();
+    const ExecutionResult result = ledger.append_block({transaction}, rules_version)->results.results.front();
     const auto* outcome = std::get_if<Outcome>(&result);
     return outcome != nullptr ? get_outcome_name(*outcome) : get_skip_reason_name(std::get<SkipReason>(result));
   }
@@ -16,6 +16,7 @@ class ExecutorTest : public LedgerFixture {
   }
   Account get_account(AccountId account_id) const { return ledger.executor->find_executed_account(account_id).value(); }
 
+  RulesVersion rules_version = current_rules_version;
   const Transfer payment{.recipient = 2, .amount = 5};
   const PublicKey other_key = make_test_wallet_key(99).get_public_key();
 };
@@ -73,7 +74,8 @@ TEST_F(ExecutorTest, ExhaustsAndRestoresTheWholeNonceSpace) {
   EXPECT_EQ(get_account(1), accounts[1]);
 }
 
-TEST_F(ExecutorTest, FullRangeSetAcceptsTheLowestAndAdjacentNonces) {
+TEST_F(ExecutorTest, FullRangeSetOfVersion1AcceptsTheLowestAndAdjacentNonces) {
+  rules_version = RulesVersion::version_1;
   for (Nonce index = 1; index <= nonce_range_count_max; ++index)
     ASSERT_EQ(execute_operation(1, 10 * index, payment), "applied");
   EXPECT_EQ(execute_operation(1, 15, payment), "nonce_ranges_full");

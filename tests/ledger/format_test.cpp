@@ -99,7 +99,7 @@ TEST_F(AccountProofTest, BindsEveryByte) {
   ledger.append_block({make_test_transfer(chain.chain_id, {.sender = 5, .nonce = 3})});
   const Hash state_root = ledger.committer->commit_block(1)->header.state_root;
   ledger.finalize(1);
-  const AccountProof proof = ledger.committer->prove_finalized_account(5, *ledger.executor->find_finalized_account(5));
+  const AccountProof proof = ledger.committer->prove_finalized_account(5, /*first_nonce=*/0);
   EXPECT_EQ(get_error_code(verify_account_proof(proof, state_root)), "ok");
   EXPECT_TRUE(proof.account.is_nonce_used(3));
   EXPECT_FALSE(proof.account.is_nonce_used(2));

@@ -47,8 +47,8 @@ std::optional<Height> draw_tail_height(RandomLedger& random) {
   return random.draw_integer(finalized_height + 1, random.get_executed_height());
 }
 
-std::optional<Account> find_model_account(const ReferenceModel& model, AccountId account_id) {
-  return account_id < model.get_account_count() ? std::optional(model.get_account(account_id)) : std::nullopt;
+bool matches_model(const ReferenceModel& model, AccountId account_id, const std::optional<Account>& account) {
+  return account_id < model.get_account_count() ? account && model.is_consistent_with(account_id, *account) : !account;
 }
 
 TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {
@@ -58,8 +58,8 @@ TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {
     const ReferenceModel& finalized = random.get_model(executor.get_finalized_height());
     RC_ASSERT(executor.get_account_count() == executed.get_account_count());
     for (AccountId account_id = 0; account_id <= executed.get_account_count(); ++account_id) {
-      RC_ASSERT(executor.find_executed_account(account_id) == find_model_account(executed, account_id));
-      RC_ASSERT(executor.find_finalized_account(account_id) == find_model_account(finalized, account_id));
+      RC_ASSERT(matches_model(executed, account_id, executor.find_executed_account(account_id)));
+      RC_ASSERT(matches_model(finalized, account_id, executor.find_finalized_account(account_id)));
     }
   });
 }
@@ -110,7 +110,8 @@ void check_account_proof(RandomLedger& random) {
   const ReferenceModel& model = random.get_model(ledger.executor->get_finalized_height());
   const AccountId account_id =
       std::min(random.draw_account_id(model.get_account_count()), model.get_account_count() - 1);
-  const AccountProof proof = ledger.committer->prove_finalized_account(account_id, model.get_account(account_id));
+  const AccountProof proof = ledger.committer->prove_finalized_account(account_id, /*first_nonce=*/0);
+  RC_ASSERT(model.is_consistent_with(account_id, proof.account));
   RC_ASSERT(verify_account_proof(proof, model.compute_state_root()).has_value());
 }
 

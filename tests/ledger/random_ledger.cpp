@@ -30,13 +30,21 @@ std::vector<Account> RandomLedger::draw_accounts(uint32_t account_count) {
     account = {.key = keys_[draw_integer<size_t>(0, keys_.size() - 1)].get_public_key(),
                .balance = draw_integer<Amount>(0, 200),
                .currency = draw_chance(85) ? test_currency : second_currency,
-               .is_registrar = draw_chance(70)};
+               .is_registrar = draw_chance(70),
+               .salt = draw_chance(50) ? random_() : 0};
     if (draw_chance(10)) account.used_nonces = {{2, 3}, {6, 6}};
   }
   if (account_count > 1 && draw_chance(20)) {
     accounts[1].used_nonces.clear();
     for (Nonce index = 1; index <= nonce_range_count_max; ++index)
       accounts[1].used_nonces.push_back({4 * index, 4 * index});
+  }
+  // The next range converts these to a tree, with a full block and gaps on both sides of a page boundary.
+  if (draw_chance(50)) {
+    accounts[0].next_nonce = 1020;
+    accounts[0].used_nonces.clear();
+    for (Nonce index = 0; index < 32; ++index)
+      accounts[0].used_nonces.push_back({1026 + 50 * index, 1026 + 50 * index});
   }
   return accounts;
 }
@@ -57,6 +65,8 @@ Operation RandomLedger::draw_operation(const ReferenceModel& model, Nonce nonce)
     return OpenAccount{draw_public_key(), currencies[draw_integer<size_t>(0, currencies.size() - 1)]};
   }
   if (draw_chance(10)) return RotateKey{draw_public_key()};
+  if (draw_chance(8))
+    return SaltAccounts{draw_account_id(model.get_account_count()), draw_account_id(model.get_account_count())};
   if (draw_chance(15)) return CancelNonces{nonce + draw_integer<Nonce>(0, 5) - 1};
   return Transfer{.recipient = draw_account_id(model.get_account_count()),
                   .amount = draw_integer<Amount>(0, 40) + (draw_chance(5) ? amount_max - 20 : 0)};
@@ -79,16 +89,18 @@ void RandomLedger::append_random_block() {
   ReferenceModel model = models_.back();
   std::vector<Transaction> transactions(draw_chance(15) ? 0 : draw_integer<size_t>(1, 24));
   std::vector<ExecutionResult> expected_results;
+  const RulesVersion rules_version = draw_chance(30) ? RulesVersion::version_1 : current_rules_version;
+  const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version)->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
-    expected_results.push_back(model.execute(transaction, get_executed_height() + 1));
+    expected_results.push_back(model.execute(transaction, descriptor));
   }
-  if (!transactions.empty()) {
+  if (!transactions.empty() && rules_version == current_rules_version) {
     const std::optional<SkipReason> reason = ledger_.executor->find_skip_reason(transactions.front());
     const auto* expected_reason = std::get_if<SkipReason>(&expected_results.front());
     RC_ASSERT(reason == (expected_reason != nullptr ? std::optional(*expected_reason) : std::nullopt));
   }
-  const ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions));
+  const ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions), rules_version);
   RC_ASSERT(executed->results.results == expected_results);
   RC_ASSERT(executed->results.initial_account_count == models_.back().get_account_count());
   models_.push_back(std::move(model));
@@ -104,7 +116,7 @@ void RandomLedger::roll_back(Height height) {
 ReferenceModel RandomLedger::compute_model(Height height, uint32_t transaction_count) const {
   ReferenceModel model = get_model(height - 1);
   for (uint32_t index = 0; index < transaction_count; ++index)
-    model.execute(get_block(height).transactions[index], height);
+    model.execute(get_block(height).transactions[index], get_block(height).descriptor);
   return model;
 }
 

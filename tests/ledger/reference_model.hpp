@@ -16,10 +16,14 @@ class ReferenceModel {
   /// The nonces of `accounts` must be small.
   ReferenceModel(std::span<const Account> accounts, std::set<CurrencyCode> currencies);
 
-  ExecutionResult execute(const Transaction& transaction, Height height);
+  ExecutionResult execute(const Transaction& transaction, const BlockDescriptor& descriptor);
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
+  /// Lists all used nonces.
   Account get_account(AccountId account_id) const;
+  /// Returns true if `account` equals get_account(), apart from its tree and from nonces that it has to omit.
+  bool is_consistent_with(AccountId account_id, Account account) const;
+  /// Returns the accounts of a snapshot.
   std::vector<Account> list_accounts() const;
   Hash compute_state_root() const;
 
@@ -29,11 +33,15 @@ class ReferenceModel {
     Amount balance = 0;
     CurrencyCode currency{};
     bool is_registrar = false;
+    uint64_t salt = 0;
     std::set<Nonce> used_nonces;
+    bool has_tree = false;
   };
 
-  static bool has_valid_fields(const Transaction& transaction);
-  Outcome execute_operation(Wallet& sender, const Operation& operation);
+  bool has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const;
+  Outcome execute_operation(Wallet& sender, const Transaction& transaction, const BlockDescriptor& descriptor);
+  Hash hash_leaf(AccountId account_id) const;
+  Hash hash_subtree(AccountId first_id, uint32_t account_count) const;
 
   std::map<AccountId, Wallet> wallets_;
   std::set<CurrencyCode> currencies_;

@@ -48,7 +48,8 @@ Transaction make_test_transfer(const Hash& chain_id, const TestTransfer& transfe
                                 .operation = Transfer{.recipient = transfer.recipient, .amount = transfer.amount}});
 }
 
-BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch) {
+BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch,
+                         RulesVersion rules_version) {
   auto block = std::make_shared<Block>();
   block->data_tree = MerkleTree(hash_transactions(transactions));
   block->descriptor = {.parent_ordering_id = parent.ordering_id,
@@ -56,7 +57,8 @@ BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transa
                        .timestamp_ms = parent.height + 1,
                        .transaction_count = static_cast<uint32_t>(transactions.size()),
                        .data_root = block->data_tree.get_root(),
-                       .batch_list_hash = make_test_hash(branch)};
+                       .batch_list_hash = make_test_hash(branch),
+                       .rules_version = rules_version};
   block->ordering_id = compute_ordering_id(block->descriptor);
   block->transactions = std::move(transactions);
   return block;
@@ -71,8 +73,9 @@ TestLedger::TestLedger(const ChainContext& chain, std::span<const Account> accou
   committer->start_at(chain.genesis_header);
 }
 
-ExecutedBlockPtr TestLedger::append_block(std::vector<Transaction> transactions) {
-  ExecutedBlockPtr executed = executor->execute_block(make_test_block(block_keys.back(), std::move(transactions)));
+ExecutedBlockPtr TestLedger::append_block(std::vector<Transaction> transactions, RulesVersion rules_version) {
+  ExecutedBlockPtr executed =
+      executor->execute_block(make_test_block(block_keys.back(), std::move(transactions), 0, rules_version));
   committer->append_block(executed);
   block_keys.push_back(executed->block->get_key());
   return executed;

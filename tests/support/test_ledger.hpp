@@ -36,14 +36,16 @@ struct TestTransfer {
 Transaction make_test_transfer(const Hash& chain_id, const TestTransfer& transfer);
 
 /// Returns the child of `parent` with `transactions`. Different values of `branch` give different ordering ids.
-BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch = 0);
+BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch = 0,
+                         RulesVersion rules_version = current_rules_version);
 
 /// An executor and a committer that start at the genesis state `accounts` of `chain`, which must outlive them.
 struct TestLedger {
   TestLedger(const ChainContext& chain, std::span<const Account> accounts);
 
   /// Executes `transactions` as the child of the last executed block, and appends that block to the committer.
-  ExecutedBlockPtr append_block(std::vector<Transaction> transactions);
+  ExecutedBlockPtr append_block(std::vector<Transaction> transactions,
+                                RulesVersion rules_version = current_rules_version);
   void roll_back(Height height);
   /// Commits and finalizes the blocks up to `height`.
   void finalize(Height height);

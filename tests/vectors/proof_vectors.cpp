@@ -189,8 +189,7 @@ boost::json::array make_account_proof_vectors(const VectorChain& source) {
   const auto add_vector = [&](
                               std::string_view name, bool is_valid, AccountId id,
                               const std::function<void(AccountProofAnswer&)>& modify = [](AccountProofAnswer&) {}) {
-    const Account account = source.ledger.executor->find_finalized_account(id).value();
-    AccountProofAnswer answer{source.ledger.committer->prove_finalized_account(id, account),
+    AccountProofAnswer answer{source.ledger.committer->prove_finalized_account(id, /*first_nonce=*/Nonce{1} << 40),
                               source.chain.make_finality_proof({source.block->header})};
     modify(answer);
     vectors.push_back({{"name", name}, {"valid", is_valid}, {"account_proof", to_json(answer)}});
@@ -206,6 +205,18 @@ boost::json::array make_account_proof_vectors(const VectorChain& source) {
   add_vector("altered balance", false, 1, [](AccountProofAnswer& answer) { ++answer.proof.account.balance; });
   add_vector("omitted nonce range", false, 1,
              [](AccountProofAnswer& answer) { answer.proof.account.used_nonces.pop_back(); });
+  add_vector("salt and nonce tree with omitted nonces", true, 3);
+  add_vector("altered salt", false, 3, [](AccountProofAnswer& answer) { ++answer.proof.account.salt; });
+  add_vector("range of the nonce tree not listed", false, 3,
+             [](AccountProofAnswer& answer) { answer.proof.account.used_nonces.pop_back(); });
+  add_vector("omitted nonces not listed", false, 3,
+             [](AccountProofAnswer& answer) { answer.proof.account.omitted_nonces.clear(); });
+  add_vector("next nonce differs from the nonce tree", false, 3,
+             [](AccountProofAnswer& answer) { --answer.proof.account.next_nonce; });
+  add_vector("altered nonce tree", false, 3, [](AccountProofAnswer& answer) {
+    answer.proof.account.nonce_tree.back() ^= 1;
+    std::ignore = list_tree_nonces(answer.proof.account);
+  });
   add_vector("altered account id", false, 1, [](AccountProofAnswer& answer) { answer.proof.account_id = 0; });
   add_vector("altered account count", false, 1, [](AccountProofAnswer& answer) { ++answer.proof.account_count; });
   add_vector("altered vote", false, 1,

@@ -1,5 +1,7 @@
 #include "vectors/vector_chain.hpp"
 
+#include "ledger/nonce_tree.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -13,6 +15,13 @@ std::vector<Account> make_accounts() {
   std::vector<Account> accounts = make_test_accounts(5, Amount{1} << 60);
   for (AccountId id = 0; id < accounts.size(); ++id) accounts[id].key = make_wallet_key(id).get_public_key();
   accounts[yen_account].currency = {'J', 'P', 'Y'};
+  NonceTree tree;
+  for (const NonceRange range : {NonceRange{1, 1500}, {70'000, 70'002}, {Nonce{1} << 63, (Nonce{1} << 63) + 600}}) {
+    tree.insert_nonces(range);
+  }
+  accounts[3].salt = UINT64_MAX - 5;
+  accounts[3].omitted_nonces = {all_nonces};
+  accounts[3].nonce_tree = tree.encode_nodes({all_nonces});
   return accounts;
 }
 
@@ -37,6 +46,7 @@ std::vector<Transaction> make_transactions(const Hash& chain_id) {
       {.sender = 2, .nonce = 1, .operation = OpenAccount{.owner_key = new_key, .currency = test_currency}},
       {.sender = 3, .nonce = 0, .operation = RotateKey{new_key}},
       {.sender = 1, .nonce = 10, .operation = CancelNonces{20}},
+      {.sender = 0, .nonce = 7, .operation = SaltAccounts{1, 2}},
   };
   for (Transaction& transaction : transactions) {
     transaction.expiry_height = UINT64_MAX - transaction.sender;

@@ -3,7 +3,9 @@
 import { finalityProofCodec, handoverCodec, type Handover } from "./chain.js";
 import {
   boolean,
+  byteList,
   bytes32,
+  type Codec,
   currencyCode,
   defineEnumeration,
   defineFixedBytes,
@@ -19,16 +21,17 @@ import {
 import { hashBytes, hashForSigning, padBytes } from "./hash.js";
 import { membershipChangeCodec } from "./membership.js";
 
-const accountOperations = {
-  transfer: defineStructure({ recipient: uint32, amount: uint64, reference: defineFixedBytes(16) }),
-  open_account: defineStructure({ owner_key: bytes32, currency: currencyCode }),
-  rotate_key: defineStructure({ new_key: bytes32 }),
-  cancel_nonces: defineStructure({ last_nonce: uint64 }),
-};
-export const operationCodec = defineVariant({
-  ...accountOperations,
-  change_membership: defineStructure({ change: membershipChangeCodec }),
-});
+function defineOperation<Change>(change: Codec<Change>) {
+  return defineVariant({
+    transfer: defineStructure({ recipient: uint32, amount: uint64, reference: defineFixedBytes(16) }),
+    open_account: defineStructure({ owner_key: bytes32, currency: currencyCode }),
+    rotate_key: defineStructure({ new_key: bytes32 }),
+    cancel_nonces: defineStructure({ last_nonce: uint64 }),
+    change_membership: defineStructure({ change }),
+    salt_accounts: defineStructure({ first_account: uint32, last_account: uint32 }),
+  });
+}
+export const operationCodec = defineOperation(membershipChangeCodec);
 export type Operation = ValueOf<typeof operationCodec>;
 
 const signedFields = {
@@ -48,7 +51,7 @@ export type Transaction = ValueOf<typeof transactionCodec>;
 /** What a transaction's hash covers: a membership change is replaced by its own hash. */
 const hashedTransactionCodec = defineStructure({
   ...transactionFields,
-  operation: defineVariant({ ...accountOperations, change_membership: defineStructure({ change: bytes32 }) }),
+  operation: defineOperation(bytes32),
 });
 
 export const outcomeCodec = defineEnumeration([
@@ -104,6 +107,9 @@ const accountCodec = defineStructure({
   is_registrar: boolean,
   next_nonce: uint64,
   used_nonces: defineList(nonceRangeCodec),
+  salt: defineOptional(uint64),
+  omitted_nonces: defineOptional(defineList(nonceRangeCodec)),
+  nonce_tree: defineOptional(byteList),
 });
 export type Account = ValueOf<typeof accountCodec>;
 
@@ -124,6 +130,8 @@ const accountLeafCodec = defineStructure({
   next_nonce: uint64,
   currency: currencyCode,
   is_registrar: boolean,
+  reserved: uint32,
+  salt: uint64,
 });
 
 export function getSigningMessage(chainId: string, transaction: UnsignedTransaction): Buffer {
@@ -145,9 +153,14 @@ export function hashOutcomeRecord(record: OutcomeRecord): string {
   return hashBytes("outcome", padBytes(encodeValue(outcomeRecordCodec, record), 64));
 }
 
-export function hashAccount(account: Account): string {
+export function hashAccount(account: Account, nonceTreeRoot: string | undefined): string {
+  const fields = { ...account, reserved: 0, salt: account.salt ?? "0" };
+  if (nonceTreeRoot !== undefined) {
+    const block = encodeValue(accountLeafCodec, { ...fields, next_nonce: "0" });
+    return hashBytes("nonce tree account", Buffer.concat([block, Buffer.from(nonceTreeRoot, "hex")]));
+  }
   const ranges = account.used_nonces.map((range) => encodeValue(nonceRangeCodec, range));
-  return hashBytes("account", Buffer.concat([padBytes(encodeValue(accountLeafCodec, account), 64), ...ranges]));
+  return hashBytes("account", Buffer.concat([encodeValue(accountLeafCodec, fields), ...ranges]));
 }
 
 export function hashStateRoot(accountCount: number, treeRoot: string): string {

@@ -16,6 +16,7 @@ import {
 import { formatAmount } from "../format/text.js";
 import type { ChainVerifier, HandoverSource } from "./chain-verifier.js";
 import { PartialTree } from "./merkle.js";
+import { verifyNonceTree } from "./nonce-tree.js";
 
 /** A final outcome whose receipt was verified. Only `applied` means that the operation took effect. */
 export interface FinalOutcome {
@@ -44,6 +45,8 @@ export interface FinalAccount {
   nextNonce: bigint;
   /** The used ranges above `nextNonce`. */
   usedNonces: NonceRange[];
+  /** Nonces that may or may not be used. There are none unless the account has over 1,024 used ranges. */
+  omittedNonces: NonceRange[];
   proof: AccountProof;
 }
 
@@ -104,7 +107,7 @@ export async function verifyAccountProof(
 ): Promise<FinalAccount> {
   const { account_id: accountId, account, account_count: accountCount, siblings } = accountProof.proof;
   const header = await chain.verifyFinality(accountProof.finality, source);
-  const tree = new PartialTree(accountCount, [accountId], [hashAccount(account)], siblings);
+  const tree = new PartialTree(accountCount, [accountId], [hashAccount(account, verifyNonceTree(account))], siblings);
   if (hashStateRoot(accountCount, tree.root) !== header.state_root) {
     throw new VerificationError("proof_invalid", `the account is not in the state of block ${header.height}`);
   }
@@ -118,6 +121,7 @@ export async function verifyAccountProof(
     isRegistrar: account.is_registrar,
     nextNonce: BigInt(account.next_nonce),
     usedNonces: account.used_nonces,
+    omittedNonces: account.omitted_nonces ?? [],
     proof: accountProof,
   };
 }

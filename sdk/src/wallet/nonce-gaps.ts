@@ -4,8 +4,11 @@ import type { FinalAccount } from "../verification/proofs.js";
 /** Higher nonces belong to other tools: `proofledger payout` uses those from 2^63. */
 const nonceLimit = 2n ** 62n;
 
+/** Omitted nonces count as used. */
 function listOwnRanges(account: FinalAccount): NonceRange[] {
-  return account.usedNonces.filter(({ last }) => BigInt(last) < nonceLimit);
+  return [...account.usedNonces, ...account.omittedNonces]
+    .filter(({ last }) => BigInt(last) < nonceLimit)
+    .sort((left, right) => Number(BigInt(left.first) - BigInt(right.first)));
 }
 
 /** Returns the nonce above all used ones. */

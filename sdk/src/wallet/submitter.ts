@@ -13,7 +13,7 @@ import { listUnchangedGaps } from "./nonce-gaps.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;
-/** Half of the ranges that an account can hold. With fewer, a `nonce_ranges_full` refusal is transient or false. */
+/** A full nonce tree has more ranges. With fewer, a `nonce_ranges_full` refusal is transient or false. */
 const gapClosingRangeCountMin = 512;
 
 interface Attempt {

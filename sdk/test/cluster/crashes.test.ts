@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
-import { readDevelopmentKey, type Signer } from "../../src/index.js";
+import { getSigningMessage, type UnsignedTransaction } from "../../src/format/ledger.js";
+import { readDevelopmentKey, type Signer, Verifier } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { WorkerGroup } from "../support/workers.js";
 
@@ -9,6 +10,36 @@ void describe("crashes", () => {
   const cluster = new Cluster();
   before(() => cluster.start());
   after(() => cluster.stop());
+
+  const rangeSize = 2n ** 52n;
+
+  /** Cancels ranges that each leave a gap and take 86 leaves, so that the last one fills the tree. */
+  async function fillNonceTree(sender: number, signer: Signer): Promise<void> {
+    const chainId = new Verifier({ genesis: cluster.readFile("genesis.json") }).chainId;
+    const transactions = await Promise.all(
+      Array.from({ length: Math.ceil(65_536 / 86) }, async (_, index) => {
+        const transaction: UnsignedTransaction = {
+          sender,
+          nonce: String(BigInt(index) * rangeSize + 1n),
+          expiry_height: "1000000",
+          operation: { kind: "cancel_nonces", last_nonce: String(BigInt(index + 1) * rangeSize - 2n) },
+          public_key: Buffer.from(signer.publicKey).toString("hex"),
+        };
+        const signature = await signer.sign(getSigningMessage(chainId, transaction), transaction);
+        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
+      }),
+    );
+    const client = cluster.createClient();
+    await waitUntil(async () => {
+      const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/batch?wait=final`, {
+        method: "POST",
+        headers: { "content-type": "application/json" },
+        body: JSON.stringify({ transactions }),
+      });
+      assert.notEqual(Math.floor(response.status / 100), 4, await response.text());
+      return (await client.getAccount(sender)).usedNonces.length === transactions.length;
+    });
+  }
 
   test("workers pay each key once while they and the producers are killed", async () => {
     const paymentCount = 1200;
@@ -48,6 +79,7 @@ void describe("crashes", () => {
         return key.sign(message, transaction);
       },
     };
+    await fillNonceTree(10, key);
     const payments = createPayments(2200, 11).map((payment, index) => ({ ...payment, recipient: 12 - (index % 2) }));
     const client = cluster.createClient();
     const results = await (await cluster.createWallet(10, client, { signer })).payBatch(payments);
@@ -55,7 +87,7 @@ void describe("crashes", () => {
       results.map(({ status }) => status),
       payments.map(({ recipient }) => (recipient === 11 ? "final" : "unresolved")),
     );
-    assert.ok((await client.getAccount(10)).usedNonces.length < 1024);
+    assert.ok((await client.getAccount(10)).nextNonce >= rangeSize - 1n);
     assert.equal((await client.getAccount(12)).balanceMinorUnits, openingBalance);
 
     const retried = await (await cluster.createWallet(10, client)).payBatch(payments);

@@ -1,4 +1,4 @@
-#include "ledger/nonce_set.hpp"
+#include "ledger/nonce_list.hpp"
 
 #include "base/assert.hpp"
 

@@ -1,0 +1,161 @@
+#include "ledger/nonce_table.hpp"
+
+#include "base/assert.hpp"
+#include "ledger/nonce_list.hpp"
+
+namespace proofledger {
+namespace {
+
+UsedNonces convert_to_tree(const UsedNonces& set, Nonce conversion_nonce) {
+  NonceTree tree;
+  if (set.next_nonce != 0) tree.insert_nonces({0, set.next_nonce - 1});
+  for (const NonceRange& range : set.ranges) tree.insert_nonces(range);
+  return {.tree = std::move(tree), .conversion_nonce = conversion_nonce};
+}
+
+UsedNonces convert_to_list(const NonceTree& tree) {
+  const Nonce next_nonce = tree.find_lowest_unused_nonce().value();
+  return {.next_nonce = next_nonce, .ranges = tree.list_ranges(next_nonce, SIZE_MAX).used_ranges};
+}
+
+/// Leaves the nonces of a tree unset.
+Account export_fields(const AccountRecord& record, const UsedNonces* set) {
+  return {.key = record.key,
+          .balance = record.balance,
+          .currency = record.currency,
+          .is_registrar = record.is_registrar,
+          .next_nonce = set != nullptr ? set->next_nonce : record.nonce_value,
+          .used_nonces = set != nullptr ? set->ranges : std::vector<NonceRange>(),
+          .salt = record.salt};
+}
+
+}  // namespace
+
+bool NonceTable::is_any_nonce_used(const AccountRecord& record, NonceRange range) const {
+  const UsedNonces* set = find_set(record);
+  if (set == nullptr) return range.first < record.nonce_value;
+  if (!set->tree.is_empty()) return set->tree.is_any_nonce_used(range);
+  return proofledger::is_any_nonce_used(set->next_nonce, set->ranges, range);
+}
+
+bool NonceTable::can_consume_nonces(const AccountRecord& record, NonceRange range, RulesVersion rules_version) const {
+  const UsedNonces* set = find_set(record);
+  if (set == nullptr) return true;
+  if (!set->tree.is_empty()) return set->tree.can_insert_nonces(range);
+  return rules_version != RulesVersion::version_1 || can_insert_nonces(set->next_nonce, set->ranges, range);
+}
+
+void NonceTable::consume_nonces(AccountRecord& record, NonceRange range, RulesVersion rules_version) {
+  if (!record.has_nonce_set && range.first == record.nonce_value) {
+    record.nonce_value = range.last + 1;
+    return;
+  }
+  UsedNonces& set = acquire_set(record);
+  if (!set.tree.is_empty()) return set.tree.insert_nonces(range);
+  insert_nonces(set.next_nonce, set.ranges, range);
+  if (set.ranges.size() > listed_range_count_max && rules_version != RulesVersion::version_1) {
+    set = convert_to_tree(set, range.first);
+  }
+  release_set_without_gaps(record);
+}
+
+void NonceTable::restore_nonces(AccountRecord& record, NonceRange range) {
+  UsedNonces& set = acquire_set(record);
+  if (set.tree.is_empty()) {
+    erase_nonces(set.next_nonce, set.ranges, range);
+  } else {
+    set.tree.erase_nonces(range);
+    if (set.conversion_nonce == range.first) set = convert_to_list(set.tree);
+  }
+  release_set_without_gaps(record);
+}
+
+AccountRecord NonceTable::create_record(const Account& account) {
+  AccountRecord record{.key = account.key,
+                       .balance = account.balance,
+                       .nonce_value = account.next_nonce,
+                       .currency = account.currency,
+                       .is_registrar = account.is_registrar,
+                       .salt = account.salt};
+  if (!account.nonce_tree.empty()) {
+    acquire_set(record) = {.tree = NonceTree::decode_nodes(account.nonce_tree).value()};
+  } else if (!account.used_nonces.empty()) {
+    acquire_set(record).ranges = account.used_nonces;
+  }
+  return record;
+}
+
+AccountRecord NonceTable::copy_record(const AccountRecord& record) {
+  AccountRecord copy = record;
+  if (record.has_nonce_set) {
+    copy.has_nonce_set = false;
+    UsedNonces& set = acquire_set(copy);
+    set = sets_[record.nonce_value];
+  }
+  return copy;
+}
+
+void NonceTable::release_set(AccountRecord& record) {
+  if (!record.has_nonce_set) return;
+  UsedNonces& set = sets_[record.nonce_value];
+  free_indexes_.push_back(record.nonce_value);
+  record.has_nonce_set = false;
+  record.nonce_value = set.next_nonce;
+  // The next owner reuses the capacity of the ranges.
+  set.ranges.clear();
+  set.tree = {};
+  set.conversion_nonce.reset();
+}
+
+Account NonceTable::export_account(const AccountRecord& record, std::span<const NonceRange> revealed_ranges) const {
+  const UsedNonces* set = find_set(record);
+  Account account = export_fields(record, set);
+  if (set == nullptr || set->tree.is_empty()) return account;
+  account.omitted_nonces = {all_nonces};
+  account.nonce_tree = set->tree.encode_nodes({revealed_ranges.begin(), revealed_ranges.end()});
+  return account;
+}
+
+Account NonceTable::describe_account(const AccountRecord& record) const {
+  const UsedNonces* set = find_set(record);
+  Account account = export_fields(record, set);
+  if (set == nullptr || set->tree.is_empty()) return account;
+  account.next_nonce = set->tree.find_lowest_unused_nonce().value();
+  NonceTree::Listing listing = set->tree.list_ranges(account.next_nonce, nonce_range_count_max);
+  account.used_nonces = std::move(listing.used_ranges);
+  account.omitted_nonces = std::move(listing.omitted_ranges);
+  return account;
+}
+
+Account NonceTable::export_proven_account(const AccountRecord& record, Nonce first_nonce) const {
+  const UsedNonces* set = find_set(record);
+  if (set == nullptr || set->tree.is_empty()) return export_fields(record, set);
+  const Nonce next_nonce = set->tree.find_lowest_unused_nonce().value();
+  NonceRange listed{std::max(first_nonce, next_nonce), UINT64_MAX};
+  const std::vector<NonceRange> omitted = set->tree.list_ranges(listed.first, nonce_range_count_max).omitted_ranges;
+  if (!omitted.empty()) listed.last = omitted.front().first - 1;
+  Account account = export_account(record, std::array{NonceRange{next_nonce, next_nonce}, listed});
+  const Status status = list_tree_nonces(account);
+  PROOFLEDGER_ASSERT(status.has_value(), "an exported nonce tree is invalid: {}", status.error().message);
+  return account;
+}
+
+UsedNonces& NonceTable::acquire_set(AccountRecord& record) {
+  if (!record.has_nonce_set) {
+    if (free_indexes_.empty()) {
+      free_indexes_.push_back(sets_.size());
+      sets_.emplace_back();
+    }
+    sets_[free_indexes_.back()].next_nonce = std::exchange(record.nonce_value, free_indexes_.back());
+    record.has_nonce_set = true;
+    free_indexes_.pop_back();
+  }
+  return sets_[record.nonce_value];
+}
+
+void NonceTable::release_set_without_gaps(AccountRecord& record) {
+  const UsedNonces& set = sets_[record.nonce_value];
+  if (set.ranges.empty() && set.tree.is_empty()) release_set(record);
+}
+
+}  // namespace proofledger

@@ -1,0 +1,61 @@
+#pragma once
+
+// The used nonces of an account with many gaps: a path-compressed binary Merkle trie whose leaves are bitmap pages and
+// fully used blocks. Each set has exactly one trie. docs/ledger.md defines the nodes, their hashes and the encoding.
+
+#include <functional>
+#include <memory>
+
+#include "ledger/account.hpp"
+
+namespace proofledger {
+
+/// A page covers 2^9 nonces.
+inline constexpr uint8_t nonce_page_level = 9;
+/// Bounds the state of one account. It allows any order within a window of 33 million nonces.
+inline constexpr uint32_t nonce_leaf_count_max = 65536;
+
+struct NonceNode;
+
+/// Copies share their nodes until one changes, so all copies must stay on one thread. A decoded tree may omit subtrees;
+/// the functions that take a range then require is_nonce_revealed() for both of its ends.
+class NonceTree {
+ public:
+  /// Fails with "nonce_tree_invalid" unless `bytes` are a well-formed tree that has a used nonce.
+  static Result<NonceTree> decode_nodes(ByteSpan bytes);
+  /// Replaces each subtree that overlaps none of `revealed_ranges` with its digest. The tree must not be empty.
+  Bytes encode_nodes(std::vector<NonceRange> revealed_ranges) const;
+  /// Rehashes only the nodes that changed since the last call. The tree must not be empty.
+  Hash compute_root() const;
+
+  bool is_empty() const { return root_ == nullptr; }
+  /// Returns true if no subtree is omitted.
+  bool is_complete() const;
+  bool is_nonce_revealed(Nonce nonce) const;
+  bool is_any_nonce_used(NonceRange range) const;
+  /// Returns nothing if it is in an omitted subtree.
+  std::optional<Nonce> find_lowest_unused_nonce() const;
+  /// Returns false if the tree is full, and the unused `range` neither is in an existing page nor starts at the lowest
+  /// unused nonce.
+  bool can_insert_nonces(NonceRange range) const;
+
+  /// `range` must be unused.
+  void insert_nonces(NonceRange range);
+  /// `range` must be used.
+  void erase_nonces(NonceRange range);
+
+  struct Listing {
+    /// Both are ascending, and neither has adjacent ranges.
+    std::vector<NonceRange> used_ranges;
+    std::vector<NonceRange> omitted_ranges;
+  };
+  /// Lists the nonces from `first_nonce` on. After `range_count_max` used ranges, it lists subtrees as omitted.
+  Listing list_ranges(Nonce first_nonce, size_t range_count_max) const;
+
+ private:
+  std::shared_ptr<NonceNode> root_;
+  /// Includes those of omitted subtrees.
+  uint32_t leaf_count_ = 0;
+};
+
+}  // namespace proofledger

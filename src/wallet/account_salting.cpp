@@ -1,0 +1,74 @@
+#include "wallet/account_salting.hpp"
+
+#include <future>
+#include <mutex>
+
+#include "client/nonce_allocator.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Bounds the transactions in flight, each of which costs producers as much hashing as several transfers.
+constexpr size_t window_size = 8192;
+
+Result<std::vector<SubmissionResult>> submit_and_wait_for_all(Client& client,
+                                                              std::span<const Transaction> transactions) {
+  std::vector<Submission> submissions;
+  for (const Transaction& transaction : transactions) submissions.push_back({transaction});
+  struct Collector {
+    std::mutex mutex;
+    std::vector<SubmissionResult> results;
+    std::promise<std::vector<SubmissionResult>> promise;
+  };
+  const auto collector = std::make_shared<Collector>();
+  auto all_results = collector->promise.get_future();
+  const auto collect_results = [collector, expected_count = submissions.size()](auto results) {
+    const std::scoped_lock lock(collector->mutex);
+    std::ranges::copy(results, std::back_inserter(collector->results));
+    if (collector->results.size() == expected_count) collector->promise.set_value(std::move(collector->results));
+  };
+  return client.submit(submissions, collect_results).map([&] { return all_results.get(); });
+}
+
+/// Sends the last of `operations`, and keeps those among them whose nonce another transaction took.
+Status send_window(Wallet& wallet, std::vector<SaltAccounts>& operations) {
+  const Result<FinalAccount> state = wallet.prove_account();
+  PROOFLEDGER_RETURN_IF_ERROR(state);
+  const Result<Height> expiry_height = wallet.choose_expiry_height();
+  PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
+  NonceAllocator allocator(state->account);
+  std::vector<Transaction> transactions;
+  std::map<Nonce, SaltAccounts> unconfirmed_operations;
+  for (; !operations.empty() && transactions.size() < window_size; operations.pop_back()) {
+    const std::optional<Nonce> nonce = allocator.allocate_nonce();
+    if (!nonce) return make_error("nonces_exhausted", "wallet {} has no unused nonce", wallet.get_id());
+    transactions.push_back({.nonce = *nonce, .expiry_height = *expiry_height, .operation = operations.back()});
+    unconfirmed_operations.emplace(*nonce, operations.back());
+  }
+  wallet.sign_batch(transactions);
+  const auto results = submit_and_wait_for_all(wallet.get_client(), transactions);
+  PROOFLEDGER_RETURN_IF_ERROR(results);
+  for (const SubmissionResult& result : *results) {
+    if (!result.proof) return tl::unexpected(describe_missing_receipt(result));
+    wallet.observe_final_height(result.get_height());
+    if (result.status == SubmissionStatus::finalized) unconfirmed_operations.erase(result.transaction.nonce);
+  }
+  for (const auto& [nonce, operation] : unconfirmed_operations) operations.push_back(operation);
+  return {};
+}
+
+}  // namespace
+
+Result<uint32_t> salt_all_accounts(Wallet& wallet) {
+  const Result<FinalAccount> state = wallet.prove_account();
+  PROOFLEDGER_RETURN_IF_ERROR(state);
+  std::vector<SaltAccounts> operations;
+  for (uint64_t first = 0; first < state->account_count; first += salted_account_count_max) {
+    const uint64_t end = std::min<uint64_t>(first + salted_account_count_max, state->account_count);
+    operations.push_back({static_cast<AccountId>(first), static_cast<AccountId>(end - 1)});
+  }
+  while (!operations.empty()) PROOFLEDGER_RETURN_IF_ERROR(send_window(wallet, operations));
+  return state->account_count;
+}
+
+}  // namespace proofledger
