@@ -184,6 +184,16 @@ inline lose_record(v) {
  * in a view that is at least every view it has forgotten. */
 #define COUNTS_AS_FAULTY(v) (v.has_old_disk || (!IS_SET(NO_FORGOTTEN_VIEW_WAIT) && v.forgotten_view > finality_view))
 
+/* The set `signers` restarts from file copies, and the others with intact disks. record.pml checks the detection. */
+inline restore_validators() {
+  for (i : 0 .. HONEST_COUNT - 1) {
+    if
+    :: HAS_BIT(signers, i) -> lose_record(validators[i]); validators[i].has_empty_disk = !IS_SET(NO_RESTORE_CHECK)
+    :: else -> restart_validator(validators[i])
+    fi
+  }
+}
+
 inline restart_any_validator() {
 #ifdef ONE_FAULT_AT_A_TIME
   for (validator_index : 0 .. HONEST_COUNT - 1) {
@@ -198,6 +208,11 @@ inline restart_any_validator() {
   :: d_step { IS_SET(OLD_DISK) -> lose_record(SELECTED); SELECTED.has_old_disk = 1; SELECTED.has_empty_disk = 0 }
   :: d_step { IS_SET(EMPTY_DISK) -> lose_record(SELECTED); SELECTED.has_old_disk = 0; SELECTED.has_empty_disk = 1 }
   :: d_step { IS_SET(MASS_RESTART) -> for (i : 0 .. HONEST_COUNT - 1) { restart_validator(validators[i]) }; skip }
+#ifdef MASS_RESTORE
+  :: CHOOSE(signers, BIT(HONEST_COUNT) - 1);
+    skip;
+    d_step { restore_validators(); skip }
+#endif
   fi;
   skip;
   d_step {

@@ -45,7 +45,6 @@ byte step_epoch, step_block, step_index, signers;
 hidden byte i, signer_count;
 hidden byte is_chain_single, is_progress_possible, is_restart_rule_skipped, is_unreached;
 
-#define CHECK(name, condition) name = (condition); assert(name)
 #define MARK_REACHED(event, condition) CHECK(is_unreached, !(REACH == event && (condition)))
 #define SELECTED validators[step_index]
 

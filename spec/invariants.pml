@@ -1,9 +1,8 @@
-/* What is asserted. check.sh identifies a violation by the name of its variable. */
+/* What is asserted. */
 
 hidden byte is_chain_single, is_certified_block_valid, is_view_linear, is_final_block_kept, is_rank_unused;
 hidden byte is_progress_possible, is_unreached;
 
-#define CHECK(name, condition) name = (condition); assert(name)
 #define MARK_REACHED(event, condition) CHECK(is_unreached, !(REACH == event && (condition)))
 
 /* The final blocks lie on one chain. `final_blocks` includes their ancestors. */

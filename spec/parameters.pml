@@ -11,6 +11,9 @@
 #define HAS_BIT(mask, index) (((mask) >> (index)) & 1)
 #define COUNT_BITS(mask) (HAS_BIT(mask, 0) + HAS_BIT(mask, 1) + HAS_BIT(mask, 2) + HAS_BIT(mask, 3))
 
+/* check.sh identifies a violation by the name of its variable. */
+#define CHECK(name, condition) name = (condition); assert(name)
+
 /* K: a vote is at most this many rounds above its justify. */
 #define PIPELINE_DEPTH 2
 
@@ -54,6 +57,7 @@
 
 /* Flags, off unless defined:
  *   INTACT_DISK, OLD_DISK, EMPTY_DISK, MASS_RESTART   the kinds of restart that occur
+ *   MASS_RESTORE          all validators restart, any number of them from file copies, which they detect
  *   OLD_DISK_JOINS        the mass-restart timeout also expires on validators with an old disk
  *   ONE_FAULT_AT_A_TIME   no restart occurs while such a validator counts as faulty
  *   OPEN_BEFORE_RESTART   only ballots from before the first restart stay open
@@ -62,6 +66,7 @@
  *   INVALID_BLOCKS        seven blocks instead of three, one without a proof and one without custody
  *   IMPLICIT_FIRST_VIEW   view 1 needs no Join, as in every epoch but the first
  *   LOST_HANDOVER, SECOND_INITIALIZATION, RETIRED_KEY_LEAKS   faults of handover.pml
+ *   DEVICE_SNAPSHOT, COPY_BEFORE_POWER_LOSS                    faults of record.pml
  *   LEMMAS                asserts the steps of the safety argument too
  *   PROGRESS              asserts in every state that an honest leader can finalize
  *   NO_...                removes a rule; see rules.pml */
@@ -75,6 +80,7 @@
 #define TWO_BASES 6
 #define NEW_VALIDATOR_VOTE 7
 #define RESTARTED_VALIDATOR_VOTE 8
+#define RESTORE_DETECTED 9
 #ifndef REACH
 #define REACH 0
 #endif

@@ -128,7 +128,10 @@ class BackupWriter {
   // copied.
   void copy_other_files() {
     for (const std::string& name : file_system_.list_directory(options_.data_directory)) {
-      if (name == "snapshots" || name == "index" || name == "headers" || name == "blocks") continue;
+      if (name == "snapshots" || name == "index" || name == "headers" || name == "blocks" ||
+          name == "voting-sequence") {
+        continue;
+      }
       for (const fs::path& path : list_files(name)) {
         const auto file = open_source(options_.data_directory / path);
         if (!file || path.extension() == ".tmp") continue;

@@ -11,12 +11,17 @@
 // Every sector has its own checksum and the record's sequence number. A write that was synced leaves one sequence
 // number in its slot, so an older one beside it proves that the write was torn and that no signature left under it.
 // Without such proof, an unreadable slot may have held the newest record, and the file counts as an empty disk.
+//
+// So does a restored copy: a record that does not name the SequenceMarker beside it, or is older than that marker.
 
 namespace proofledger {
 namespace {
 
 constexpr HashDomain checksum_domain("proofledger voting record");
-constexpr uint32_t format_version = 3;
+constexpr uint32_t format_version = 4;
+/// Has no marker and no locked_block. The first write replaces it.
+constexpr uint32_t unmarked_format_version = 3;
+constexpr const char* marker_directory_name = "voting-sequence";
 constexpr const char* file_name = "voting-record";
 constexpr size_t sector_size = 512;
 constexpr size_t sectors_per_copy = 8;
@@ -42,6 +47,8 @@ struct Payload {
   Hash chain_id;
   PublicKey identity_key;
   VotingRecord record;
+  /// Nothing in unmarked_format_version.
+  std::optional<InodeIdentity> marker_identity;
 };
 
 struct Slot {
@@ -49,6 +56,7 @@ struct Slot {
   std::set<uint64_t> sequences;
   /// The data with the highest sequence number, if each of its sectors is intact in some copy.
   std::optional<Bytes> data;
+  uint32_t data_format_version = 0;
 
   uint64_t get_sequence() const { return sequences.empty() ? 0 : *sequences.rbegin(); }
 };
@@ -66,7 +74,7 @@ Result<Slot> decode_slot(ByteSpan bytes, const std::string& path) {
     const size_t index = position % sectors_per_copy;
     const auto sector = reader.read<Sector>();
     if (sector.checksum != compute_checksum(sector, index)) continue;
-    if (sector.format_version != format_version) {
+    if (sector.format_version != format_version && sector.format_version != unmarked_format_version) {
       return make_error("format_version_unknown", "{} has format version {}, expected {}", path, sector.format_version,
                         format_version);
     }
@@ -79,7 +87,27 @@ Result<Slot> decode_slot(ByteSpan bytes, const std::string& path) {
     data.write(sector.data);
   }
   slot.data = std::move(data).take_bytes();
+  slot.data_format_version = newest_sectors.front().format_version;
   return slot;
+}
+
+std::optional<Payload> decode_payload(const Slot& slot) {
+  Reader reader(*slot.data);
+  Payload payload;
+  if (slot.data_format_version == unmarked_format_version) {
+    VotingRecord& record = payload.record;
+    reader.read(payload.chain_id);
+    reader.read(payload.identity_key);
+    reader.read(record.view);
+    reader.read(record.leader_incarnation);
+    reader.read(record.lock);
+    reader.read(record.last_vote_rank);
+    reader.read(record.last_vote_tip);
+    record.locked_block = record.lock.vote.tip;
+  } else {
+    reader.read(payload);
+  }
+  return reader.has_failed() ? std::nullopt : std::optional(std::move(payload));
 }
 
 void append_slot(Writer& writer, ByteSpan data, uint64_t sequence) {
@@ -108,7 +136,9 @@ VotingRecordFile::VotingRecordFile(FileSystem& file_system, std::filesystem::pat
     : file_system_(file_system),
       directory_(std::move(directory)),
       chain_id_(chain.chain_id),
-      identity_key_(identity_key) {}
+      identity_key_(identity_key),
+      marker_(file_system, directory_ / marker_directory_name),
+      sequence_(marker_.get_sequence()) {}
 
 Result<std::unique_ptr<VotingRecordFile>> VotingRecordFile::open(FileSystem& file_system,
                                                                  const std::filesystem::path& directory,
@@ -138,20 +168,33 @@ Status VotingRecordFile::load_record() {
     sequence_ = std::max(sequence_, slots[index].get_sequence());
   }
   for (size_t index = 0; index < slot_count; ++index) {
-    const std::optional<Bytes>& data = slots[index].data;
-    if (!data) continue;
-    Reader reader(*data);
-    auto payload = reader.read<Payload>();
-    if (reader.has_failed() || payload.chain_id != chain_id_ || payload.identity_key != identity_key_) {
+    if (!slots[index].data) continue;
+    std::optional<Payload> payload = decode_payload(slots[index]);
+    if (!payload || payload->chain_id != chain_id_ || payload->identity_key != identity_key_) {
       return make_error("voting_record_foreign", "{} does not belong to the validator with key {} of this chain", path,
                         format_hex(identity_key_));
     }
     if (!is_newest(slots[index], slots[1 - index])) continue;
-    loaded_record_ = std::move(payload.record);
+    if (slots[index].get_sequence() < marker_.get_sequence() ||
+        (payload->marker_identity && payload->marker_identity != marker_.get_identity())) {
+      restored_record_ = std::move(payload->record);
+      continue;
+    }
+    loaded_record_ = std::move(payload->record);
     newest_slot_index_ = index;
     loaded_slot_bytes_ = std::move(slot_bytes[index]);
   }
   return {};
+}
+
+// A torn write over an unreadable slot would make the outdated record beside it look like the newest.
+void VotingRecordFile::discard_file() {
+  if (file_ == nullptr) {
+    file_ = file_system_.open_file(directory_ / file_name, OpenMode::read_write_create);
+    return;
+  }
+  file_->truncate(0);
+  file_->sync();
 }
 
 void VotingRecordFile::write_slot(size_t index, ByteSpan bytes) {
@@ -161,7 +204,9 @@ void VotingRecordFile::write_slot(size_t index, ByteSpan bytes) {
 
 void VotingRecordFile::write_record(const VotingRecord& record) {
   written_record_ = record;
-  Bytes data = encode(Payload{chain_id_, identity_key_, record});
+  if (!newest_slot_index_) discard_file();
+  if (!marker_.get_identity()) marker_.create_marker();
+  Bytes data = encode(Payload{chain_id_, identity_key_, record, marker_.get_identity()});
   const size_t size_max = sectors_per_copy * sizeof(SectorData);
   PROOFLEDGER_ASSERT(data.size() <= size_max, "voting record of {} bytes exceeds {}", data.size(), size_max);
   data.resize(size_max);
@@ -173,20 +218,13 @@ void VotingRecordFile::write_record(const VotingRecord& record) {
     if (!loaded_slot_bytes_.empty()) write_slot(*newest_slot_index_, std::exchange(loaded_slot_bytes_, {}));
     newest_slot_index_ = 1 - *newest_slot_index_;
     write_slot(*newest_slot_index_, writer.get_bytes());
-    return;
-  }
-  if (file_ == nullptr) {
-    file_ = file_system_.open_file(directory_ / file_name, OpenMode::read_write_create);
   } else {
-    // A torn write over the unreadable slot would make the outdated record beside it look like the newest.
-    file_->truncate(0);
-    file_->sync();
+    append_slot(writer, data, ++sequence_);
+    write_slot(0, writer.get_bytes());
+    file_system_.sync_directory(directory_);
+    newest_slot_index_ = 1;
   }
-  append_slot(writer, data, ++sequence_);
-  file_->write_at(0, writer.get_bytes());
-  file_->sync();
-  file_system_.sync_directory(directory_);
-  newest_slot_index_ = 1;
+  marker_.set_sequence(sequence_);
 }
 
 }  // namespace proofledger

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "chain/certificate.hpp"
-#include "runtime/file_system.hpp"
+#include "consensus/sequence_marker.hpp"
 
 namespace proofledger {
 
@@ -16,6 +16,8 @@ struct VotingRecord {
   QuorumCertificate lock;
   Rank last_vote_rank;
   BlockReference last_vote_tip;
+  /// The tip of `lock`, with the header whose proof and custody were verified.
+  BlockReference locked_block = lock.vote.tip;
 
   /// The other fields describe this epoch.
   Epoch get_epoch() const { return lock.vote.epoch; }
@@ -29,9 +31,12 @@ class VotingRecordFile {
   static Result<std::unique_ptr<VotingRecordFile>> open(FileSystem& file_system, const std::filesystem::path& directory,
                                                         const ChainContext& chain, const PublicKey& identity_key);
 
-  bool exists() const { return file_ != nullptr; }
-  /// Returns the record found by open(); nothing if the file is missing or its newest record may be lost. It may come
-  /// from a torn write, so call write_record() before the first signature even if the record is unchanged.
+  /// Returns true if the directory has a record, usable or not, or the marker of one.
+  bool exists() const { return file_ != nullptr || marker_.get_identity().has_value(); }
+  /// Returns an intact record that open() ignored because it is a copy, and so may lack later signatures.
+  const std::optional<VotingRecord>& get_restored_record() const { return restored_record_; }
+  /// Returns the record found by open(); nothing if the file is missing or restored, or its newest record may be lost.
+  /// It may come from a torn write, so call write_record() before the first signature even if the record is unchanged.
   const std::optional<VotingRecord>& get_loaded_record() const { return loaded_record_; }
   /// Returns the record of the last write_record(), or the loaded one.
   const std::optional<VotingRecord>& get_newest_record() const {
@@ -45,6 +50,7 @@ class VotingRecordFile {
                    const PublicKey& identity_key);
 
   Status load_record();
+  void discard_file();
   void write_slot(size_t index, ByteSpan bytes);
 
   FileSystem& file_system_;
@@ -52,6 +58,8 @@ class VotingRecordFile {
   Hash chain_id_;
   PublicKey identity_key_;
   std::unique_ptr<File> file_;
+  SequenceMarker marker_;
+  std::optional<VotingRecord> restored_record_;
   std::optional<VotingRecord> loaded_record_;
   std::optional<VotingRecord> written_record_;
   /// The slot of `loaded_record_`, until write_record() has written it again.

@@ -175,7 +175,9 @@ void VotingRules::raise_view(View view) {
 }
 
 void VotingRules::raise_lock(const QuorumCertificate& certificate) {
-  if (certificate.vote.rank > record_.lock.vote.rank) record_.lock = certificate;
+  if (certificate.vote.rank <= record_.lock.vote.rank) return;
+  record_.lock = certificate;
+  record_.locked_block = certificate.vote.tip;
 }
 
 }  // namespace proofledger

@@ -42,6 +42,15 @@ class NativeFile final : public File {
     return attributes.st_size;
   }
 
+  InodeIdentity get_identity() const override {
+    struct statx attributes{};
+    call_checked("stat", path_,
+                 [&] { return ::statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &attributes); });
+    const statx_timestamp birth_time =
+        (attributes.stx_mask & STATX_BTIME) != 0 ? attributes.stx_btime : statx_timestamp{};
+    return {attributes.stx_ino, static_cast<uint64_t>(birth_time.tv_sec) * 1'000'000'000 + birth_time.tv_nsec};
+  }
+
   size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
     size_t total_size = 0;
     while (total_size < output.size()) {

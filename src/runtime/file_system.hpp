@@ -14,12 +14,23 @@ class IoError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Tells a file from its copies. Writes, renames, changes of owner or mode, and reboots keep it. It has no device
+/// number, because a reboot can change that.
+struct InodeIdentity {
+  uint64_t inode_number = 0;
+  /// Tells apart files that reuse an inode number. 0 if the file system does not store it.
+  uint64_t birth_time_ns = 0;
+
+  bool operator==(const InodeIdentity&) const = default;
+};
+
 /// Blocking and thread-safe. A running node calls it from a JobQueue, not from the protocol thread.
 class File {
  public:
   virtual ~File() = default;
 
   virtual uint64_t get_size() const = 0;
+  virtual InodeIdentity get_identity() const = 0;
   /// Returns the number of bytes read, which is less than output.size() only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
   virtual void write_at(uint64_t offset, ByteSpan bytes) = 0;

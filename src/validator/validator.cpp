@@ -326,6 +326,10 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   PROOFLEDGER_RETURN_IF_ERROR(check_options(*(*handover_store)->get_chain(), options));
   auto record_file = open_record_file(runtime.file_system, chain, options);
   PROOFLEDGER_RETURN_IF_ERROR(record_file);
+  if ((*record_file)->get_restored_record()) {
+    runtime.logger.warn("ignoring the voting record in {}: it is a copy, and may lack later signatures",
+                        options.data_directory.string());
+  }
   if (!(*record_file)->get_loaded_record()) {
     runtime.logger.warn("{} has no intact voting record: abstaining until the other validators finalize a new round",
                         options.data_directory.string());

@@ -24,6 +24,9 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
       rules_(record_file.get_newest_record(), make_genesis_certificate(dependencies_.context.chain)),
       record_queue_(dependencies_.context.runtime.scheduler.create_job_queue("voting-record", 1)) {
   dependencies_.follower.restore_state(rules_.get_record().view, rules_.get_record().lock);
+  if (const auto& restored = record_file.get_restored_record()) {
+    dependencies_.follower.restore_state(restored->view, restored->lock);
+  }
 }
 
 void Voter::advance() {

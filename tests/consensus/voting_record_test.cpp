@@ -114,7 +114,9 @@ TEST_F(VotingRecordTest, TornWriteAfterLoadingARecordWhoseSyncFailedNeverYieldsA
     const auto disk_file = file_system.open_file(record_path, OpenMode::read_write_create);
     disk_file->read_at(0, durable_bytes);
     // The next record is visible to open(), but never reaches the disk.
-    open_file()->write_record(make_record(view + 1));
+    const auto failing_file = open_file();
+    file_system.arm_io_error(3);
+    ASSERT_THROW(failing_file->write_record(make_record(view + 1)), IoError);
     const auto file = open_file();
     disk_file->write_at(0, durable_bytes);
     disk_file->sync();

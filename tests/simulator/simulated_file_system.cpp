@@ -55,6 +55,7 @@ void apply_random_sectors(const std::vector<FileChange>& changes, SeededRandom& 
 }  // namespace
 
 struct SimulatedFileSystem::Inode {
+  InodeIdentity identity;
   Bytes contents;
   Bytes durable_contents;
   std::vector<FileChange> unsynced_changes;
@@ -91,6 +92,11 @@ class SimulatedFileSystem::OpenFile final : public File {
   uint64_t get_size() const override {
     check_open();
     return inode_->contents.size();
+  }
+
+  InodeIdentity get_identity() const override {
+    check_open();
+    return inode_->identity;
   }
 
   size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
@@ -156,7 +162,7 @@ std::unique_ptr<File> SimulatedFileSystem::open_file(const fs::path& path, OpenM
   if (mode == OpenMode::read_write_create && !exists(normal)) {
     check_directory(normal.parent_path());
     begin_operation("create", normal);
-    change_directory({normal.parent_path(), {{normal, std::make_shared<Inode>()}}});
+    change_directory({normal.parent_path(), {{normal, std::make_shared<Inode>(Inode{allocate_identity()})}}});
   }
   return std::make_unique<OpenFile>(*this, normal, mode);
 }
@@ -263,6 +269,12 @@ std::optional<fs::path> SimulatedFileSystem::flip_random_bit() {
 }
 
 DiskImage SimulatedFileSystem::copy_image() const {
+  DiskImage image = copy_files();
+  for (const auto& [path, inode] : entries_) image.identities[path] = inode->identity;
+  return image;
+}
+
+DiskImage SimulatedFileSystem::copy_files() const {
   DiskImage image{.directories = directories_};
   for (const auto& [path, inode] : entries_) image.files[path] = inode->contents;
   return image;
@@ -271,7 +283,9 @@ DiskImage SimulatedFileSystem::copy_image() const {
 DiskImage SimulatedFileSystem::copy_durable_image(const std::optional<fs::path>& directory) const {
   DiskImage image{.directories = directories_};
   for (const auto& [path, inode] : durable_entries_) {
-    if (!directory || path.native().starts_with(directory->native() + "/")) image.files[path] = inode->durable_contents;
+    if (directory && !path.native().starts_with(directory->native() + "/")) continue;
+    image.files[path] = inode->durable_contents;
+    image.identities[path] = inode->identity;
   }
   return image;
 }
@@ -281,7 +295,14 @@ void SimulatedFileSystem::restore_image(const DiskImage& image) {
   directories_ = image.directories;
   unsynced_changes_.clear();
   entries_.clear();
-  for (const auto& [path, contents] : image.files) entries_[path] = std::make_shared<Inode>(Inode{contents, contents});
+  for (const auto& [path, identity] : image.identities) {
+    last_inode_number_ = std::max(last_inode_number_, identity.inode_number);
+  }
+  for (const auto& [path, contents] : image.files) {
+    const auto identity = image.identities.find(path);
+    entries_[path] = std::make_shared<Inode>(
+        Inode{identity == image.identities.end() ? allocate_identity() : identity->second, contents, contents});
+  }
   durable_entries_ = entries_;
 }
 
@@ -323,6 +344,10 @@ std::shared_ptr<SimulatedFileSystem::Inode> SimulatedFileSystem::get_inode(const
   const auto entry = entries_.find(normalize_path(path));
   if (entry == entries_.end()) throw IoError(fmt::format("{}: no such file", path.string()));
   return entry->second;
+}
+
+InodeIdentity SimulatedFileSystem::allocate_identity() {
+  return {.inode_number = ++last_inode_number_};
 }
 
 void SimulatedFileSystem::change_directory(DirectoryChange change) {

@@ -26,6 +26,8 @@ enum class PowerLossMode : uint8_t {
 struct DiskImage {
   std::set<std::filesystem::path> directories;
   std::map<std::filesystem::path, Bytes> files;
+  /// With them, the image is a snapshot of the block device. A file without an entry is restored as a copy.
+  std::map<std::filesystem::path, InodeIdentity> identities;
 };
 
 /// An in-memory disk that distinguishes written from durable state. It needs no Simulator, and is not thread-safe.
@@ -66,6 +68,8 @@ class SimulatedFileSystem final : public FileSystem {
 
   /// Copies the visible contents, including unsynced changes.
   DiskImage copy_image() const;
+  /// As copy_image(), but as a file copy does: without the identities.
+  DiskImage copy_files() const;
   /// Replaces the contents, durably, and invalidates open files.
   void restore_image(const DiskImage& image);
   void erase() { restore_image({}); }
@@ -99,6 +103,7 @@ class SimulatedFileSystem final : public FileSystem {
   bool is_directory(const std::filesystem::path& path) const;
   void check_directory(const std::filesystem::path& path) const;
   std::shared_ptr<Inode> get_inode(const std::filesystem::path& path) const;
+  InodeIdentity allocate_identity();
   void change_directory(DirectoryChange change);
   static void apply_change(const DirectoryChange& change, Entries& entries);
 
@@ -114,6 +119,7 @@ class SimulatedFileSystem final : public FileSystem {
   uint64_t process_generation_ = 0;
   uint64_t operation_count_ = 0;
   uint64_t sync_count_ = 0;
+  uint64_t last_inode_number_ = 0;
 };
 
 }  // namespace proofledger

@@ -79,6 +79,36 @@ TEST_F(RestartTest, EmptyDisksWithAThirdOfStakeSignNothing) {
   EXPECT_FALSE(cluster.get_status(first_validator).is_ready);
 }
 
+TEST_F(RestartTest, RestoredCopiesAndALaggingValidatorStartNoView) {
+  const NodeId current_validator = make_validator_id(1);
+  cluster.get_validator_host(0).crash();
+  std::map<SimulatedHost*, DiskImage> copies;
+  for (SimulatedHost* host : cluster.simulator.get_hosts()) {
+    if (host->get_id() == first_validator || host->get_id() == current_validator) continue;
+    copies[host] = host->get_file_system().copy_files();
+  }
+  cluster.run_load(500ms);
+  ASSERT_TRUE(cluster.wait_until_final(1s));
+  cluster.simulator.get_host(current_validator).crash();
+  for (const auto& [host, copy] : copies) restart_with_disk(*host, copy);
+  cluster.get_validator_host(0).restart();
+  cluster.simulator.run_for(20s);
+  EXPECT_EQ(cluster.sum_validator_numbers("votes_total"), 0);
+  EXPECT_EQ(cluster.sum_validator_numbers("joins_total"), cluster.get_number(first_validator, "joins_total"));
+  EXPECT_TRUE(cluster.get_producer(0).started_views.empty());
+}
+
+TEST(PowerLossTest, IntactDisksRecoverWithAFifthOfTheStakeOffline) {
+  ConsensusCluster cluster({.validator_count = 10});
+  cluster.run_load(1s);
+  for (SimulatedHost* host : cluster.simulator.get_hosts()) host->lose_power();
+  for (SimulatedHost* host : cluster.simulator.get_hosts()) {
+    if (host->get_id().role == NodeRole::producer || host->get_id().index >= 2) host->restart();
+  }
+  cluster.add_blocks(1);
+  EXPECT_TRUE(cluster.wait_until_final(5s));
+}
+
 TEST_F(RestartTest, AllValidatorsRestartWhileProducersRun) {
   for (uint32_t index = 0; index < 4; ++index) cluster.get_validator_host(index).restart();
   EXPECT_TRUE(cluster.wait_until_final(3s));
