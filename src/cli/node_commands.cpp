@@ -4,7 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/membership_options.hpp"
 #include "deployment/cluster_creation.hpp"
-#include "governance/genesis_assembly.hpp"
+#include "governance/genesis_publication.hpp"
 #include "governance/node_directory.hpp"
 #include "ledger/amount.hpp"
 
@@ -77,8 +77,13 @@ Result<CommandOutput> run_assembly(const AssemblyOptions& options) {
   auto members = load_member_files(options.member_paths);
   PROOFLEDGER_RETURN_IF_ERROR(members);
   parts.membership.additions = std::move(*members);
-  return assemble_genesis(parts, fs::absolute(options.output_directory)).map([](const auto& chain) {
-    return describe_genesis(*chain);
+  return publish_genesis(parts, fs::absolute(options.output_directory)).map([&](const auto& chain) {
+    CommandOutput output = describe_genesis(*chain);
+    const std::string private_directory = get_private_genesis_directory(options.output_directory);
+    output.json["private_directory"] = private_directory;
+    output.text += fmt::format("{} has every wallet's key and balance. Give it only to holders and auditors.\n",
+                               private_directory);
+    return output;
   });
 }
 
@@ -125,7 +130,9 @@ void add_assembly_command(CommandLine& command_line) {
       ->required();
   command.add_option("--proof-profile", options->proof_profile, "Cost and size of proofs (default: reference)")
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
-  command.add_option("--output-directory", options->output_directory, "Receives the genesis and its accounts")
+  command
+      .add_option("--output-directory", options->output_directory,
+                  "Receives the public genesis. The accounts go to DIR-private.")
       ->required()
       ->type_name("DIR");
   add_attribute_options(command, edit);

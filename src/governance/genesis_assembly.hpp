@@ -1,6 +1,6 @@
 #pragma once
 
-// Assembles the genesis of a production chain. No input or output is a secret.
+// Assembles the genesis of a production chain. No input or output is a secret key, but the accounts are confidential.
 
 #include "chain/chain_context.hpp"
 #include "governance/membership_edit.hpp"

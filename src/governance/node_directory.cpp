@@ -8,7 +8,7 @@
 #include "files/directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/text_file.hpp"
-#include "governance/genesis_assembly.hpp"
+#include "governance/genesis_publication.hpp"
 #include "net/address.hpp"
 #include "net/host.hpp"
 #include "node/config_table.hpp"
@@ -37,6 +37,13 @@ std::string choose_listen_address(const std::string& address) {
   return fmt::format("{}{}", address.starts_with('[') ? "[::]" : "0.0.0.0", address.substr(address.rfind(':')));
 }
 
+fs::path find_accounts_file(const NodeSetup& setup) {
+  if (!setup.genesis_accounts_file.empty()) return setup.genesis_accounts_file;
+  const fs::path directory = setup.genesis_file.parent_path();
+  const bool is_beside_genesis = fs::exists(directory / genesis_accounts_file_name);
+  return (is_beside_genesis ? directory : get_private_genesis_directory(directory)) / genesis_accounts_file_name;
+}
+
 Result<toml::table> make_top_level_keys(NodeRole role, const MemberRequest& member, const NodeSetup& setup) {
   toml::table config{{"role", get_role_name(role)},
                      {"genesis_file", genesis_file_name},
@@ -58,11 +65,10 @@ Result<toml::table> make_top_level_keys(NodeRole role, const MemberRequest& memb
   }
   if (role != NodeRole::producer) return config;
 
-  const fs::path accounts_file = setup.genesis_accounts_file.empty()
-                                     ? setup.genesis_file.parent_path() / genesis_accounts_file_name
-                                     : setup.genesis_accounts_file;
+  const fs::path accounts_file = find_accounts_file(setup);
   if (!fs::is_regular_file(accounts_file)) {
-    return make_error("file_unreadable", "a holder needs the genesis accounts, but {} is not a file",
+    return make_error("file_unreadable",
+                      "a holder needs the genesis accounts, but {} is not a file; see --genesis-accounts",
                       accounts_file.string());
   }
   config.insert("genesis_accounts_file", fs::canonical(accounts_file).string());

@@ -49,8 +49,11 @@ class CeremonyTest(ClusterTestCase):
         for secret in secrets:
             self.assertNotIn(secret.encode(), public_bytes)
             self.assertNotIn(bytes.fromhex(secret), public_bytes)
-        audit = run_command("audit", genesis_accounts=chain.genesis_file.with_name("genesis-accounts.snapshot"),
-                            **chain.connection)
+        self.assertEqual(list(chain.genesis_file.parent.iterdir()), [chain.genesis_file])
+        accounts_file = Path(summary["private_directory"]) / "genesis-accounts.snapshot"
+        self.assertEqual(accounts_file.parent.stat().st_mode & 0o077, 0)
+        audit = run_command("audit", genesis_accounts=accounts_file, **chain.connection,
+                            validator_urls=f"http://{chain.nodes['validator-0'].http_address}")
         self.assertEqual((audit["account_count"], audit["transaction_count"]), (3, 1))
 
     def test_validator_joins_from_home(self):
