@@ -11,6 +11,14 @@ info:
     are problem details whose `retryable` says whether the same request may succeed later. No error shows non-payment,
     so retry with the same nonce only.
   license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: "{scheme}://{address}"
+    description: Any node. Use `http` only on loopback, or for the endpoints that need no token.
+    variables:
+      scheme: {enum: [https, http], default: https}
+      address: {default: "127.0.0.1:8700", description: The node's `http_address`.}
+security:
+  - token: []
 tags:
   - {name: client, description: Producers and archives}
   - {name: node, description: All nodes}
@@ -215,6 +223,8 @@ paths:
            description: "Inclusive."}
         - {name: to_time, in: query, schema: {$ref: "#/components/schemas/Time"},
            description: "Exclusive."}
+        - {name: order, in: query, schema: {enum: [ascending, descending], default: ascending},
+           description: "`descending` lists the newest entry first."}
         - {name: cursor, in: query, schema: {type: string},
            description: "The `next_cursor` of the previous page, from any producer. Repeat the other parameters."}
         - {$ref: "#/components/parameters/Limit"}
@@ -324,9 +334,23 @@ paths:
             `parameter_invalid`.
         default: {$ref: "#/components/responses/CommonProblem"}
 
+  /v1/diagnosis:
+    get:
+      tags: [client]
+      operationId: getDiagnosis
+      summary: Read what `proofledger diagnose` says when it asks only this producer
+      security: []
+      responses:
+        "200":
+          description: The state of the ledger. Causes come before their effects.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Diagnosis"}
+
   /v1/status:
     get:
       tags: [node]
+      security: []
       operationId: getStatus
       summary: Read the node's identity, heights and counters
       responses:
@@ -339,6 +363,7 @@ paths:
   /v1/blocks/{height}:
     get:
       tags: [node]
+      security: []
       operationId: getBlock
       summary: Read a finalized header
       description: A holder that lags may serve headers above its `finalized_height`, which is that of its state.
@@ -370,6 +395,7 @@ paths:
   /healthz:
     get:
       tags: [node]
+      security: []
       operationId: getHealth
       summary: Check that the node responds
       responses:
@@ -382,6 +408,7 @@ paths:
   /readyz:
     get:
       tags: [node]
+      security: []
       operationId: getReadiness
       summary: Check that the node has caught up
       responses:
@@ -398,6 +425,7 @@ paths:
   /v1/absent-members:
     get:
       tags: [node]
+      security: []
       operationId: listAbsentMembers
       summary: List the members that the producer does not hear from
       responses:
@@ -410,6 +438,7 @@ paths:
   /metrics:
     get:
       tags: [node]
+      security: []
       operationId: getMetrics
       summary: Read the node's metrics
       responses:
@@ -420,6 +449,12 @@ paths:
               schema: {type: string}
 
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: From `proofledger token issue`. A development cluster admits local programs without one.
+
   parameters:
     AccountId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Uint32"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
@@ -461,6 +496,24 @@ components:
       type: string
       pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]{3})?Z)?$"
     Cursor: {type: string, pattern: "^[0-9]+-[0-9]+$", description: "HEIGHT-INDEX of the next outcome to read."}
+    Diagnosis:
+      type: object
+      required: [state, summary, findings, missing_validators]
+      properties:
+        state: {enum: [healthy, degraded, stalled]}
+        summary: {type: string}
+        findings:
+          type: array
+          items:
+            type: object
+            required: [code, message, nodes]
+            properties: {code: {type: string}, message: {type: string}, nodes: {type: array, items: {type: string}}}
+        missing_validators:
+          type: array
+          items:
+            type: object
+            required: [name, stake, percent]
+            properties: {name: {type: string}, stake: {$ref: "#/components/schemas/Uint64"}, percent: {type: number}}
     Outcome:
       enum: [applied, insufficient_funds, unknown_recipient, currency_mismatch, not_registrar, unknown_currency,
              account_limit_reached]

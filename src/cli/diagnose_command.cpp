@@ -1,10 +1,9 @@
-#include <boost/json/value_from.hpp>
 #include <set>
 
 #include "cli/commands.hpp"
 #include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
-#include "diagnosis/diagnosis.hpp"
+#include "diagnosis/diagnosis_json.hpp"
 #include "net/http_json.hpp"
 
 namespace proofledger {
@@ -13,7 +12,7 @@ namespace {
 struct DiagnoseOptions {
   ConnectionOptions connection;
   std::vector<std::string> urls;
-  uint32_t stall_seconds = 10;
+  uint32_t stall_seconds = default_stall_duration / 1s;
 };
 
 Result<std::vector<NodeReport>> fetch_cluster_reports(const Cluster& cluster) {
@@ -44,21 +43,8 @@ Result<std::vector<NodeReport>> fetch_url_reports(const DiagnoseOptions& options
 
 CommandOutput format_diagnosis(const Diagnosis& diagnosis) {
   std::string text = fmt::format("{}: {}\n", diagnosis.state, diagnosis.summary);
-  boost::json::array findings;
-  for (const auto& [code, message, nodes] : diagnosis.findings) {
-    text += fmt::format("- {}\n", message);
-    findings.push_back({{"code", code}, {"message", message}, {"nodes", boost::json::value_from(nodes)}});
-  }
-  boost::json::array validators;
-  for (const auto& [name, stake, percent] : diagnosis.missing_validators) {
-    validators.push_back({{"name", name}, {"stake", std::to_string(stake)}, {"percent", percent}});
-  }
-  return {.json = {{"state", diagnosis.state},
-                   {"summary", diagnosis.summary},
-                   {"findings", findings},
-                   {"missing_validators", validators}},
-          .text = text,
-          .is_success = diagnosis.findings.empty()};
+  for (const Finding& finding : diagnosis.findings) text += fmt::format("- {}\n", finding.message);
+  return {.json = write_diagnosis_json(diagnosis), .text = text, .is_success = diagnosis.findings.empty()};
 }
 
 Result<CommandOutput> run_diagnose(const DiagnoseOptions& options) {

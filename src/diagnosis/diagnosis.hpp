@@ -47,6 +47,8 @@ struct Diagnosis {
   std::vector<MissingValidator> missing_validators;
 };
 
+inline constexpr Duration default_stall_duration = 10s;
+
 /// Finality counts as stalled, and proving as behind, after `stall_duration`.
 Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_duration);
 

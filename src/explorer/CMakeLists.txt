@@ -9,5 +9,5 @@ foreach(page_file ${page_files})
 endforeach()
 file(CONFIGURE OUTPUT page_files.inc CONTENT "@initializers@" @ONLY)
 
-add_module(explorer proofledger_net proofledger_chain)
+add_module(explorer proofledger_diagnosis proofledger_node)
 target_include_directories(proofledger_explorer PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -33,7 +33,9 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   ballots_.emplace(digest, ballot);
   for (auto& [sender, batches] : early_batches_) {
     for (const VoteBatch& batch : batches) {
-      if (batch.digest == digest) queue_batch(ballot, sender, batch);
+      if (batch.digest != digest) continue;
+      for (const VotePart& part : batch.parts) attendance_.note_part(part);
+      queue_batch(ballot, sender, batch);
     }
     std::erase_if(batches, [&](const VoteBatch& batch) { return batch.digest == digest; });
   }

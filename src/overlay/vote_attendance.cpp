@@ -13,7 +13,8 @@ VoteAttendance::VoteAttendance(const Topology& topology, size_t validator_count)
     : topology_(topology),
       validator_count_(validator_count),
       current_masks_(topology.get_group_count()),
-      previous_masks_(topology.get_group_count()) {}
+      previous_masks_(topology.get_group_count()),
+      latest_masks_(topology.get_group_count()) {}
 
 bool VoteAttendance::is_period_complete(TimePoint now) const {
   return now >= period_start_ + period_length_min;
@@ -21,6 +22,8 @@ bool VoteAttendance::is_period_complete(TimePoint now) const {
 
 void VoteAttendance::note_ballot(TimePoint now) {
   ++ballot_count_;
+  latest_ballot_time_ = now;
+  std::ranges::fill(latest_masks_, 0);
   if (!is_period_complete(now)) return;
   std::erase_if(peer_reports_, [this](const auto& entry) { return entry.second.time < period_start_; });
   period_start_ = now;
@@ -40,7 +43,8 @@ Status VoteAttendance::set_peer_voters(uint32_t producer_index, SignerSet voters
 SignerSet VoteAttendance::get_local_voters(TimePoint now) const {
   SignerSet voters = SignerSet::create_empty(validator_count_);
   for (uint32_t group = 0; group < current_masks_.size(); ++group) {
-    const MemberMask members = current_masks_[group] | (is_period_complete(now) ? 0 : previous_masks_[group]);
+    MemberMask members = current_masks_[group] | (is_period_complete(now) ? 0 : previous_masks_[group]);
+    if (now >= latest_ballot_time_ + period_length_min) members = latest_masks_[group];
     for (const uint32_t index : topology_.list_validators(group, members)) voters.insert(index);
   }
   return voters;

@@ -16,7 +16,10 @@ class VoteAttendance {
 
   void note_ballot(TimePoint now);
   /// The group and the members of `part` must be in range.
-  void note_part(const VotePart& part) { current_masks_[part.group] |= part.members; }
+  void note_part(const VotePart& part) {
+    current_masks_[part.group] |= part.members;
+    latest_masks_[part.group] |= part.members;
+  }
   /// Stores the result of another producer's get_local_voters(). Fails if `voters` has another size.
   Status set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now);
 
@@ -40,6 +43,9 @@ class VoteAttendance {
   /// By group.
   std::vector<MemberMask> current_masks_;
   std::vector<MemberMask> previous_masks_;
+  /// Since the latest ballot. In a stall, the next one can be a long view timeout away.
+  std::vector<MemberMask> latest_masks_;
+  TimePoint latest_ballot_time_ = TimePoint::min();
   TimePoint period_start_ = TimePoint::min();
   std::map<uint32_t, PeerReport> peer_reports_;
   uint64_t ballot_count_ = 0;

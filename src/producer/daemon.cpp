@@ -3,6 +3,7 @@
 #include "access/http_authentication.hpp"
 #include "access/token_registry.hpp"
 #include "crypto/curve_lanes.hpp"
+#include "explorer/diagnosis_endpoint.hpp"
 #include "explorer/explorer.hpp"
 #include "ingress/http_api.hpp"
 #include "ingress/http_handovers.hpp"
@@ -33,9 +34,10 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
     return grant ? std::nullopt : std::optional(make_access_problem(grant.error()));
   };
   HttpHandler api_handler = [handovers = create_handover_handler(runtime.scheduler, (*producer)->get_epochs()),
+                             diagnosis = create_diagnosis_handler(config.self, chain.chain_id, **producer),
                              clients = create_client_api_handler(runtime.scheduler, service)](
                                 const HttpRequest& request, const HttpResponder& respond) {
-    return handovers(request, respond) || clients(request, respond);
+    return handovers(request, respond) || diagnosis(request, respond) || clients(request, respond);
   };
   return DaemonNode{.dependencies = std::move(*outcome_index),
                     .node = std::move(*producer),

@@ -13,6 +13,13 @@ NodeStatus ProducerNode::get_status() const {
   status.is_ready = is_ready();
   status.numbers["finalized_height"] = pipeline_.get_finalized_height();
   status.numbers["finalized_height_age_ms"] = (holder_.get_time() - finality_time_) / 1ms;
+  // A restart does not end a stall. Until this process sees a new block become final, the block's own time counts.
+  if (const Height height = pipeline_.get_finalized_height();
+      height > 0 && height >= final_headers_.get_final_height() && height <= catch_up_height_.value_or(height)) {
+    const uint64_t time_ms = holder_.runtime.scheduler.get_wall_time_ms();
+    status.numbers["finalized_height_age_ms"] =
+        time_ms - std::min(time_ms, pipeline_.find_header(height)->timestamp_ms);
+  }
   status.numbers["stake_total"] = holder_.chain->total_stake;
   status.numbers["unproven_transfers_max"] = options_.producer.unproven_transfers_max;
   status.numbers["attesting"] = can_attest();

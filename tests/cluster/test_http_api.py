@@ -224,6 +224,7 @@ class HttpApiTest(ClusterTestCase):
         self.call("getBlock", expected_status=400, is_valid=False, height="x")
 
     def check_node_endpoints(self):
+        self.call("getDiagnosis")
         for name in ("getHealth", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers"):
             self.call(name)
         wait_until("all stake is online",

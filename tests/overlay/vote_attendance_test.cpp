@@ -33,6 +33,16 @@ TEST_F(VoteAttendanceTest, ValidatorIsAbsentOnlyAfterItMissesBallot) {
   EXPECT_TRUE(attendance.get_voters(start_time + 1h + 3s).contains(0));
 }
 
+TEST_F(VoteAttendanceTest, ValidatorThatStopsWithinPeriodIsAbsentWithoutFurtherBallot) {
+  attendance.note_ballot(start_time);
+  note_vote(1);
+  attendance.note_ballot(start_time + 1s);
+  note_vote(0);
+  EXPECT_TRUE(attendance.get_voters(start_time + 3s).contains(1));
+  EXPECT_FALSE(attendance.get_voters(start_time + 4s).contains(1));
+  EXPECT_TRUE(attendance.get_voters(start_time + 4s).contains(0));
+}
+
 TEST_F(VoteAttendanceTest, PeerReportCountsUntilNextPeriodAndIsNotPassedOn) {
   SignerSet voters = SignerSet::create_empty(validator_count);
   voters.insert(2);
