@@ -1,5 +1,7 @@
 # Replay protection: unordered single-use nonces
 
+2027-01-08: the limit of 1,024 ranges was a mistake, and a [nonce tree](nonce-tree.md) has replaced it.
+
 ## Problem
 
 One wallet sends half of all traffic: 75,000 transfers/s, from several workers, through 16 producers whose lanes are
