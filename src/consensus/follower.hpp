@@ -5,13 +5,15 @@
 
 #include <deque>
 
+#include "consensus/certificate_forwarder.hpp"
 #include "consensus/certificate_verifier.hpp"
+#include "consensus/earlier_epoch_verifier.hpp"
 #include "consensus/header_repairer.hpp"
+#include "consensus/join_tracker.hpp"
 #include "consensus/peer_guard.hpp"
 #include "consensus/proposal_pool.hpp"
+#include "consensus/restart_tracker.hpp"
 #include "consensus/view_limiter.hpp"
-#include "overlay/challenge_router.hpp"
-#include "overlay/vote_aggregator.hpp"
 #include "runtime/node.hpp"
 
 namespace proofledger {
@@ -43,13 +45,6 @@ class FollowerListener {
 
 class Follower {
  public:
-  /// The latest request for a view that has no certificate yet.
-  struct PendingJoin {
-    JoinRequest request;
-    Hash digest;
-    bool is_base_verified = false;
-  };
-
   Follower(ConsensusContext& context, const ProofVerifier& verifier, HeaderStore& header_store,
            FollowerListener& listener);
 
@@ -81,24 +76,26 @@ class Follower {
   /// Called with each quorum certificate that this node assembles, before on_state_changed(). It is not sent.
   void set_on_certificate_assembled(std::function<void(const QuorumCertificate&)> callback);
 
-  const QuorumCertificate& get_highest_certificate() const { return highest_certificate_; }
-  const std::optional<QuorumCertificate>& get_finality_certificate() const { return finality_certificate_; }
+  const QuorumCertificate& get_highest_certificate() const { return certificates_.get_highest(); }
+  const std::optional<QuorumCertificate>& get_finality_certificate() const { return certificates_.get_finality(); }
   const std::optional<ViewCertificate>& get_view_certificate() const { return view_certificate_; }
   /// Returns 0 if there is no view certificate.
   View get_certified_view() const { return view_certificate_ ? view_certificate_->join.view : 0; }
-  const std::optional<PendingJoin>& get_pending_join() const { return pending_join_; }
-  View get_refused_view() const { return refused_view_; }
+  const std::optional<PendingJoin>& get_pending_join() const { return joins_.get_pending(); }
+  View get_refused_view() const { return joins_.get_refused_view(); }
   /// Returns when the highest finality certificate was verified, or when the node started.
-  TimePoint get_finality_time() const { return finality_time_; }
+  TimePoint get_finality_time() const { return certificates_.get_finality_time(); }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
   const HeaderTree& get_headers() const { return headers_; }
-  const RestartChallenge& get_challenge() const { return challenge_; }
+  const RestartChallenge& get_challenge() const { return restart_.get_challenge(); }
   /// Returns a recent quorum certificate with `challenge_root`, or null.
-  const QuorumCertificate* find_challenge_certificate(const Hash& challenge_root) const;
+  const QuorumCertificate* find_challenge_certificate(const Hash& challenge_root) const {
+    return certificates_.find_challenge_certificate(challenge_root);
+  }
   /// Returns a height at or above every block that was final before this process started, once one is known.
-  std::optional<Height> get_recovery_height() const { return recovery_height_; }
+  std::optional<Height> get_recovery_height() const { return restart_.get_recovery_height(); }
   /// Returns true if an earlier epoch has shown that no previous process of this node ran the current one.
-  bool is_first_process() const { return is_first_process_; }
+  bool is_first_process() const { return restart_.is_first_process(); }
   SyncState get_sync_state() const;
   VoteAggregator& get_aggregator() { return aggregator_; }
   const VoteAggregator& get_aggregator() const { return aggregator_; }
@@ -124,30 +121,19 @@ class Follower {
   Status handle_challenge_paths(NodeId peer, const ChallengePaths& paths);
   Status handle_finality_proof(NodeId peer, FinalityProof proof);
   bool is_useful(const Vote& vote) const;
-  bool is_recent(const Rank& rank) const;
-
-  // follower_epoch.cpp
-  void adopt_epoch_base();
-  bool is_first_process_after_epoch(const ChainContext& later_chain) const;
-  void update_recovery();
-  void verify_certificate_of_any_epoch(const QuorumCertificate& certificate,
-                                       std::function<void(const QuorumCertificate*)> on_verified);
 
   // follower.cpp
+  void adopt_epoch_base();
+  void verify_certificate_of_any_epoch(const QuorumCertificate& certificate,
+                                       std::function<void(const QuorumCertificate*)> on_verified);
   void verify_certificate(const QuorumCertificate& certificate,
                           std::function<void(const QuorumCertificate*)> on_verified);
   bool adopt_certificate(const QuorumCertificate& certificate);
-  void keep_challenge_certificate(const QuorumCertificate& certificate);
   void adopt_view_certificate(NodeId source, const ViewCertificate& certificate);
   void adopt_proposal(NodeId source, SignedProposal proposal, const Vote& vote);
   void adopt_join_request(NodeId source, JoinRequest request);
   void adopt_quorum(const Hash& digest, const AggregateSignature& aggregate);
-  void forward_certificate(NodeId source, const QuorumCertificate& certificate);
-  void send_held_certificate();
   void forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat);
-  void close_join_ballots(View view_max);
-  void forward_refusal();
-  void report_challenge();
   void update_state();
 
   ConsensusContext& context_;
@@ -160,34 +146,21 @@ class Follower {
   ProposalPool proposals_;
   VoteAggregator aggregator_;
   ChallengeRouter challenge_router_;
-  RestartChallenge challenge_;
+  RestartTracker restart_{context_, challenge_router_};
+  CertificateTracker certificates_{context_};
+  CertificateForwarder forwarder_{context_};
+  JoinTracker joins_{context_, certificates_, aggregator_};
+  EarlierEpochVerifier earlier_epochs_{context_};
   ViewLimiter view_limiter_;
   std::function<void(const QuorumCertificate&)> on_certificate_assembled_;
 
-  QuorumCertificate highest_certificate_;
-  std::optional<QuorumCertificate> finality_certificate_;
-  /// The latest certificates with a challenge root. A path may arrive after its certificate.
-  std::deque<QuorumCertificate> challenge_certificates_;
-  /// A producer's subscribers do not have it yet, and will probably get it as the justify of the next proposal.
-  std::optional<QuorumCertificate> held_certificate_;
   std::optional<ViewCertificate> view_certificate_;
-  std::optional<PendingJoin> pending_join_;
-  /// The Joins whose votes are collected. An earlier attempt may still complete.
-  std::deque<Join> join_ballots_;
   /// Proposals that arrived ahead of their view's certificate.
   std::map<NodeId, std::deque<SignedProposal>> early_proposals_;
   /// The last rank for which the leader is known to have signed two proposals.
   Rank equivocation_rank_;
   HeartbeatCursor certified_heartbeat_;
   HeartbeatCursor pending_heartbeat_;
-  View refused_view_ = 0;
-  TimePoint next_refusal_time_ = TimePoint::min();
-  TimePoint next_challenge_time_ = TimePoint::min();
-  TimePoint finality_time_;
-  std::optional<Height> recovery_height_;
-  bool is_first_process_ = false;
-  JobQueue& earlier_epoch_queue_ = context_.runtime.scheduler.create_job_queue("earlier-epoch", 1);
-  bool is_verifying_earlier_epoch_ = false;
   bool is_updating_ = false;
   bool needs_update_ = false;
 };

@@ -96,15 +96,9 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
       *message);
 }
 
-/// Returns true if a proposal of `rank` can still be voted for, or supply blocks to one that can.
-bool Follower::is_recent(const Rank& rank) const {
-  const Rank& highest_rank = highest_certificate_.vote.rank;
-  return rank > highest_rank || (rank.view == highest_rank.view && highest_rank.round - rank.round < pipeline_depth);
-}
-
 Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
   const Rank rank = proposal.proposal.rank;
-  if (rank.view < get_certified_view() || !is_recent(rank) || rank.view == 0) return {};
+  if (rank.view < get_certified_view() || !certificates_.is_recent(rank) || rank.view == 0) return {};
   if (rank.view > get_certified_view()) {
     std::deque<SignedProposal>& held = early_proposals_[peer];
     if (held.size() == pipeline_depth) held.pop_front();
@@ -139,11 +133,9 @@ Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
 }
 
 bool Follower::is_useful(const Vote& vote) const {
-  const bool is_finalizing = QuorumCertificate{.vote = vote}.is_finalizing();
-  return vote.rank > highest_certificate_.vote.rank ||
-         (is_finalizing && (!finality_certificate_ || vote.rank > finality_certificate_->vote.rank)) ||
-         (vote.challenge_root != Hash{} &&
-          !certificate_verifier_.is_verified(hash_vote(context_.chain.chain_id, vote)) && is_recent(vote.rank));
+  return certificates_.is_new(vote) || (vote.challenge_root != Hash{} &&
+                                        !certificate_verifier_.is_verified(hash_vote(context_.chain.chain_id, vote)) &&
+                                        certificates_.is_recent(vote.rank));
 }
 
 Status Follower::handle_certificate(NodeId peer, const QuorumCertificate& certificate) {
@@ -152,8 +144,8 @@ Status Follower::handle_certificate(NodeId peer, const QuorumCertificate& certif
     if (verified == nullptr) {
       guard_.ban_peer(peer);
     } else if (adopt_certificate(*verified) || verified->vote.challenge_root != Hash{}) {
-      forward_certificate(peer, *verified);
-      if (pending_join_ && highest_certificate_.vote.rank > pending_join_->request.join.base_rank) forward_refusal();
+      forwarder_.forward_certificate(peer, *verified, get_pending_join().has_value());
+      if (joins_.is_base_outdated()) joins_.forward_refusal();
     }
   });
   return {};
@@ -161,14 +153,15 @@ Status Follower::handle_certificate(NodeId peer, const QuorumCertificate& certif
 
 Status Follower::handle_join_request(NodeId peer, JoinRequest request) {
   const View view = request.join.view;
-  View known_view = std::max(get_certified_view(), highest_certificate_.vote.rank.view);
-  if (pending_join_) known_view = std::max(known_view, pending_join_->request.join.view);
-  const bool is_retry = pending_join_ && view == pending_join_->request.join.view;
-  if (view < known_view || (view == highest_certificate_.vote.rank.view && view > get_certified_view())) {
-    if (guard_.try_admit(peer)) context_.send(peer, JoinRefusal{known_view, highest_certificate_});
+  const View known_view =
+      std::max({get_certified_view(), certificates_.get_highest_rank().view, joins_.get_pending_view()});
+  const bool is_retry = joins_.get_pending() && view == joins_.get_pending()->request.join.view;
+  if (view < known_view || (view == certificates_.get_highest_rank().view && view > get_certified_view())) {
+    if (guard_.try_admit(peer)) context_.send(peer, JoinRefusal{known_view, certificates_.get_highest()});
     return {};
   }
-  if ((is_retry ? request.attempt <= pending_join_->request.attempt : view == known_view) || !guard_.try_admit(peer)) {
+  if ((is_retry ? request.attempt <= joins_.get_pending()->request.attempt : view == known_view) ||
+      !guard_.try_admit(peer)) {
     return {};
   }
   PROOFLEDGER_RETURN_IF_ERROR(verify_join_request(context_.chain, request));
@@ -177,16 +170,14 @@ Status Follower::handle_join_request(NodeId peer, JoinRequest request) {
 }
 
 Status Follower::handle_join_refusal(NodeId peer, const JoinRefusal& refusal) {
-  if (refusal.view > refused_view_) {
-    refused_view_ = refusal.view;
-    forward_refusal();
-  }
+  joins_.raise_refused_view(refusal.view);
   return handle_certificate(peer, refusal.certificate);
 }
 
 Status Follower::handle_view_certificate(NodeId peer, const ViewCertificate& certificate) {
   const Join& join = certificate.join;
-  if (join.view <= get_certified_view() || join.view < highest_certificate_.vote.rank.view || !guard_.try_admit(peer)) {
+  if (join.view <= get_certified_view() || join.view < certificates_.get_highest_rank().view ||
+      !guard_.try_admit(peer)) {
     return {};
   }
   if (join.epoch != context_.chain.membership.epoch) {
@@ -206,7 +197,7 @@ Status Follower::handle_view_certificate(NodeId peer, const ViewCertificate& cer
 
 Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_heartbeat) {
   const Heartbeat& heartbeat = signed_heartbeat.heartbeat;
-  const bool is_pending = pending_join_ && heartbeat.view == pending_join_->request.join.view;
+  const bool is_pending = joins_.get_pending() && heartbeat.view == joins_.get_pending()->request.join.view;
   if (!is_pending && heartbeat.view != get_certified_view()) {
     if (heartbeat.view > get_certified_view() && guard_.try_admit(peer)) request_sync(peer);
     return {};
@@ -228,9 +219,8 @@ Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_hea
   cursor = {heartbeat.view, heartbeat.sequence, context_.get_time()};
   forward_heartbeat(peer, signed_heartbeat);
   for (const Tally& tally : heartbeat.tallies) aggregator_.resend_uncounted(tally.digest, tally.counted);
-  if (is_pending &&
-      (refused_view_ >= heartbeat.view || highest_certificate_.vote.rank > pending_join_->request.join.base_rank)) {
-    forward_refusal();
+  if (is_pending && (joins_.get_refused_view() >= heartbeat.view || joins_.is_base_outdated())) {
+    joins_.forward_refusal();
   }
   listener_.on_heartbeat_delivered(peer, cursor.arrival_time);
   listener_.on_heartbeat(heartbeat);
@@ -243,7 +233,8 @@ bool Follower::is_behind(const SyncState& state) const {
     if (has_ballot(own_state, ballot.digest)) return false;
     if (ballot.rank.round == 0)
       return ballot.rank.view > std::max(own_state.certified_view, own_state.highest_rank.view);
-    return ballot.rank.view == own_state.certified_view && is_recent(ballot.rank) && ballot.rank != equivocation_rank_;
+    return ballot.rank.view == own_state.certified_view && certificates_.is_recent(ballot.rank) &&
+           ballot.rank != equivocation_rank_;
   };
   return (state.certified_view > own_state.certified_view && state.certified_view >= own_state.highest_rank.view) ||
          state.highest_rank > own_state.highest_rank || state.finality_rank > own_state.finality_rank ||
@@ -261,16 +252,17 @@ Status Follower::handle_sync_request(NodeId peer, const SyncRequest& request) {
   if (!context_.links.is_downstream(peer) || !guard_.try_admit(peer)) return {};
 
   if (get_certified_view() > state.certified_view) context_.send(peer, *view_certificate_);
-  const bool sends_finality = finality_certificate_ && finality_certificate_->vote.rank > state.finality_rank;
-  if (sends_finality) context_.send(peer, *finality_certificate_);
-  if (highest_certificate_.vote.rank > state.highest_rank &&
-      !(sends_finality && highest_certificate_.is_finalizing())) {
-    context_.send(peer, highest_certificate_);
+  const bool sends_finality = certificates_.get_finality_rank() > state.finality_rank;
+  if (sends_finality) context_.send(peer, *certificates_.get_finality());
+  if (certificates_.get_highest_rank() > state.highest_rank &&
+      !(sends_finality && certificates_.get_highest().is_finalizing())) {
+    context_.send(peer, certificates_.get_highest());
   }
   for (const auto& [round, entry] : get_proposals()) {
     if (!has_ballot(state, entry->digest)) context_.links.send(peer, entry->message);
   }
-  if (pending_join_ && !has_ballot(state, pending_join_->digest)) context_.send(peer, pending_join_->request);
+  if (joins_.get_pending() && !has_ballot(state, joins_.get_pending()->digest))
+    context_.send(peer, joins_.get_pending()->request);
   return {};
 }
 
@@ -281,9 +273,10 @@ Status Follower::handle_challenge_paths(NodeId peer, const ChallengePaths& paths
   }
   if (peer.role == NodeRole::producer) challenge_router_.route_paths(paths);
   listener_.on_challenge_paths(peer, paths);
-  const auto own_path = std::ranges::find(paths.paths, challenge_.get_value(), &ChallengePath::challenge);
-  if (own_path != paths.paths.end() && challenge_.add_path(peer, *own_path)) {
-    for (const QuorumCertificate& certificate : challenge_certificates_) challenge_.observe_certificate(certificate);
+  const auto own_path = std::ranges::find(paths.paths, restart_.get_challenge().get_value(), &ChallengePath::challenge);
+  if (own_path != paths.paths.end() && restart_.get_challenge().add_path(peer, *own_path)) {
+    for (const QuorumCertificate& certificate : certificates_.get_challenge_certificates())
+      restart_.get_challenge().observe_certificate(certificate);
     listener_.on_challenge_path();
     update_state();
   }

@@ -109,7 +109,7 @@ bool Voter::is_stalled() {
 
 void Voter::consider_join() {
   Follower& follower = dependencies_.follower;
-  const std::optional<Follower::PendingJoin>& pending = follower.get_pending_join();
+  const std::optional<PendingJoin>& pending = follower.get_pending_join();
   if (!pending || !pending->is_base_verified || running_job_count_ >= running_job_count_max) return;
   const Join& join = pending->request.join;
   const std::pair attempt(join.view, pending->request.attempt);
