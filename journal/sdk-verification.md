@@ -38,6 +38,22 @@ What remains on the main thread is spread out: garbage collection 17%, BLAKE3 16
 Not built: verifying only the newest certificate and following parent hashes back. The SDK would then return receipts whose own
 certificates it had not checked, and that might fail offline.
 
+## A stream of small blocks
+
+The benchmark streamed one batch, which has few blocks. Real history has a certificate for every block, and the stream checked them one
+at a time. These are three alternating runs over the same 20,000 outcomes in 798 blocks (`bench --rate 500 --seconds 40`, 8
+validators), at a load average of 50 to 76 on 32 cores.
+
+| Verifier | Wall time, s | CPU time, s |
+|---|---|---|
+| `@noble/curves`, one thread | 37.5, 36.4, 35.1 | 29.6-35.3 |
+| `bls-eth-wasm`, one thread | 8.8, 8.8, 9.3 | 9.1-10.1 |
+| **`bls-eth-wasm`, up to four threads** | 6.6, 6.0, 6.7 | 9.2-10.4 |
+
+`bls-eth-wasm` is the mcl library in WebAssembly: 6.3 ms for a signature, 0.26 ms to decompress a key and 3.6 µs to add one. A binding
+of blst was not tried, because the nodes use that library and the SDK is the independent check. The threads gained less than I expected;
+the machine had no idle core. Proofs are verified in groups that double in size, so forged certificates still cannot cost many pairings.
+
 ## What the test vectors found
 
 The C++ side rejected a receipt of epoch 0 above that epoch's last height, in a file that also had the hand-over. The SDK accepted

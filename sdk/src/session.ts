@@ -1,5 +1,5 @@
 import { LedgerError, VerificationError } from "./errors.js";
-import { getLastNonce, type Transaction } from "./format/ledger.js";
+import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { formatAmount } from "./format/text.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
@@ -49,12 +49,13 @@ export class Session {
     return this.pool.runQuery(this.timeouts.timeoutMs, query);
   }
 
-  /** The result is at least as recent as everything that this session verified before the call. */
-  fetchAccount(accountId: number): Promise<AccountState> {
+  /** The result is at least as recent as all that this session verified before the call, and shows `firstNonce`. */
+  fetchAccount(accountId: number, firstNonce?: bigint): Promise<AccountState> {
     const heightMin = this.verifiedHeight;
     return this.runQuery(async (producer) => {
       const report = await producer.sendRequest({
         path: `/v1/accounts/${accountId}`,
+        query: { first_nonce: firstNonce?.toString() },
         response: accountReport,
         timeoutMs: this.timeouts.attemptTimeoutMs,
       });
@@ -62,6 +63,9 @@ export class Session {
       if (account.accountId !== accountId || account.height < heightMin) {
         const expected = `account ${accountId} at height ${heightMin} or above`;
         throw new VerificationError("proof_invalid", `${producer.url} did not prove ${expected}`);
+      }
+      if (firstNonce !== undefined && account.omittedNonces.some((range) => containsNonce(range, firstNonce))) {
+        throw new VerificationError("proof_invalid", `${producer.url} omitted the requested nonce ${firstNonce}`);
       }
       this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
       const decimalCount = getDecimalCount(this.chain, account.currency);
@@ -169,6 +173,10 @@ export class Session {
 }
 
 function consumesNonce(transaction: Transaction, { sender, nonce }: NonceKey): boolean {
-  const isInRange = BigInt(transaction.nonce) <= BigInt(nonce) && BigInt(nonce) <= BigInt(getLastNonce(transaction));
-  return transaction.sender === sender && isInRange;
+  const range = { first: transaction.nonce, last: getLastNonce(transaction) };
+  return transaction.sender === sender && containsNonce(range, BigInt(nonce));
+}
+
+function containsNonce({ first, last }: NonceRange, nonce: bigint): boolean {
+  return BigInt(first) <= nonce && nonce <= BigInt(last);
 }

@@ -1,9 +1,9 @@
 import { LedgerError, VerificationError } from "../errors.js";
 import { encodeOperation, getLastNonce, type Operation } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
-import type { FinalOutcome } from "../verification/proofs.js";
+import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import type { Intent } from "./intent.js";
-import { getNonceMin, listUsedRanges } from "./nonce-gaps.js";
+import { fetchUsedRanges, getNonceMin, type UsedRange } from "./nonce-gaps.js";
 import type { PaymentStore } from "./store.js";
 import type { Submitter } from "./submitter.js";
 
@@ -33,6 +33,7 @@ const nonceDigitCount = 16;
  */
 export class ExternalHistory {
   readonly #indexId: string;
+  #cache: { account: FinalAccount; usedRanges: UsedRange[] } | undefined;
   #importingRange: { first: bigint; end: bigint } | undefined;
 
   constructor(private readonly dependencies: Dependencies) {
@@ -41,23 +42,22 @@ export class ExternalHistory {
 
   /** Indexes the used nonces from the store's next one on. Returns the nonce above all used ones. */
   async synchronizeStore(): Promise<bigint> {
-    const { session, submitter, store, accountId, walletId, firstNonce } = this.dependencies;
+    const { session, submitter, store, accountId, firstNonce } = this.dependencies;
     const cachedAccount = submitter.getAccount();
-    const cachedNonceMin = getNonceMin(await cachedAccount);
-    if (store.getNextNonce === undefined) return cachedNonceMin;
+    if (store.getNextNonce === undefined) return getNonceMin(await cachedAccount);
     // Unlike an account proof, the status of an unused nonce costs no pairing.
-    const nonce = getMaximum(await store.getNextNonce(walletId), cachedNonceMin);
-    if ((await session.fetchStatus(accountId, nonce)).status !== "unknown")
-      await submitter.refreshAccount(cachedAccount);
+    const nonce = getMaximum(getRangesEnd(await this.#getUsedRanges()), await this.#readNextNonce());
+    const { status } = await session.fetchStatus(accountId, nonce);
+    if (status !== "unknown") await submitter.refreshAccount(cachedAccount);
 
-    const account = await submitter.getAccount();
-    const end = getNonceMin(account);
-    // Read after the account, so that no used nonce from here on is that of another worker of this store.
-    const first = getMaximum(await store.getNextNonce(walletId), firstNonce);
+    const usedRanges = await this.#getUsedRanges();
+    const end = getRangesEnd(usedRanges);
+    // Read after the ranges, so that no used nonce from here on is that of another worker of this store.
+    const first = getMaximum(await this.#readNextNonce(), firstNonce);
     if (first >= end) return end;
     this.#importingRange = { first, end };
     try {
-      await this.#importRanges(listUsedRanges(account), first);
+      await this.#importRanges(usedRanges, first);
     } finally {
       this.#importingRange = undefined;
     }
@@ -101,6 +101,20 @@ export class ExternalHistory {
     );
   }
 
+  async #readNextNonce(): Promise<bigint> {
+    return (await this.dependencies.store.getNextNonce?.(this.dependencies.walletId)) ?? 0n;
+  }
+
+  /** Includes every nonce from the store's next one on that the submitter's cached account has used. */
+  async #getUsedRanges(): Promise<UsedRange[]> {
+    const { session, submitter } = this.dependencies;
+    const account = await submitter.getAccount();
+    if (this.#cache?.account !== account) {
+      this.#cache = { account, usedRanges: await fetchUsedRanges(session, account, await this.#readNextNonce()) };
+    }
+    return this.#cache.usedRanges;
+  }
+
   async #readEntries(keys: string[]): Promise<(ExternalTransaction | undefined)[]> {
     const entries = await this.dependencies.store.findReservations(this.#indexId, keys);
     return entries.map(
@@ -112,7 +126,7 @@ export class ExternalHistory {
     );
   }
 
-  async #importRanges(usedRanges: { first: bigint; last: bigint }[], firstNonce: bigint): Promise<void> {
+  async #importRanges(usedRanges: UsedRange[], firstNonce: bigint): Promise<void> {
     let nextNonce = firstNonce;
     const page: bigint[] = [];
     for (const { first, last } of usedRanges) {
@@ -146,6 +160,10 @@ export class ExternalHistory {
 /** It is shorter than any indexed operation, so the two kinds of key never collide. */
 function getReferenceKey(operation: Operation): string | undefined {
   return operation.kind === "transfer" ? operation.reference : undefined;
+}
+
+function getRangesEnd(ranges: UsedRange[]): bigint {
+  return (ranges.at(-1)?.last ?? -1n) + 1n;
 }
 
 function getMaximum(left: bigint, right: bigint): bigint {

@@ -1,4 +1,5 @@
 import type { NonceRange } from "../format/ledger.js";
+import type { Session } from "../session.js";
 import type { FinalAccount } from "../verification/proofs.js";
 
 /** Higher nonces belong to other tools: `proofledger payout` uses those from 2^63. */
@@ -17,10 +18,29 @@ export function getNonceMin(account: FinalAccount): bigint {
   return lastRange === undefined ? account.nextNonce : BigInt(lastRange.last) + 1n;
 }
 
-/** Returns all used nonces below `getNonceMin`, in ascending order. */
-export function listUsedRanges(account: FinalAccount): { first: bigint; last: bigint }[] {
-  const ranges = listOwnRanges(account).map(({ first, last }) => ({ first: BigInt(first), last: BigInt(last) }));
-  return [{ first: 0n, last: account.nextNonce - 1n }, ...ranges];
+export interface UsedRange {
+  first: bigint;
+  last: bigint;
+}
+
+/** Returns exactly the used nonces from `firstNonce` on, ascending. It fetches proofs of those that `account` omits. */
+export async function fetchUsedRanges(session: Session, account: FinalAccount, firstNonce: bigint) {
+  const ranges: UsedRange[] = [];
+  for (let [page, start] = [account, firstNonce]; ;) {
+    const [omitted] = clipRanges(page.omittedNonces, start, nonceLimit);
+    const used = [{ first: "0", last: String(page.nextNonce - 1n) }, ...page.usedNonces];
+    ranges.push(...clipRanges(used, start, omitted?.first ?? nonceLimit));
+    if (omitted === undefined) return ranges;
+    start = omitted.first;
+    page = await session.fetchAccount(account.accountId, start);
+  }
+}
+
+function clipRanges(ranges: NonceRange[], start: bigint, end: bigint): UsedRange[] {
+  return ranges
+    .map((range) => [BigInt(range.first), BigInt(range.last)] as const)
+    .map(([first, last]) => ({ first: first > start ? first : start, last: last < end ? last : end - 1n }))
+    .filter(({ first, last }) => first <= last);
 }
 
 function listGaps(account: FinalAccount): NonceRange[] {

@@ -25,7 +25,8 @@ export interface PaymentStore {
    * - A key whose stored nonce equals `consumedNonce` gets a new nonce.
    * - Any other key is unchanged, even if `operation` differs.
    *
-   * A new nonce is one above the wallet's last, or `nonceMin` if that is higher or the wallet has none.
+   * A new nonce is one above the wallet's last, or `nonceMin` if that is higher or the wallet has none. A call
+   * without requests also raises the wallet's next nonce to `nonceMin`.
    */
   reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]>;
 

@@ -31,6 +31,24 @@ void describe("a wallet that has paid without its store", { concurrency: true },
     assert.equal((await (await createWallet(10)).getStatus("payment-7"))?.status, "final");
   });
 
+  test("a new store finds payments among more gaps than one account proof shows", async () => {
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 70);
+    const sign: typeof key.sign = (message, transaction) =>
+      Number(transaction.nonce) % 2 === 0 ? assert.fail("crash") : key.sign(message, transaction);
+    const payments = createPayments(3400, 71);
+    const store = createStore();
+    await (await createWallet(70, { store, signer: { publicKey: key.publicKey, sign } })).payBatch(payments);
+    const wallet = await createWallet(70);
+    await waitUntil(async () => (await wallet.getAccount()).balanceMinorUnits === openingBalance - 1700n);
+    const results = await wallet.payBatch(payments.slice(-10));
+    assert.ok(results.every(({ status }) => status === "final"));
+    const { balanceMinorUnits, omittedNonces } = await wallet.getAccount();
+    assert.deepEqual([balanceMinorUnits, omittedNonces.length > 0], [openingBalance - 1705n, true]);
+    const repeats = await (await createWallet(70, { store })).payBatch(payments.slice(-10));
+    const listNonces = (rows: typeof results) => rows.map((row) => row.status === "final" && row.transaction.nonce);
+    assert.deepEqual(listNonces(repeats), listNonces(results));
+  });
+
   test("two running workers with separate stores do not repeat each other's finished keys", async () => {
     const wallets = [await createWallet(20), await createWallet(20)];
     for (const [index, wallet] of [...wallets, ...wallets, ...wallets].entries()) {
