@@ -64,6 +64,7 @@ paths:
           $ref: "#/components/responses/Problem"
           description: >-
             `signature_invalid`, `unknown_sender`, `wrong_key`, `expired`, `invalid_fields` or `not_authorized`.
+            `unknown_sender` and `wrong_key` are retryable, but a retry helps only after an opening or a key rotation.
         "429":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -71,7 +72,7 @@ paths:
         "503":
           $ref: "#/components/responses/Problem"
           description: >-
-            `not_ready`, with `retry_after_ms`.
+            `not_ready` or `awaiting_finality`, with `retry_after_ms`.
         default: {$ref: "#/components/responses/CommonProblem"}
 
   /v1/transactions/batch:
@@ -195,7 +196,8 @@ paths:
         "404":
           $ref: "#/components/responses/Problem"
           description: >-
-            `unknown_account`: the account does not exist in the finalized state.
+            `unknown_account`: the account does not exist in the finalized state. It is retryable, because a later
+            block may open the account.
         "503":
           $ref: "#/components/responses/Problem"
           description: >-

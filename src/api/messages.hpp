@@ -98,21 +98,30 @@ enum class RefusalReason : uint8_t {
   /// The nonce is used, and only an archive still has its outcome.
   pruned,
   not_authorized,
+  /// Only unfinalized blocks, which may be dropped, make the transaction invalid.
+  awaiting_finality,
 };
 constexpr RefusalReason get_last_enumerator(RefusalReason) {
-  return RefusalReason::not_authorized;
+  return RefusalReason::awaiting_finality;
 }
 
-/// Returns true if the same bytes may be accepted later.
+/// Returns true if the reason holds in the current state, and ends only if another transaction opens the account or
+/// changes its key. Retrying alone does not help, so a client reports it.
+constexpr bool requires_account_change(RefusalReason reason) {
+  return reason == RefusalReason::unknown_sender || reason == RefusalReason::wrong_key;
+}
+
+/// Returns true if the same bytes, with the same token, may be accepted later.
 constexpr bool is_retryable(RefusalReason reason) {
   return reason <= RefusalReason::nonce_ranges_full || reason == RefusalReason::quota_exceeded ||
-         reason == RefusalReason::pruned;
+         reason == RefusalReason::pruned || reason == RefusalReason::awaiting_finality ||
+         requires_account_change(reason);
 }
 
 constexpr const char* get_refusal_name(RefusalReason reason) {
   constexpr std::array names{"overloaded",     "not_ready", "nonce_ranges_full", "signature_invalid", "unknown_sender",
                              "wrong_key",      "expired",   "invalid_fields",    "unauthenticated",   "forbidden",
-                             "quota_exceeded", "pruned",    "not_authorized"};
+                             "quota_exceeded", "pruned",    "not_authorized",    "awaiting_finality"};
   return names.at(static_cast<size_t>(reason));
 }
 

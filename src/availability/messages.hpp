@@ -72,9 +72,19 @@ struct AttestationList {
   std::vector<Entry> entries;
 };
 
+/// Answered by a HeightReport, unless the holder does not know the final height since its start.
+struct HeightProbe {
+  uint64_t id = 0;
+};
+
+struct HeightReport {
+  uint64_t probe_id = 0;
+  Height final_height = 0;
+};
+
 /// A CustodyCertificate is sent on connect, for each certified fork.
 using OrderingMessage = std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest,
-                                     BlockMissing, AttestationList, CustodyCertificate>;
+                                     BlockMissing, AttestationList, CustodyCertificate, HeightProbe, HeightReport>;
 
 /// An unordered batch.
 struct LaneBatch {

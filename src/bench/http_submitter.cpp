@@ -21,7 +21,10 @@ std::optional<SubmissionResult> read_row(const boost::json::object& row, const S
   SubmissionResult result{
       .tag = submission.tag, .status = SubmissionStatus::rejected, .transaction = submission.transaction};
   if (!row.contains("proof_index")) {
-    return row.at("status") == "refused" && !row.at("resubmit").as_bool() ? std::optional(result) : std::nullopt;
+    if (row.at("status") != "refused") return std::nullopt;
+    const bool is_rejected =
+        !row.at("resubmit").as_bool() || row.at("code") == "wrong_key" || row.at("code") == "unknown_sender";
+    return is_rejected ? std::optional(result) : std::nullopt;
   }
   if (row.contains("transaction")) result.transaction = read_transaction_json(row.at("transaction")).value();
   result.proof = proofs.at(row.at("proof_index").to_number<size_t>());

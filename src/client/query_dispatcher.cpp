@@ -35,6 +35,8 @@ Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& ve
 }
 
 bool is_negative(const Answer& answer) {
+  if (const auto* error = std::get_if<QueryError>(&answer))
+    return !error->is_retryable || error->code == "unknown_account";
   if (const auto* lookup = std::get_if<LookupAnswer>(&answer)) return !lookup->receipt;
   const auto* accounts = std::get_if<AccountsAnswer>(&answer);
   return accounts != nullptr && std::ranges::any_of(accounts->accounts, [](const auto& account) { return !account; });
@@ -150,7 +152,7 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
     pending.prefers_archive = query_error->code == "pruned";
     if (pending.prefers_archive && !pending.pinned_producer) pool_.dial_all_archives();
     const bool can_ask_archive = !pending.pinned_producer && !pool_.get_archive_indexes().empty();
-    if (!query_error->is_retryable || (pending.prefers_archive && !can_ask_archive)) {
+    if (is_negative(response.answer) || (pending.prefers_archive && !can_ask_archive)) {
       handle_negative_answer(entry, producer_index, error);
     } else if (pending.prefers_archive && std::ranges::count(pool_.get_archive_indexes(), producer_index) == 0) {
       send_attempt(entry->first, pending);

@@ -22,7 +22,8 @@ enum class SubmissionStatus : uint8_t {
   finalized,
   /// A verified receipt shows that a different operation consumed the nonce, so this transaction can never execute.
   conflict,
-  /// Producers refused the transaction. That is their claim, and no proof of non-payment.
+  /// Producers refused the transaction. That is their claim, and no proof of non-payment. After wrong_key or
+  /// unknown_sender, a later rotation or opening can make the same bytes valid.
   rejected,
   /// The outcome is unknown, and the transaction may still execute. Retry with the same nonce only.
   timed_out,

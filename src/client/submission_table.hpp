@@ -30,9 +30,9 @@ struct SubmissionEntry {
   /// The executed height that the producers had reported when the latest attempt was sent.
   Height height_at_send = 0;
   std::optional<RefusalReason> refusal;
-  /// The last delay after nonce_ranges_full. It doubles with each such refusal.
+  /// The last delay after nonce_ranges_full or awaiting_finality. It doubles with each such refusal.
   Duration backoff{};
-  /// The first producer that sent a non-retryable refusal.
+  /// The first producer that sent a refusal which retrying alone does not end.
   std::optional<uint32_t> rejecting_producer;
 
   SubmissionEntry* next_with_same_key = nullptr;

@@ -117,7 +117,7 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
   if (refusal.reason == RefusalReason::unauthenticated) dependencies_.pool.penalize(*entry.producer_index);
   const Duration requested_delay = std::max<Duration>(refusal.retry_after_ms * 1ms, client_tick_interval);
 
-  if (refusal.reason == RefusalReason::nonce_ranges_full) {
+  if (refusal.reason == RefusalReason::nonce_ranges_full || refusal.reason == RefusalReason::awaiting_finality) {
     // This delay applies at every producer, so a lying one must not be able to make it long.
     entry.backoff = std::min(std::max(requested_delay, 2 * entry.backoff), dependencies_.settings.attempt_timeout);
     sender_.delay_entry(entry, entry.backoff);
@@ -126,7 +126,7 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
     // It is no sign of congestion. Without an archive, only another producer that keeps more can answer.
     const bool has_archive = !dependencies_.pool.list_healthy_archives().empty();
     sender_.delay_entry(entry, has_archive ? client_tick_interval : dependencies_.settings.attempt_timeout);
-  } else if (is_retryable(refusal.reason)) {
+  } else if (is_retryable(refusal.reason) && !requires_account_change(refusal.reason)) {
     sender_.throttle_producer(*entry.producer_index, std::min(requested_delay, dependencies_.settings.query_timeout));
     sender_.enqueue_entry(entry);
   } else {

@@ -1,5 +1,7 @@
 #include "ingress/admission.hpp"
 
+#include "ingress/state_refusal.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr size_t batch_size_divisor_max = 8;
 constexpr size_t duplicate_batch_size = 64;
 /// Duplicates keep at most one of this many threads busy.
 constexpr size_t threads_per_duplicate_batch = 4;
+/// Transactions whose refusal awaits a confirmation of the state. One client's share holds an HTTP batch.
+constexpr size_t unconfirmed_count_max = 32768;
+/// A membership change is large, so it counts as this many of them.
+constexpr size_t unconfirmed_change_cost = 1024;
 
 /// The last transactions that the lane accepts are reserved for clients with few unanswered transactions.
 constexpr size_t reserved_lane_capacity = 256;
@@ -24,13 +30,6 @@ bool assigns_unusable_key(const Operation& operation) {
   if (const auto* opening = std::get_if<OpenAccount>(&operation)) return !is_valid_public_key(opening->owner_key);
   if (const auto* rotation = std::get_if<RotateKey>(&operation)) return !is_valid_public_key(rotation->new_key);
   return false;
-}
-
-/// A change of a later epoch may be valid, and this producer merely behind.
-RefusalReason select_refusal_reason(const Executor& executor, const Transaction& transaction, SkipReason reason) {
-  const MembershipChange* change = find_membership_change(transaction);
-  if (change != nullptr && change->delta.epoch > executor.get_next_epoch()) return RefusalReason::not_ready;
-  return get_refusal_reason(reason);
 }
 
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
@@ -67,22 +66,29 @@ Admission::Admission(const ClientService::Dependencies& dependencies, ClientSess
            .batch_size_min = duplicate_batch_size,
            .batch_size_max = duplicate_batch_size},
           sessions.get_owner_lookup(), std::bind_front(&Admission::verify_batch, this, std::ref(duplicate_queue_))),
+      confirmations_(dependencies.host, {unconfirmed_count_max, sessions.get_owner_lookup()}),
       verified_hashes_(dependencies.host.get_executor().get_account_count()) {}
 
 void Admission::admit_transactions(NodeId client, const SubmitRequest& request) {
   submitted_count_ += request.transactions.size();
-  const IngressHost& host = dependencies_.host;
-  if (!host.is_ready()) return sessions_.send_refusals(client, request.transactions, RefusalReason::not_ready);
+  if (!dependencies_.host.is_ready()) {
+    return sessions_.send_refusals(client, request.transactions, RefusalReason::not_ready);
+  }
   if (sessions_.is_congested(client)) {
     return sessions_.send_refusals(client, request.transactions, RefusalReason::overloaded);
   }
+  enqueue_transactions(client, request, /*is_state_confirmed=*/false);
+}
+
+void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed) {
+  const IngressHost& host = dependencies_.host;
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   const std::vector<Hash> hashes = hash_transactions(request.transactions);
   size_t available_count = get_available_count(client);
   VerifiedBatch verified;
   for (size_t index = 0; index < hashes.size(); ++index) {
     const Transaction& transaction = request.transactions[index];
-    const Candidate candidate{transaction, hashes[index], request.reports_pending, now};
+    const Candidate candidate{transaction, hashes[index], request.reports_pending, is_state_confirmed, now};
     // The queues count items, so only the governance keys may fill them with large ones.
     const bool is_large = find_membership_change(transaction) != nullptr;
     bool is_accepted = true;
@@ -93,8 +99,7 @@ void Admission::admit_transactions(NodeId client, const SubmitRequest& request) 
       is_accepted = (!is_large || duplicate_queue_.get_quota().get_total_count() < duplicate_batch_size) &&
                     duplicate_queue_.push_item(client, candidate);
     } else if (is_large && reason) {
-      sessions_.send_refusal(client, {{transaction.sender, transaction.nonce}, candidate.hash},
-                             select_refusal_reason(host.get_executor(), transaction, *reason));
+      refuse_skipped_candidate(client, candidate, *reason);
     } else {
       is_accepted = available_count > 0 && queue_.push_item(client, candidate);
       if (is_accepted) --available_count;
@@ -155,6 +160,23 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
   });
 }
 
+void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason) {
+  const SubmittedTransaction submitted{{candidate.transaction.sender, candidate.transaction.nonce}, candidate.hash};
+  const RefusalReason reason = select_state_refusal(dependencies_, candidate.transaction, skip_reason);
+  if (!requires_account_change(reason) || candidate.is_state_confirmed) {
+    return sessions_.send_refusal(client, submitted, reason);
+  }
+  // The client may have the receipt of an opening or a rotation that has not reached this producer.
+  const auto check_again = [this, client, submitted, candidate](bool is_confirmed) {
+    if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
+    enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);
+  };
+  const size_t cost = find_membership_change(candidate.transaction) != nullptr ? unconfirmed_change_cost : 1;
+  if (!confirmations_.push_request(client, cost, check_again)) {
+    sessions_.send_refusal(client, submitted, RefusalReason::overloaded);
+  }
+}
+
 void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity) {
   IngressHost& host = dependencies_.host;
   // It may have changed during verification.
@@ -165,7 +187,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   std::vector<Transaction> accepted;
   accepted.reserve(batch.candidates.size());
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
-    const auto& [transaction, hash, reports_pending, arrival_time] = batch.candidates[index];
+    const auto& [transaction, hash, reports_pending, is_state_confirmed, arrival_time] = batch.candidates[index];
     const SubmittedTransaction submitted{{transaction.sender, transaction.nonce}, hash};
     const std::optional<RefusalReason> stateless_reason = batch.refusal_reasons[index];
     if (stateless_reason == RefusalReason::signature_invalid) {
@@ -174,10 +196,10 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
     } else if (const auto reason = executor.find_skip_reason(transaction); reason == SkipReason::nonce_used) {
       delivery_.subscribe_to_used_nonce(client, submitted, reports_pending, nonces);
-    } else if (stateless_reason || reason) {
-      sessions_.send_refusal(
-          client, submitted,
-          stateless_reason ? *stateless_reason : select_refusal_reason(executor, transaction, *reason));
+    } else if (stateless_reason) {
+      sessions_.send_refusal(client, submitted, *stateless_reason);
+    } else if (reason) {
+      refuse_skipped_candidate(client, batch.candidates[index], *reason);
     } else if (delivery_.subscribe_to_unused_nonce(client, submitted, reports_pending,
                                                    accepted.size() < lane_capacity)) {
       accepted.push_back(transaction);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingress/confirmation_queue.hpp"
 #include "ingress/receipt_delivery.hpp"
 #include "ingress/verified_hash_cache.hpp"
 
@@ -21,6 +22,8 @@ class Admission {
     Transaction transaction;
     Hash hash;
     bool reports_pending = false;
+    /// The host has confirmed its state since the transaction arrived.
+    bool is_state_confirmed = false;
     TimePoint arrival_time;
   };
   struct VerifiedBatch {
@@ -29,6 +32,9 @@ class Admission {
     std::vector<std::optional<RefusalReason>> refusal_reasons;
   };
 
+  void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
+  /// If the refusal depends on a current state, confirms the state first and checks the candidate again.
+  void refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason);
   void verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates);
   /// Appends at most `lane_capacity` transactions.
   void order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity);
@@ -40,6 +46,7 @@ class Admission {
   FairQueue<Candidate> queue_;
   /// Transactions with a used nonce that are not in verified_hashes_. They take no capacity from new ones.
   FairQueue<Candidate> duplicate_queue_;
+  ConfirmationQueue confirmations_;
   VerifiedHashCache verified_hashes_;
   uint64_t signature_check_count_ = 0;
   uint64_t submitted_count_ = 0;

@@ -61,6 +61,8 @@ class ClientServiceImplementation final : public ClientService {
 
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
 
+  const Executor& get_executor() const override { return host_.get_executor(); }
+
   StatusAnswer get_heights() const override {
     const Executor& executor = host_.get_executor();
     return {host_.is_ready(), executor.get_executed_height(), executor.get_finalized_height()};

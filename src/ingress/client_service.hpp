@@ -20,7 +20,12 @@ class IngressHost {
   virtual ~IngressHost() = default;
 
   /// Returns false until the producer has caught up after its start, and while it lags behind finality.
+  virtual bool has_caught_up() const = 0;
+  /// Returns true if the producer has caught up, and other holders have recently confirmed its state.
   virtual bool is_ready() const = 0;
+  /// Calls `on_done(true)` once the executor has finalized the blocks that other holders knew to be final after this
+  /// call, or `on_done(false)` after a timeout.
+  virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
   /// Returns how many more transactions the lane accepts now; 0 once the unproven tail is at its limit.
   virtual size_t get_lane_capacity() const = 0;
   /// Orders transactions whose signatures were verified.
@@ -72,6 +77,7 @@ class ClientService : public TransportHandler {
   virtual NodeId open_local_session(GrantPtr grant, std::function<void(const ClientResponse&)> on_response) = 0;
   /// Returns the answer to a StatusQuery.
   virtual StatusAnswer get_heights() const = 0;
+  virtual const Executor& get_executor() const = 0;
   /// See HeaderStore::get_pruned_hint().
   virtual std::string get_pruned_hint() const = 0;
   /// Returns how many new transactions the session can submit now without a refusal as `overloaded`.

@@ -32,6 +32,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   ~HttpExchange();
 
   ClientService& get_service() const { return dependencies_.service; }
+  const AccessGrant& get_grant() const { return *dependencies_.grant; }
   TimePoint get_time() const { return dependencies_.scheduler.get_time(); }
   size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
 

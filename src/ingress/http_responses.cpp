@@ -29,18 +29,19 @@ HttpResponse add_problem_member(HttpResponse problem, std::string_view name, jso
 const char* get_refusal_detail(RefusalReason reason) {
   constexpr std::array details{
       "the producer has no capacity for the transaction",
-      "the producer is catching up, or cannot read the receipt",
+      "the producer is catching up, cannot confirm that its state is current, or cannot read the receipt",
       "the account has too many gaps among its used nonces",
       "the signature does not verify under public_key for this chain id",
       "the sender account does not exist",
       "public_key is not the key of the sender account",
-      "expiry_height is below the height of the next block",
+      "expiry_height is at or below the finalized height",
       "amount, nonce, last_nonce or a new key is invalid, or a cancelled range contains a used nonce",
       "the producer requires a valid API token",
       "the token may not submit for the sender account",
       "the token exceeds its quota of submissions a second",
       "the nonce is used, and this producer has pruned its outcome",
       "the change lacks the governance signatures of the current epoch",
+      "unfinalized blocks, which may be dropped, make the transaction invalid",
   };
   static_assert(details.size() == static_cast<size_t>(get_last_enumerator(RefusalReason{})) + 1);
   return details.at(static_cast<size_t>(reason));
@@ -129,9 +130,11 @@ HttpResponse make_refusal_response(const Refusal& refusal, std::string_view prun
                                 get_refusal_detail(refusal.reason))};
   if (!is_retryable(refusal.reason))
     return make_problem_response(find_access_status(error.code).value_or(422), error, false);
+  if (requires_account_change(refusal.reason)) return make_problem_response(422, error, true);
   if (refusal.reason == RefusalReason::pruned)
     return make_problem_response(410, {error.code, fmt::format("{}; {}", error.message, pruned_hint)}, true);
-  const unsigned status = refusal.reason == RefusalReason::not_ready ? 503 : 429;
+  const unsigned status =
+      refusal.reason == RefusalReason::not_ready || refusal.reason == RefusalReason::awaiting_finality ? 503 : 429;
   return add_problem_member(make_problem_response(status, error, true), "retry_after_ms", refusal.retry_after_ms);
 }
 

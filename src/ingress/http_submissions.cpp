@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration default_timeout = 10s;
 constexpr Duration capacity_poll_interval = 5ms;
+/// How long a due response waits for the receipts of rows that are final already.
+constexpr Duration receipt_timeout = 200ms;
 
 struct SubmitOptions {
   bool is_batch = false;
@@ -25,15 +27,16 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   void start() {
     exchange_.open_session([self = shared_from_this()](const ClientResponse& response) {
       self->rows_.add_response(response);
-      if (self->rows_.is_complete(self->options_.waits_for_finality)) self->finish();
+      if (self->is_due_ || self->rows_.is_complete(self->options_.waits_for_finality)) self->finish_after_receipts();
     });
     if (rows_.get_transactions().empty()) return finish();
-    exchange_.schedule(options_.timeout, [this] { finish(); });
+    exchange_.schedule(options_.timeout, [this] { finish_after_receipts(); });
     send_rows();
   }
 
  private:
   void send_rows() {
+    if (is_due_) return;
     const auto unsent = rows_.get_transactions().subspan(sent_count_);
     // A single transaction gets its refusal at once, and so does a batch at a producer that is catching up.
     const bool waits_for_capacity = options_.is_batch && exchange_.get_service().get_heights().is_ready;
@@ -44,10 +47,29 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
     if (slice.size() < unsent.size()) exchange_.schedule(capacity_poll_interval, [this] { send_rows(); });
   }
 
+  /// The result is valid until the executor changes.
+  SubmittedRows::NonceStateLookup make_state_lookup() const {
+    return [nonces = NonceStateReader(exchange_.get_service().get_executor()),
+            &grant = exchange_.get_grant()](const TransactionKey& key) mutable {
+      // The row of a sender outside the token's scope awaits its refusal, and must not reveal whether its nonce is
+      // used.
+      return grant.can_submit_for(key.sender) ? nonces.get_state(key) : NonceState::finalized;
+    };
+  }
+
+  // A receipt arrives some time after its block is final. Meanwhile, its row is neither pending nor unknown.
+  void finish_after_receipts() {
+    if (!std::exchange(is_due_, true)) {
+      rows_.refuse_rows(sent_count_);
+      exchange_.schedule(receipt_timeout, [this] { finish(); });
+    }
+    if (!rows_.awaits_receipt(make_state_lookup())) finish();
+  }
+
   void finish() {
-    exchange_.finish([self = shared_from_this(), height = exchange_.get_service().get_heights().finalized_height,
-                      hint = exchange_.get_service().get_pruned_hint()] {
-      self->rows_.refuse_rows(self->sent_count_);
+    const Height height = exchange_.get_service().get_executor().get_finalized_height();
+    rows_.reconcile_rows(make_state_lookup(), height);
+    exchange_.finish([self = shared_from_this(), height, hint = exchange_.get_service().get_pruned_hint()] {
       const BatchResult result = self->rows_.take_result(height);
       return self->options_.is_batch ? make_batch_response(result)
                                      : make_submission_response(self->rows_.get_transactions().front(), result, hint);
@@ -59,6 +81,8 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   SubmitOptions options_;
   SubmittedRows rows_;
   size_t sent_count_ = 0;
+  /// All rows have an answer, or the timeout has passed.
+  bool is_due_ = false;
 };
 
 Status start_submission(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body,

@@ -1,11 +1,14 @@
 #include "ingress/query_server.hpp"
 
 #include "ingress/history_queries.hpp"
+#include "ingress/nonce_state.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr size_t queued_query_count_max = 1024;
+/// While it awaits a confirmation of the state, any other query counts as this many look-ups.
+constexpr size_t unconfirmed_query_cost = 256;
 /// An account proof waits for the state tree's thread, so more queries run than there are reader threads.
 constexpr size_t running_queries_per_thread = 4;
 constexpr size_t header_count_target = 1024;
@@ -17,11 +20,26 @@ QueryError make_not_final_error(Height height, Height finalized_height) {
 }
 
 QueryError make_unknown_account_error(AccountId account_id, Height height) {
-  return {"unknown_account", fmt::format("account {} does not exist at finalized height {}", account_id, height)};
+  return make_retryable_error("unknown_account", "account {} does not exist at finalized height {}", account_id,
+                              height);
 }
 
 QueryError make_genesis_height_error() {
   return {"invalid_query", "height is 0, expected at least 1: the genesis has no data and no certificate"};
+}
+
+QueryError make_unconfirmed_error(const Executor& executor) {
+  return make_retryable_error("not_ready", "too few holders confirm that finalized height {} is current",
+                              executor.get_finalized_height());
+}
+
+/// Returns true if no later block changes the answer, so that an old state gives it too.
+bool has_permanent_answer(const Executor& executor, const Query& query) {
+  if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
+    return NonceStateReader(executor).get_state(lookup->key) == NonceState::finalized;
+  }
+  if (const auto* outcomes = std::get_if<OutcomesQuery>(&query)) return outcomes->last_height.has_value();
+  return std::holds_alternative<HeadersQuery>(query) || std::holds_alternative<BlockQuery>(query);
 }
 
 }  // namespace
@@ -36,26 +54,48 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
       queue_({.capacity = queued_query_count_max,
               .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
              sessions.get_owner_lookup(),
-             [this](NodeId client, const std::vector<QueryRequest>& batch) { start_query(client, batch.front()); }) {}
+             [this](NodeId client, const std::vector<QueryRequest>& batch) { start_query(client, batch.front()); }),
+      confirmations_(dependencies.host,
+                     {queued_query_count_max * unconfirmed_query_cost, sessions.get_owner_lookup()}) {}
 
 void QueryServer::answer_query(NodeId client, QueryRequest request) {
   ++query_count_;
-  const auto send_answer = [&, request_id = request.request_id](Answer answer) {
-    sessions_.send_message(client, encode_answer(request_id, std::move(answer)));
-  };
+  const Ticket ticket{client, request.request_id};
+  const IngressHost& host = dependencies_.host;
+  const Executor& executor = host.get_executor();
   if (std::holds_alternative<StatusQuery>(request.query)) {
-    const Executor& executor = dependencies_.host.get_executor();
-    send_answer(
-        StatusAnswer{dependencies_.host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
-  } else if (auto error = find_obstacle(client)) {
-    send_answer(std::move(*error));
-  } else if (const auto* query = std::get_if<LookupQuery>(&request.query)) {
+    return send_answer(ticket,
+                       StatusAnswer{host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
+  }
+  if (auto error = find_obstacle(client)) return send_answer(ticket, std::move(*error));
+  if (has_permanent_answer(executor, request.query)) return enqueue_query(client, std::move(request));
+  if (!host.is_ready()) return send_answer(ticket, make_unconfirmed_error(executor));
+
+  const size_t cost = std::holds_alternative<LookupQuery>(request.query) ? 1 : unconfirmed_query_cost;
+  auto on_done = [this, ticket, request = std::move(request)](bool is_confirmed) mutable {
+    auto error =
+        is_confirmed ? find_obstacle(ticket.client) : make_unconfirmed_error(dependencies_.host.get_executor());
+    error ? send_answer(ticket, std::move(*error)) : enqueue_query(ticket.client, std::move(request));
+  };
+  if (!confirmations_.push_request(client, cost, std::move(on_done))) {
+    send_answer(ticket, make_retryable_error("overloaded", "too many queries await a confirmation of the state"));
+  }
+}
+
+void QueryServer::enqueue_query(NodeId client, QueryRequest request) {
+  const Ticket ticket{client, request.request_id};
+  if (const auto* query = std::get_if<LookupQuery>(&request.query)) {
     lookup_.answer_query(client, request.request_id, query->key);
   } else if (queue_.push_item(client, std::move(request))) {
     queue_.start_batches();
   } else {
-    send_answer(make_retryable_error("overloaded", "{} queries are queued", queue_.get_quota().get_total_count()));
+    send_answer(ticket,
+                make_retryable_error("overloaded", "{} queries are queued", queue_.get_quota().get_total_count()));
   }
+}
+
+void QueryServer::send_answer(const Ticket& ticket, Answer answer) {
+  sessions_.send_message(ticket.client, encode_answer(ticket.request_id, std::move(answer)));
 }
 
 void QueryServer::add_status(NodeStatus& status) const {
@@ -65,7 +105,7 @@ void QueryServer::add_status(NodeStatus& status) const {
 }
 
 std::optional<QueryError> QueryServer::find_obstacle(NodeId client) const {
-  if (!dependencies_.host.is_ready()) {
+  if (!dependencies_.host.has_caught_up()) {
     return make_retryable_error("not_ready", "the producer is catching up, at finalized height {}",
                                 dependencies_.host.get_executor().get_finalized_height());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingress/confirmation_queue.hpp"
 #include "ingress/receipt_lookup.hpp"
 
 namespace proofledger {
@@ -14,7 +15,7 @@ class QueryServer {
   void add_status(NodeStatus& status) const;
 
  private:
-  /// Identifies a query that has left the queue.
+  /// Identifies a query.
   struct Ticket {
     NodeId client;
     uint64_t request_id = 0;
@@ -22,6 +23,8 @@ class QueryServer {
 
   /// Returns why the client's queries cannot be answered now.
   std::optional<QueryError> find_obstacle(NodeId client) const;
+  void enqueue_query(NodeId client, QueryRequest request);
+  void send_answer(const Ticket& ticket, Answer answer);
   void start_query(NodeId client, const QueryRequest& request);
   Answer read_accounts(const AccountsQuery& query) const;
   /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
@@ -45,6 +48,7 @@ class QueryServer {
   ReceiptLookup& lookup_;
   JobQueue& job_queue_;
   FairQueue<QueryRequest> queue_;
+  ConfirmationQueue confirmations_;
   uint64_t query_count_ = 0;
 };
 

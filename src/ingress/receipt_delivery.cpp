@@ -1,5 +1,7 @@
 #include "ingress/receipt_delivery.hpp"
 
+#include "ingress/state_refusal.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -8,6 +10,12 @@ constexpr size_t subscriptions_per_key_max = 32;
 /// A transaction that is not executed this long after it entered the lane is ordered again if it is resubmitted.
 constexpr Duration in_flight_timeout = 10s;
 constexpr Duration shard_scan_interval = 100ms;
+
+/// The reason for a skip may have ended since, for example by a key rotation later in the same block.
+RefusalReason explain_skip(const ClientService::Dependencies& dependencies, const Transaction& transaction) {
+  const std::optional<SkipReason> reason = dependencies.host.get_executor().find_skip_reason(transaction);
+  return reason ? select_state_refusal(dependencies, transaction, *reason) : RefusalReason::not_ready;
+}
 
 }  // namespace
 
@@ -152,8 +160,7 @@ void ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed)
   const Block& block = *executed.block;
   NonceStateReader nonces(dependencies_.host.get_executor());
   for (size_t index = 0; index < block.transactions.size(); ++index) {
-    const auto* reason = std::get_if<SkipReason>(&executed.results.results[index]);
-    if (reason == nullptr) continue;
+    if (!std::holds_alternative<SkipReason>(executed.results.results[index])) continue;
     const SubmittedTransaction transaction{{block.transactions[index].sender, block.transactions[index].nonce},
                                            block.data_tree.get_leaves()[index]};
     table_.remove_subscriptions(transaction.key, [&](const Subscription& subscription) {
@@ -162,8 +169,10 @@ void ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed)
       const NonceState state = nonces.get_state(transaction.key);
       if (state == NonceState::pending) pending_keys_.insert(transaction.key);
       if (state == NonceState::finalized) lookup_.find_receipt(subscription.client, transaction);
-      if (state == NonceState::unused)
-        sessions_.send_refusal(subscription.client, transaction, get_refusal_reason(*reason));
+      if (state == NonceState::unused) {
+        sessions_.send_refusal(subscription.client, transaction,
+                               explain_skip(dependencies_, block.transactions[index]));
+      }
       return state != NonceState::pending;
     });
   }

@@ -7,7 +7,7 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t overloaded_retry_delay_ms = 100;
+constexpr uint32_t retry_delay_ms = 100;
 
 bool is_settled(const RowResult& row) {
   return row.refusal || row.status.receipt_index;
@@ -18,9 +18,7 @@ bool is_settled(const RowResult& row) {
 SubmittedRows::SubmittedRows(std::vector<Transaction> transactions)
     : transactions_(std::move(transactions)), hashes_(hash_transactions(transactions_)), rows_(transactions_.size()) {
   entries_.reserve(rows_.size());
-  for (uint32_t row = 0; row < rows_.size(); ++row) {
-    entries_.push_back({{transactions_[row].sender, transactions_[row].nonce}, row});
-  }
+  for (uint32_t row = 0; row < rows_.size(); ++row) entries_.push_back({get_key(row), row});
   std::ranges::sort(entries_, [this](const KeyEntry& left, const KeyEntry& right) {
     return std::tie(left.key, hashes_[left.row]) < std::tie(right.key, hashes_[right.row]);
   });
@@ -82,13 +80,31 @@ void SubmittedRows::add_notice(const ReceiptNotice& notice) {
   std::ranges::copy(notice.other_transactions, std::back_inserter(other_transactions_));
 }
 
+void SubmittedRows::refuse_row(uint32_t row, RefusalReason reason) {
+  if (settle_row(row)) rows_[row].refusal = {get_key(row), hashes_[row], reason, retry_delay_ms};
+}
+
 void SubmittedRows::refuse_rows(size_t first_row) {
   for (auto row = static_cast<uint32_t>(first_row); row < rows_.size(); ++row) {
-    if (rows_[row].status.state != TransactionState::unknown || !settle_row(row)) continue;
-    rows_[row].refusal = {{transactions_[row].sender, transactions_[row].nonce},
-                          hashes_[row],
-                          RefusalReason::overloaded,
-                          overloaded_retry_delay_ms};
+    if (rows_[row].status.state == TransactionState::unknown) refuse_row(row, RefusalReason::overloaded);
+  }
+}
+
+bool SubmittedRows::awaits_receipt(const NonceStateLookup& get_state) const {
+  return std::ranges::any_of(entries_, [&](const KeyEntry& entry) {
+    return !is_settled(rows_[entry.row]) && get_state(entry.key) == NonceState::finalized;
+  });
+}
+
+void SubmittedRows::reconcile_rows(const NonceStateLookup& get_state, Height finalized_height) {
+  for (const auto& [key, row] : entries_) {
+    if (is_settled(rows_[row])) continue;
+    const NonceState state = get_state(key);
+    if (state == NonceState::finalized) {
+      refuse_row(row, RefusalReason::not_ready);
+    } else if (state == NonceState::unused || rows_[row].status.height <= finalized_height) {
+      rows_[row].status = {};
+    }
   }
 }
 

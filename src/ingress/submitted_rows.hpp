@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/transaction_status.hpp"
+#include "ingress/nonce_state.hpp"
 
 namespace proofledger {
 
@@ -33,6 +34,13 @@ class SubmittedRows {
   /// Refuses the rows from `first_row` on as overloaded, unless they have an answer.
   void refuse_rows(size_t first_row);
 
+  using NonceStateLookup = std::function<NonceState(const TransactionKey&)>;
+  /// Returns true if a row has a final nonce, and neither a receipt nor a refusal yet.
+  bool awaits_receipt(const NonceStateLookup& get_state) const;
+  /// Makes the rows true at `finalized_height`: refuses as not_ready those that await a receipt, and
+  /// withdraws the pending outcomes of dropped blocks. No response may follow.
+  void reconcile_rows(const NonceStateLookup& get_state, Height finalized_height);
+
   BatchResult take_result(Height finalized_height);
 
  private:
@@ -47,6 +55,8 @@ class SubmittedRows {
   void add_notice(const ReceiptNotice& notice);
   /// Counts the row as refused or final. Returns false if it was already.
   bool settle_row(uint32_t row);
+  void refuse_row(uint32_t row, RefusalReason reason);
+  TransactionKey get_key(uint32_t row) const { return {transactions_[row].sender, transactions_[row].nonce}; }
 
   std::vector<Transaction> transactions_;
   std::vector<Hash> hashes_;

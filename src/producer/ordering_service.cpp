@@ -176,6 +176,8 @@ Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan 
                  [&](ManifestRequest& request) { server_.handle_manifest_request(sender_index, request); },
                  [&](ManifestResponse& response) { status = fetcher_.handle_manifests(std::move(response)); },
                  [&](BlockRequest& request) { server_.handle_block_request(sender_index, std::move(request)); },
+                 [&](HeightProbe& probe) { freshness_.handle_probe(sender_index, probe); },
+                 [&](HeightReport& report) { freshness_.handle_report(sender_index, report); },
                  [&](BlockMissing& missing) { fetcher_.handle_missing(sender_index, missing.block); },
                  [&](CustodyCertificate& certificate) {
                    if (is_same_epoch) status = custody_.handle_certificate(certificate);

@@ -2,6 +2,7 @@
 
 #include "availability/block_fetcher.hpp"
 #include "availability/block_server.hpp"
+#include "availability/freshness_monitor.hpp"
 #include "ordering/lane.hpp"
 #include "producer/leader_monitor.hpp"
 #include "producer/leader_role.hpp"
@@ -66,6 +67,8 @@ class OrderingService {
   const ProducerContext& get_context() const { return context_; }
   BlockTree& get_tree() { return tree_; }
   const BlockTree& get_tree() const { return tree_; }
+  FreshnessMonitor& get_freshness() { return freshness_; }
+  const FreshnessMonitor& get_freshness() const { return freshness_; }
   Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
   BlockFetcher& get_fetcher() { return fetcher_; }
@@ -90,6 +93,7 @@ class OrderingService {
   BlockServer server_;
   BatchExchange exchange_;
   CustodyTracker custody_;
+  FreshnessMonitor freshness_{holder_};
   Lane lane_;
   ProducerContext context_;
 

@@ -204,7 +204,7 @@ std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference&
   return proving_.find_extension(parent);
 }
 
-bool ProducerNode::is_ready() const {
+bool ProducerNode::has_caught_up() const {
   const Height finalized_height = pipeline_.get_finalized_height();
   return !is_draining_ && pipeline_.has_state() && catch_up_height_ && finalized_height >= *catch_up_height_ &&
          has_executed_initial_tail_ && finalized_height + finality_lag_max >= final_headers_.get_final_height();
@@ -293,6 +293,10 @@ void ProducerNode::update() {
   pipeline_.commit_through(std::max(certified_height_, final_headers_.get_final_height()));
   report_pending_blocks();
   track_initial_tail();
+  if (catch_up_height_) {
+    ordering_.get_freshness().set_heights(
+        {pipeline_.get_finalized_height(), std::max(*catch_up_height_, final_headers_.get_final_height())});
+  }
   stage_timer_.record_heights(
       {.available = pending_height_, .proven = proving_.get_proven_height(), .certified = certified_height_});
 

@@ -47,7 +47,11 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
-  bool is_ready() const override;
+  bool has_caught_up() const override;
+  bool is_ready() const override { return has_caught_up() && ordering_.get_freshness().is_fresh(); }
+  void confirm_state(std::function<void(bool)> on_done) override {
+    ordering_.get_freshness().request_confirmation(std::move(on_done));
+  }
   size_t get_lane_capacity() const override { return ordering_.get_lane_capacity(); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }

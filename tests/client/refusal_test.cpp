@@ -23,7 +23,8 @@ TEST_P(OneRefusingProducer, CannotPreventAPayment) {
 INSTANTIATE_TEST_SUITE_P(Reasons, OneRefusingProducer,
                          testing::Values(RefusalReason::overloaded, RefusalReason::not_ready,
                                          RefusalReason::nonce_ranges_full, RefusalReason::signature_invalid,
-                                         RefusalReason::expired, RefusalReason::pruned),
+                                         RefusalReason::expired, RefusalReason::pruned, RefusalReason::wrong_key,
+                                         RefusalReason::awaiting_finality),
                          [](const auto& parameter) { return get_refusal_name(parameter.param); });
 
 TEST(ClientRefusals, RejectsAfterTwoProducersRefuse) {

@@ -100,6 +100,33 @@ TEST_F(HttpApiTest, TimeoutReportsTheLastKnownState) {
   EXPECT_EQ(take_body(202).at("status"), "pending");
 }
 
+TEST_F(HttpApiTest, TimeoutWaitsForTheReceiptOfAFinalRow) {
+  post(make_transfer(), {{"wait", "final"}, {"timeout_ms", "150"}});
+  scheduler->pause_queue("receipts");
+  commit_block(lane);
+  scheduler->resume_queue("receipts");
+  run_for(10ms);
+  expect_receipt(take_body(200), make_transfer());
+}
+
+TEST_F(HttpApiTest, FinalRowWithoutItsReceiptIsNeitherPendingNorUnknown) {
+  commit_block({make_transfer()});
+  scheduler->pause_queue("lookup");
+  post(make_transfer(), {{"timeout_ms", "0"}});
+  run_for(1s);
+  expect_problem(take_body(503), "not_ready", true);
+}
+
+TEST_F(HttpApiTest, TimeoutWithdrawsTheOutcomeOfADroppedBlock) {
+  post(make_transfer(), {{"wait", "final"}, {"timeout_ms", "500"}});
+  execute_lane();
+  run_for();
+  roll_back(0);
+  commit_block({});
+  run_for(500ms);
+  EXPECT_EQ(take_body(202), json::parse(R"({"status": "unknown", "resubmit": true, "finalized_height": 1})"));
+}
+
 TEST_F(HttpApiTest, RepeatedPaymentGetsItsOriginalOutcomeAndADifferentOneAConflict) {
   commit_block({make_transfer()});
   post(make_transfer({.expiry_height = 77}));
@@ -112,7 +139,7 @@ TEST_F(HttpApiTest, RepeatedPaymentGetsItsOriginalOutcomeAndADifferentOneAConfli
 
 TEST_F(HttpApiTest, RefusalsSayWhetherAndWhenToRetry) {
   post(make_transfer({.sender = 99}));
-  expect_problem(take_body(422), "unknown_sender", false);
+  expect_problem(take_body(422), "unknown_sender", true);
   lane_capacity = 0;
   post(make_transfer());
   const json::value overloaded = take_body(429);
@@ -177,7 +204,7 @@ TEST_F(HttpApiTest, AccountHasAPendingAndAProvenFinalBalance) {
   const AccountProofAnswer answer = read_account_proof_json(body.at("account_proof")).value();
   EXPECT_TRUE(verify_account_proof(answer.proof, answer.finality.headers.front().state_root));
   EXPECT_TRUE(verify_finality_proof(chain.get_context(), answer.finality));
-  expect_problem(get("/v1/accounts/99", 404), "unknown_account", false);
+  expect_problem(get("/v1/accounts/99", 404), "unknown_account", true);
 }
 
 TEST_F(HttpApiTest, QueryThatStallsTimesOut) {

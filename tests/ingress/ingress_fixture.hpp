@@ -143,12 +143,19 @@ class IngressTest : public testing::Test, private IngressHost {
   /// For the next blocks.
   uint64_t block_timestamp_ms = 0;
   bool is_host_ready = true;
+  bool is_host_fresh = true;
+  bool holds_confirmations = false;
+  std::vector<std::function<void(bool)>> held_confirmations;
   size_t lane_capacity = 1'000'000;
   std::vector<Transaction> lane;
   std::vector<BlockKey> repair_requests;
 
  private:
-  bool is_ready() const override { return is_host_ready; }
+  bool has_caught_up() const override { return is_host_ready; }
+  bool is_ready() const override { return is_host_ready && is_host_fresh; }
+  void confirm_state(std::function<void(bool)> on_done) override {
+    holds_confirmations ? held_confirmations.push_back(std::move(on_done)) : on_done(true);
+  }
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }

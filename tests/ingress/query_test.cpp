@@ -95,7 +95,7 @@ TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
 TEST_F(QueryTest, AccountProofKeepsItsHeightWhileLaterBlocksFinalize) {
   EXPECT_EQ(query_error(AccountProofQuery{1}), "not_ready retryable");
   commit_block({make_transfer({.amount = 5})});
-  EXPECT_EQ(query_error(AccountProofQuery{99}), "unknown_account");
+  EXPECT_EQ(query_error(AccountProofQuery{99}), "unknown_account retryable");
   send_request(first_client, QueryRequest{.query = AccountProofQuery{1}});
   commit_block({make_transfer({.nonce = 1})});
   const auto answer = std::get<AccountProofAnswer>(take_responses<QueryResponse>(first_client).at(0).answer);

@@ -61,8 +61,9 @@ void SimulatedClient::send_due_submissions() {
 }
 
 void SimulatedClient::handle_refusal(NodeId peer, const Refusal& refusal) {
-  PROOFLEDGER_CHECK(is_retryable(refusal.reason), "{} refused the valid transaction of sender {} with nonce {} as {}",
-                    format_node_id(peer), refusal.key.sender, refusal.key.nonce, get_refusal_name(refusal.reason));
+  PROOFLEDGER_CHECK(is_retryable(refusal.reason) && !requires_account_change(refusal.reason),
+                    "{} refused the valid transaction of sender {} with nonce {} as {}", format_node_id(peer),
+                    refusal.key.sender, refusal.key.nonce, get_refusal_name(refusal.reason));
   if (refusal_counts_[refusal.reason]++ == 0 && refusal.reason == RefusalReason::pruned) {
     for (uint32_t index = 0; index < plan_.get_last_chain().membership.producers.size(); ++index) {
       if (plan_.get_last_chain().membership.producers[index].is_archive)

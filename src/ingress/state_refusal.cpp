@@ -1,0 +1,42 @@
+#include "ingress/state_refusal.hpp"
+
+#include "ingress/responses.hpp"
+
+namespace proofledger {
+namespace {
+
+bool cancels_used_nonce(const Transaction& transaction, const std::optional<Account>& account) {
+  return account && std::ranges::any_of(account->used_nonces, [&](const NonceRange& used) {
+           return used.first <= get_last_nonce(transaction) && transaction.nonce <= used.last;
+         });
+}
+
+bool is_caused_by_tail(const Executor& executor, const Transaction& transaction, SkipReason reason) {
+  if (reason == SkipReason::wrong_key) {
+    const std::optional<Account> account = executor.find_finalized_account(transaction.sender);
+    return !account || account->key == transaction.public_key;
+  }
+  if (reason == SkipReason::invalid_fields) {
+    return cancels_used_nonce(transaction, executor.find_executed_account(transaction.sender)) &&
+           !cancels_used_nonce(transaction, executor.find_finalized_account(transaction.sender));
+  }
+  return reason == SkipReason::expired;
+}
+
+}  // namespace
+
+RefusalReason select_state_refusal(const ClientService::Dependencies& dependencies, const Transaction& transaction,
+                                   SkipReason reason) {
+  const Executor& executor = dependencies.host.get_executor();
+  if (transaction.expiry_height <= executor.get_finalized_height()) return RefusalReason::expired;
+  if (const MembershipChange* change = find_membership_change(transaction)) {
+    // A change of a later epoch may be valid, and this producer merely behind.
+    if (change->delta.epoch > executor.get_next_epoch()) return RefusalReason::not_ready;
+    const bool is_epoch_final = executor.get_next_epoch() <= dependencies.header_store.get_last_header().epoch;
+    if (!is_epoch_final) return RefusalReason::awaiting_finality;
+  }
+  return is_caused_by_tail(executor, transaction, reason) ? RefusalReason::awaiting_finality
+                                                          : get_refusal_reason(reason);
+}
+
+}  // namespace proofledger

@@ -1,0 +1,108 @@
+#include "ingress/ingress_fixture.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum RefusalReason;
+
+class CurrentStateTest : public IngressTest {
+ protected:
+  Transaction make_rotation() const {
+    return sign_test_transaction(chain.get_context().chain_id,
+                                 {.expiry_height = 100, .operation = RotateKey{new_key.get_public_key()}});
+  }
+
+  Transaction make_transfer_with_new_key() const {
+    Transaction transfer = make_transfer({.nonce = 1});
+    sign_transaction(transfer, chain.get_context().chain_id, new_key);
+    return transfer;
+  }
+
+  void release_confirmations(bool is_confirmed) {
+    for (const auto& on_done : std::exchange(held_confirmations, {})) on_done(is_confirmed);
+    run_for();
+  }
+
+  /// `cause` makes `transaction` invalid, first in a block that is dropped and then in a final one.
+  void expect_refusal_only_after_finality(const Transaction& cause, const Transaction& transaction,
+                                          RefusalReason reason) {
+    execute_block({cause});
+    submit(first_client, {transaction});
+    EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(awaiting_finality));
+    roll_back(0);
+    submit(first_client, {transaction});
+    EXPECT_THAT(lane, ElementsAre(transaction));
+    commit_block({cause});
+    submit(second_client, {transaction});
+    EXPECT_THAT(take_refusal_reasons(second_client), ElementsAre(reason));
+  }
+
+  const SigningKey new_key = make_test_wallet_key(5);
+};
+
+TEST_F(CurrentStateTest, ExpiryRequiresAFinalHeight) {
+  expect_refusal_only_after_finality(make_transfer(), make_transfer({.nonce = 1, .expiry_height = 1}), expired);
+}
+
+TEST_F(CurrentStateTest, WrongKeyRequiresAFinalRotation) {
+  expect_refusal_only_after_finality(make_rotation(), make_transfer({.nonce = 1}), wrong_key);
+}
+
+TEST_F(CurrentStateTest, InvalidCancellationRequiresAFinalNonce) {
+  expect_refusal_only_after_finality(make_transfer({.nonce = 5}), make_cancellation(0, 9), invalid_fields);
+}
+
+TEST_F(CurrentStateTest, SkipWhoseReasonHasEndedIsNotReportedByThatReason) {
+  execute_block({make_rotation()});
+  submit(first_client, {make_transfer_with_new_key()});
+  roll_back(0);
+  commit_block({make_transfer_with_new_key(), make_rotation()});
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(not_ready));
+}
+
+TEST_F(CurrentStateTest, LaggingProducerAdmitsARotatedKeyAfterTheConfirmation) {
+  holds_confirmations = true;
+  submit(first_client, {make_transfer_with_new_key(), make_transfer({.sender = 99})});
+  commit_block({make_rotation()});
+  EXPECT_THAT(take_refusals(first_client), IsEmpty());
+  release_confirmations(true);
+  EXPECT_THAT(lane, ElementsAre(make_transfer_with_new_key()));
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(unknown_sender));
+}
+
+TEST_F(CurrentStateTest, QueryIsAnsweredFromTheStateAfterTheConfirmation) {
+  holds_confirmations = true;
+  send_request(first_client, QueryRequest{1, AccountProofQuery{0}});
+  commit_block({make_transfer()});
+  release_confirmations(true);
+  const auto answer = std::get<AccountProofAnswer>(take_responses<QueryResponse>(first_client).at(0).answer);
+  EXPECT_EQ(answer.proof.account.balance, accounts[0].balance - 1);
+}
+
+TEST_F(CurrentStateTest, FailedConfirmationGivesNotReady) {
+  holds_confirmations = true;
+  send_request(first_client, QueryRequest{1, AccountProofQuery{99}});
+  submit(first_client, {make_transfer_with_new_key(), make_transfer({.sender = 99})});
+  release_confirmations(false);
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(not_ready, not_ready));
+  EXPECT_EQ(std::get<QueryError>(take_responses<QueryResponse>(first_client).at(0).answer).code, "not_ready");
+}
+
+TEST_F(CurrentStateTest, StaleProducerGivesOnlyPermanentAnswers) {
+  commit_block({make_transfer()});
+  is_host_fresh = false;
+  EXPECT_FALSE(std::get<StatusAnswer>(query(StatusQuery{})).is_ready);
+  for (const Query& body : std::vector<Query>{LookupQuery{{0, 1}}, BulkLookupQuery{{{0, 1}}}, AccountsQuery{{0}},
+                                              AccountProofQuery{0}, StatementQuery{}, OutcomesQuery{}}) {
+    EXPECT_EQ(std::get<QueryError>(query(body)).code, "not_ready");
+  }
+  for (const Query& body :
+       std::vector<Query>{LookupQuery{{0, 0}}, HeadersQuery{1}, BlockQuery{1}, OutcomesQuery{.last_height = 1}}) {
+    EXPECT_FALSE(std::holds_alternative<QueryError>(query(body)));
+  }
+}
+
+}  // namespace
+}  // namespace proofledger
