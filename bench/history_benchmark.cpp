@@ -169,6 +169,9 @@ class HistoryBenchmark {
 
   /// Times the first page of 100 entries, from a random date. The first query covers everything, to check the sums.
   void measure_statements(uint64_t rank, Amount balance) {
+    for (Height height = 0; height < block_count_; height += TimestampIndex::scan_header_count_max) {
+      timestamps_.read_times(std::min(height + TimestampIndex::scan_header_count_max, block_count_)).value();
+    }
     CallTimes times;
     size_t entry_count = 0;
     for (size_t count = 0; count < statement_count; ++count) {
@@ -177,7 +180,8 @@ class HistoryBenchmark {
                                  .from = RangeBound{RangeBound::Unit::time_ms, time_ms}};
       times.measure_call([&] {
         HistoryReader reader(stores_);
-        const StatementAnswer answer = read_statement(reader, query, block_count_, {.balance = balance}).value();
+        const StatementAnswer answer =
+            read_statement(reader, timestamps_, query, block_count_, {.balance = balance}).value();
         const Amount last_balance = answer.entries.empty() ? answer.opening_balance : answer.entries.back().balance;
         PROOFLEDGER_ASSERT(
             (count != 0 || answer.opening_balance == 0) && (answer.next_cursor || last_balance == balance),
@@ -203,6 +207,7 @@ class HistoryBenchmark {
   const std::unique_ptr<HeaderStore> header_store_ =
       HeaderStore::open(get_native_file_system(), options_.directory / "headers", context_).value();
   const HistoryStores stores_{*header_store_, *block_store_, *index_, [](const BlockKey&) {}};
+  TimestampIndex timestamps_{get_native_file_system(), options_.directory / "timestamps", context_, *header_store_};
   /// Not yet certified.
   std::vector<BlockHeader> headers_;
   std::vector<Transaction> samples_;

@@ -214,7 +214,8 @@ paths:
         its opening. Each end of the range is a height or a time. The default is the whole history.
 
         A block's ledger time is the highest `timestamp_ms` up to that block, so it never decreases. Adjacent ranges of
-        time therefore share no block and omit none, and a closed range has the same blocks at every producer, forever.
+        time therefore share no block and omit none, and a closed range has the same blocks at every producer.
+        Blocks whose timestamps later ones contradict by over a minute are dated between their neighbors.
       parameters:
         - {$ref: "#/components/parameters/AccountId"}
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
@@ -475,7 +476,7 @@ components:
     CommonProblem:
       description: >-
         An error that depends on the deployment or its load: 401 `unauthenticated`, 403 `forbidden` or `tls_required`,
-        409 `time_ambiguous` (a leader's clock jumped past a requested time, so use heights), 410 `pruned` (the detail
+        410 `pruned` (the detail
         names the archives to ask), 429 `overloaded` or `quota_exceeded`, or a violated limit of the HTTP server.
       content:
         application/problem+json:

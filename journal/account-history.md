@@ -67,3 +67,5 @@ running maximum is monotonic, never changes, and is the same at every producer, 
 weakness is a jump ahead, which moves later blocks to a later period. While the newest timestamp is over a minute behind
 the boundary's time, the query is refused. The real remedy is for holders not to attest a block from the future, which
 would put clocks into liveness. An index that starts above pruned heights does not know a jump below them.
+
+That weakness broke dated statements for a year after one wrong second. [Block time](block-time.md) replaces this design.

@@ -2,7 +2,7 @@
 
 // The queries of the binary client protocol that list final outcomes. Their answers are one producer's claim.
 //
-// The ledger time of a block is the highest timestamp_ms up to that block, so it never decreases.
+// The ledger time of a block is its timestamp_ms, corrected so that it never decreases. See history/ledger_times.hpp.
 
 #include <optional>
 #include <variant>

@@ -35,7 +35,7 @@ void CustodyTracker::attest_durable_blocks() {
   while (height > get_settled_height() && !own_signatures_.contains(tree_.get_key(height))) --height;
 
   AttestationList list;
-  while (++height <= tree_.get_durable_height()) {
+  while (++height <= std::min(tree_.get_durable_height(), attested_height_max_)) {
     const BlockKey& key = tree_.get_key(height);
     const Signature signature = context_.key.sign(hash_custody_claim(*context_.chain, key).bytes);
     own_signatures_.emplace(key, signature);

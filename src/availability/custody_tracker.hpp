@@ -14,6 +14,8 @@ class CustodyTracker {
 
   /// Allows attestations. A restarted holder signs none until a certificate covers its challenge.
   void start_attesting() { is_attesting_ = true; }
+  /// Limits later attestations to the blocks of the chain up to `height`.
+  void set_attested_height_max(Height height) { attested_height_max_ = height; }
   /// Forgets all attestations, because they bind their epoch.
   void start_epoch();
   void update();
@@ -44,6 +46,7 @@ class CustodyTracker {
 
   const HolderContext& context_;
   const BlockTree& tree_;
+  Height attested_height_max_ = UINT64_MAX;
   bool is_attesting_ = false;
   std::map<BlockKey, Signature> own_signatures_;
   /// Verified attestations of the blocks that have no certificate yet, sorted by producer index.

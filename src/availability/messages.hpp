@@ -31,6 +31,7 @@ struct HolderStatus {
   Epoch epoch = 0;
   /// The sender is about to stop. Another producer takes over its provers, and it gets no more leases.
   bool is_draining = false;
+  uint64_t wall_time_ms = 0;
 };
 
 /// The leader of `view` makes this block its head.

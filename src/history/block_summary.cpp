@@ -101,14 +101,12 @@ size_t BlockSummary::get_memory_size() const {
          std::span(outline.results.results).size_bytes() + std::span(outline.chunks).size_bytes();
 }
 
-BlockSummaryPtr summarize_block(const CommittedBlock& block, uint64_t parent_ledger_time_ms) {
+BlockSummaryPtr summarize_block(const CommittedBlock& block) {
   return std::make_shared<const BlockSummary>(
       BlockSummary{.height = block.header.height,
                    .runs = list_runs(block),
                    .postings = list_postings(block),
-                   .outline = {.ledger_time_ms = std::max(parent_ledger_time_ms, block.header.timestamp_ms),
-                               .results = block.executed->results,
-                               .chunks = list_chunk_outlines(block.outcomes)}});
+                   .outline = {.results = block.executed->results, .chunks = list_chunk_outlines(block.outcomes)}});
 }
 
 std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks, AccountId sender, Nonce nonce) {

@@ -68,8 +68,8 @@ struct ChunkOutline {
 
 /// With the transactions of a chunk, this proves the chunk's outcomes without the rest of the block.
 struct BlockOutline {
-  /// The highest timestamp_ms up to this block.
-  uint64_t ledger_time_ms = 0;
+  /// Part of the stored format, and ignored.
+  uint64_t reserved = 0;
   BlockResults results;
   std::vector<ChunkOutline> chunks;
 };
@@ -90,7 +90,7 @@ struct BlockSummary {
 };
 using BlockSummaryPtr = std::shared_ptr<const BlockSummary>;
 
-BlockSummaryPtr summarize_block(const CommittedBlock& block, uint64_t parent_ledger_time_ms);
+BlockSummaryPtr summarize_block(const CommittedBlock& block);
 
 /// The chunks from `first` to the end of the block at `last_height`, as far as they concern one account.
 struct PostingRange {

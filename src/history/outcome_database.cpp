@@ -40,7 +40,7 @@ constexpr std::chrono::seconds pruning_compaction_interval = std::chrono::days(7
 struct Metadata {
   FileIdentity identity;
   Height height = 0;
-  uint64_t ledger_time_ms = 0;
+  uint64_t reserved = 0;
 };
 
 /// Drops the rows that concern only pruned heights.
@@ -216,7 +216,6 @@ Status OutcomeDatabase::load() {
   PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
   const auto metadata = Reader(as_byte_span(value)).read<Metadata>();
   recovered_height_ = metadata.height;
-  recovered_ledger_time_ms_ = metadata.ledger_time_ms;
   account_rows_ = AccountRowBuilder(metadata.height);
   return check_file_identity(metadata.identity, {index_format, chain_id_}, directory_);
 }
@@ -233,7 +232,7 @@ rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> b
       table.add_encoded_row(as_slice(make_account_key(account_id, last_location)), value);
     });
     Metadata metadata{.identity = {index_format, chain_id_}};
-    if (!blocks.empty()) metadata = {metadata.identity, blocks.back()->height, blocks.back()->outline.ledger_time_ms};
+    if (!blocks.empty()) metadata.height = blocks.back()->height;
     table.add_row(metadata_key, metadata);
     for (const NonceRun& run : merge_runs(blocks)) {
       table.add_row(as_slice(RunKey{.sender = run.sender, .last_nonce = run.last_nonce}),

@@ -30,7 +30,6 @@ class OutcomeDatabase {
 
   /// Returns the height of the last block that open() found.
   Height get_recovered_height() const { return recovered_height_; }
-  uint64_t get_recovered_ledger_time_ms() const { return recovered_ledger_time_ms_; }
 
   /// Adds the next blocks atomically and durably: their rows and the new height are one SST file.
   void ingest_blocks(std::span<const BlockSummaryPtr> blocks);
@@ -62,7 +61,6 @@ class OutcomeDatabase {
   std::unique_ptr<rocksdb::DB> database_;
   Height recovered_height_ = 0;
   Height recovered_pruned_height_ = 0;
-  uint64_t recovered_ledger_time_ms_ = 0;
   AccountRowBuilder account_rows_{0};
 };
 

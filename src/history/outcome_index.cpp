@@ -17,19 +17,15 @@ namespace {
 class BufferedOutcomeIndex {
  public:
   BufferedOutcomeIndex(std::unique_ptr<OutcomeDatabase> database, const OutcomeIndexOptions& options)
-      : database_(std::move(database)),
-        options_(options),
-        indexed_height_(database_->get_recovered_height()),
-        ledger_time_ms_(database_->get_recovered_ledger_time_ms()) {}
+      : database_(std::move(database)), options_(options), indexed_height_(database_->get_recovered_height()) {}
 
   Height get_indexed_height() const { return indexed_height_; }
 
   void add_block(const CommittedBlock& block) {
     const std::lock_guard write_lock(write_mutex_);
     if (block.header.height != indexed_height_ + 1) return;
-    const BlockSummaryPtr summary = summarize_block(block, ledger_time_ms_);
+    const BlockSummaryPtr summary = summarize_block(block);
     update_buffer([&](Buffer& buffer) { buffer.blocks.push_back(summary); });
-    ledger_time_ms_ = summary->outline.ledger_time_ms;
     indexed_height_ = summary->height;
 
     batch_.push_back(summary);
@@ -128,7 +124,6 @@ class BufferedOutcomeIndex {
   std::shared_ptr<const Buffer> buffer_ = std::make_shared<const Buffer>(Buffer{.base_height = indexed_height_});
 
   std::mutex write_mutex_;
-  uint64_t ledger_time_ms_;
   /// The newest blocks of the buffer, whose ingestion has not started.
   Blocks batch_;
   size_t batch_size_ = 0;

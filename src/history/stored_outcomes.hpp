@@ -26,7 +26,6 @@ class StoredOutcomes final : public OutcomeSource {
   static Result<StoredOutcomes> open(const BlockHeader& header, BlockOutline outline);
 
   const BlockHeader& get_header() const { return header_; }
-  uint64_t get_ledger_time_ms() const { return outline_.ledger_time_ms; }
 
   /// Returns the chunk's records. Fails with "not_found" or "corrupt".
   Result<std::span<const OutcomeRecord>> load_chunk(const BlockStore& block_store, uint32_t chunk_index);

@@ -30,7 +30,7 @@ class ClientServiceImplementation final : public ClientService {
         sessions_(dependencies.runtime),
         gate_(dependencies.runtime.scheduler, sessions_),
         reader_(dependencies),
-        index_writer_(dependencies),
+        index_writer_(dependencies, reader_.get_timestamps()),
         lookup_(dependencies, sessions_, reader_, index_writer_),
         delivery_(dependencies, sessions_, lookup_),
         admission_(dependencies, sessions_, delivery_),

@@ -50,6 +50,7 @@ class ClientService : public TransportHandler {
     const BlockStore& block_store;
     OutcomeIndex& outcome_index;
     IngressHost& host;
+    std::filesystem::path data_directory;
   };
 
   static std::unique_ptr<ClientService> create(const Dependencies& dependencies);

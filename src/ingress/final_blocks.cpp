@@ -48,7 +48,9 @@ FinalBlockReader::FinalBlockReader(const ClientService::Dependencies& dependenci
               [this](const BlockKey& key) {
                 const std::scoped_lock lock(mutex_);
                 if (std::ranges::count(unreadable_blocks_, key) == 0) unreadable_blocks_.push_back(key);
-              }} {}
+              }},
+      timestamps_(dependencies.runtime.file_system, dependencies.data_directory / "timestamps", dependencies.chain,
+                  dependencies.header_store) {}
 
 Result<OrderedBlockPtr> FinalBlockReader::read_ordered_block(const BlockHeader& header) const {
   const BlockKey key{header.height, header.ordering_id};
@@ -58,9 +60,7 @@ Result<OrderedBlockPtr> FinalBlockReader::read_ordered_block(const BlockHeader& 
 }
 
 QueryError FinalBlockReader::make_query_error(const Error& error) const {
-  QueryError query_error{
-      error.code, error.message,
-      error.code != "invalid_query" && error.code != "answer_too_large" && error.code != "time_ambiguous"};
+  QueryError query_error{error.code, error.message, error.code != "invalid_query" && error.code != "answer_too_large"};
   // The header store names the archives itself.
   if (error.code != "pruned" || error.message.find("; ask ") != std::string::npos) return query_error;
   query_error.message += "; " + dependencies_.header_store.get_pruned_hint();

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "history/history_reader.hpp"
+#include "history/timestamp_index.hpp"
 #include "ingress/client_service.hpp"
 #include "ingress/responses.hpp"
 
@@ -51,6 +52,7 @@ class FinalBlockReader {
   explicit FinalBlockReader(const ClientService::Dependencies& dependencies);
 
   const HistoryStores& get_stores() const { return stores_; }
+  TimestampIndex& get_timestamps() { return timestamps_; }
   /// Blocking.
   Result<OrderedBlockPtr> read_ordered_block(const BlockHeader& header) const;
   /// Says whether a read may succeed later or elsewhere, and for pruned data where to ask.
@@ -62,6 +64,7 @@ class FinalBlockReader {
  private:
   ClientService::Dependencies dependencies_;
   HistoryStores stores_;
+  TimestampIndex timestamps_;
   std::mutex mutex_;
   std::vector<BlockKey> unreadable_blocks_;
 };

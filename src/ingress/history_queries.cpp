@@ -10,14 +10,13 @@ constexpr size_t page_chunk_count_max = 512;
 constexpr Height page_block_count_max = 4096;
 /// Membership changes are the only large operations.
 constexpr size_t page_change_size_max = size_t{1} << 20;
-/// A ledger time that is further ahead of the newest timestamp is taken for a jump of some leader's clock.
-constexpr uint64_t clock_skew_max_ms = 60'000;
 
 /// The outcomes from `first` to the end of the block at `last_height`.
 struct PageRange {
   OutcomePosition first;
   Height last_height = 0;
   uint32_t entry_count_max = 0;
+  std::shared_ptr<const LedgerTimes> times;
 
   ChunkLocation get_first_chunk() const { return {first.height, first.index / chunk_record_count}; }
 };
@@ -75,8 +74,9 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
       page.next_position = position;
     } else {
       if (find_membership_change(transaction) != nullptr) page.membership_change_size += encode(transaction).size();
-      page.entries.push_back({.entry = {position, (*block)->get_ledger_time_ms(), record, transaction.operation},
-                              .change = static_cast<int64_t>(*change)});
+      page.entries.push_back(
+          {.entry = {position, range.times->get_time_ms((*block)->get_header()), record, transaction.operation},
+           .change = static_cast<int64_t>(*change)});
     }
   }
   return {};
@@ -118,38 +118,29 @@ Result<Page> read_unfiltered_page(HistoryReader& reader, const PageRange& range)
 }
 
 /// Returns the first height whose ledger time is at least `time_ms`, or finalized_height + 1.
-Result<Height> find_height_at_time(const HistoryReader& reader, uint64_t time_ms, Height finalized_height) {
+Result<Height> find_height_at_time(const HistoryReader& reader, const LedgerTimes& times, uint64_t time_ms,
+                                   Height finalized_height) {
   const Height lowest_height = reader.get_pruned_height() + 1;
   Height low = lowest_height;
   Height high = finalized_height + 1;
-  uint64_t found_time_ms = 0;
   while (low < high) {
     const Height middle = low + ((high - low) / 2);
-    const auto outline = reader.read_outline(middle);
-    PROOFLEDGER_RETURN_IF_ERROR(outline);
-    if (outline->ledger_time_ms < time_ms) {
+    const auto header = reader.read_header(middle);
+    PROOFLEDGER_RETURN_IF_ERROR(header);
+    if (times.get_time_ms(*header) < time_ms) {
       low = middle + 1;
     } else {
       high = middle;
-      found_time_ms = outline->ledger_time_ms;
     }
   }
   // A pruned block may have reached the time already.
   if (low == lowest_height) PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(1, finalized_height));
-  const auto newest = reader.read_header(finalized_height);
-  PROOFLEDGER_RETURN_IF_ERROR(newest);
-  if (found_time_ms > newest->timestamp_ms && found_time_ms - newest->timestamp_ms > clock_skew_max_ms) {
-    return make_error("time_ambiguous",
-                      "time {} ms falls in block {} with the time {} ms, but the later block {} has the timestamp {} "
-                      "ms; use heights",
-                      time_ms, low, found_time_ms, finalized_height, newest->timestamp_ms);
-  }
   return low;
 }
 
 /// Returns an answer that has only its heights and is_closed.
-Result<StatementAnswer> resolve_range(const HistoryReader& reader, const StatementQuery& query,
-                                      Height finalized_height) {
+Result<StatementAnswer> resolve_range(const HistoryReader& reader, const LedgerTimes& times,
+                                      const StatementQuery& query, Height finalized_height) {
   using enum RangeBound::Unit;
   if (query.from && query.to && query.from->unit == query.to->unit && query.from->value > query.to->value) {
     return make_error("invalid_query", "the range begins at {}, after its end {}", query.from->value, query.to->value);
@@ -159,7 +150,7 @@ Result<StatementAnswer> resolve_range(const HistoryReader& reader, const Stateme
     answer.last_height = query.to->value;
     answer.is_closed = true;
   } else if (query.to) {
-    const auto end_height = find_height_at_time(reader, query.to->value, finalized_height);
+    const auto end_height = find_height_at_time(reader, times, query.to->value, finalized_height);
     PROOFLEDGER_RETURN_IF_ERROR(end_height);
     answer.last_height = *end_height - 1;
     answer.is_closed = *end_height <= finalized_height;
@@ -175,7 +166,7 @@ Result<StatementAnswer> resolve_range(const HistoryReader& reader, const Stateme
     answer.first_height = std::max<Height>(query.from->value, 1);
     PROOFLEDGER_RETURN_IF_ERROR(check_final(answer.first_height - 1, finalized_height));
   } else if (query.from) {
-    const auto first_height = find_height_at_time(reader, query.from->value, finalized_height);
+    const auto first_height = find_height_at_time(reader, times, query.from->value, finalized_height);
     PROOFLEDGER_RETURN_IF_ERROR(first_height);
     answer.first_height = *first_height;
   }
@@ -201,13 +192,17 @@ Status add_receipts(HistoryReader& reader, OutcomesAnswer& answer) {
 
 }  // namespace
 
-Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const OutcomesQuery& query, Height finalized_height) {
+Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& timestamps, const OutcomesQuery& query,
+                                     Height finalized_height) {
   PROOFLEDGER_RETURN_IF_ERROR(check_page_request(query.first_position, query.entry_count_max));
   const uint32_t entry_count_max = query.includes_receipts ? lookup_key_count_max : page_entry_count_max;
-  const PageRange range{query.first_position, query.last_height.value_or(finalized_height),
-                        std::min(query.entry_count_max, entry_count_max)};
+  PageRange range{query.first_position, query.last_height.value_or(finalized_height),
+                  std::min(query.entry_count_max, entry_count_max)};
   PROOFLEDGER_RETURN_IF_ERROR(check_final(range.last_height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
+  const auto times = timestamps.read_times(finalized_height);
+  PROOFLEDGER_RETURN_IF_ERROR(times);
+  range.times = *times;
   auto page =
       query.account_id ? read_account_page(reader, range, *query.account_id) : read_unfiltered_page(reader, range);
   PROOFLEDGER_RETURN_IF_ERROR(page);
@@ -221,13 +216,16 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const OutcomesQuery&
   return answer;
 }
 
-Result<StatementAnswer> read_statement(HistoryReader& reader, const StatementQuery& query, Height finalized_height,
-                                       const Account& account) {
+Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& timestamps, const StatementQuery& query,
+                                       Height finalized_height, const Account& account) {
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(UINT64_MAX, finalized_height));
-  auto answer = resolve_range(reader, query, finalized_height);
+  const auto times = timestamps.read_times(finalized_height);
+  PROOFLEDGER_RETURN_IF_ERROR(times);
+  auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const OutcomePosition start{answer->first_height, 0};
-  const PageRange range{query.cursor ? query.cursor->position : start, answer->last_height, query.entry_count_max};
+  const PageRange range{query.cursor ? query.cursor->position : start, answer->last_height, query.entry_count_max,
+                        *times};
   PROOFLEDGER_RETURN_IF_ERROR(check_page_request(range.first, range.entry_count_max));
   if (query.cursor && (range.first < start || range.first.height > range.last_height)) {
     return make_error("invalid_query", "the cursor has height {}, outside the range of heights {} to {}",

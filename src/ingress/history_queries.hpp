@@ -1,19 +1,21 @@
 #pragma once
 
 // Answers the queries of api/history_messages.hpp, on a reader thread. Besides the errors of HistoryReader, they fail
-// with "invalid_query", "not_found" and "time_ambiguous".
+// with "invalid_query" and "not_found".
 
 #include "api/history_messages.hpp"
 #include "history/history_reader.hpp"
+#include "history/timestamp_index.hpp"
 #include "ledger/account.hpp"
 
 namespace proofledger {
 
-Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const OutcomesQuery& query, Height finalized_height);
+Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& timestamps, const OutcomesQuery& query,
+                                     Height finalized_height);
 
 /// `account` is the state at `finalized_height`. Earlier balances are derived from it, so the statement needs neither
 /// the genesis nor any block before its range.
-Result<StatementAnswer> read_statement(HistoryReader& reader, const StatementQuery& query, Height finalized_height,
-                                       const Account& account);
+Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& timestamps, const StatementQuery& query,
+                                       Height finalized_height, const Account& account);
 
 }  // namespace proofledger

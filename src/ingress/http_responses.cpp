@@ -145,7 +145,6 @@ HttpResponse make_query_error_response(const QueryError& error) {
   if (error.code == "overloaded") status = 429;
   if (error.code == "invalid_query") status = 400;
   if (error.code == "unknown_account" || error.code == "not_found") status = 404;
-  if (error.code == "time_ambiguous") status = 409;
   if (error.code == "pruned") status = 410;
   return make_problem_response(status, {error.code, error.message}, error.is_retryable);
 }

@@ -47,10 +47,9 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
     if (slice.size() < unsent.size()) exchange_.schedule(capacity_poll_interval, [this] { send_rows(); });
   }
 
-  /// The result is valid until the executor changes.
   SubmittedRows::NonceStateLookup make_state_lookup() const {
     return [nonces = NonceStateReader(exchange_.get_service().get_executor()),
-            &grant = exchange_.get_grant()](const TransactionKey& key) mutable {
+            &grant = exchange_.get_grant()](const TransactionKey& key) {
       // The row of a sender outside the token's scope awaits its refusal, and must not reveal whether its nonce is
       // used.
       return grant.can_submit_for(key.sender) ? nonces.get_state(key) : NonceState::finalized;

@@ -1,14 +1,33 @@
 #include "ingress/index_writer.hpp"
 
 namespace proofledger {
+namespace {
 
-IndexWriter::IndexWriter(const ClientService::Dependencies& dependencies)
+/// These headers are still in memory. A query scans the remainder itself.
+constexpr Height timestamp_scan_interval = HeaderStore::recent_header_count / 2;
+
+}  // namespace
+
+IndexWriter::IndexWriter(const ClientService::Dependencies& dependencies, TimestampIndex& timestamps)
     : scheduler_(dependencies.runtime.scheduler),
       index_(dependencies.outcome_index),
-      job_queue_(scheduler_.create_job_queue("index", 1)) {}
+      job_queue_(scheduler_.create_job_queue("index", 1)),
+      timestamps_(timestamps),
+      timestamp_queue_(scheduler_.create_job_queue("timestamps", 1)) {}
+
+void IndexWriter::scan_timestamps(Height height) {
+  next_scan_height_ = UINT64_MAX;
+  run_job(
+      timestamp_queue_, [this, height] { return timestamps_.scan_through(height); },
+      [this, height](const Status& status) {
+        if (!status && status.error().code == "index_lagging") return scan_timestamps(height);
+        next_scan_height_ = height + timestamp_scan_interval;
+      });
+}
 
 void IndexWriter::add_block(const CommittedBlockPtr& block) {
   const size_t transaction_count = block->header.transaction_count;
+  if (block->header.height >= next_scan_height_) scan_timestamps(block->header.height);
   ++added_block_count_;
   backlog_transaction_count_ += transaction_count;
   const auto index_block = [this, block] {

@@ -2,14 +2,15 @@
 
 #include <map>
 
+#include "history/timestamp_index.hpp"
 #include "ingress/client_service.hpp"
 
 namespace proofledger {
 
-/// Adds final blocks to the outcome index, on a thread of its own.
+/// Adds final blocks to the outcome index and to the timestamp index, each on a thread of its own.
 class IndexWriter {
  public:
-  explicit IndexWriter(const ClientService::Dependencies& dependencies);
+  IndexWriter(const ClientService::Dependencies& dependencies, TimestampIndex& timestamps);
 
   void add_block(const CommittedBlockPtr& block);
   void flush_index(Callback on_done);
@@ -23,10 +24,15 @@ class IndexWriter {
   using WaiterKey = std::pair<uint64_t, uint64_t>;
 
   void resume_waiter(const WaiterKey& key);
+  void scan_timestamps(Height height);
 
   Scheduler& scheduler_;
   OutcomeIndex& index_;
   JobQueue& job_queue_;
+  TimestampIndex& timestamps_;
+  JobQueue& timestamp_queue_;
+  /// The first block at or above this height starts a scan. It is UINT64_MAX during one.
+  Height next_scan_height_ = 0;
   uint64_t added_block_count_ = 0;
   uint64_t processed_block_count_ = 0;
   size_t backlog_transaction_count_ = 0;

@@ -143,8 +143,8 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
   const Height height = executor.get_finalized_height();
   const auto account = executor.find_finalized_account(query.account_id);
   if (!account) return finish_query(ticket, make_unknown_account_error(query.account_id, height));
-  read_history(ticket, [query, height, account = *account](HistoryReader& history) {
-    return read_statement(history, query, height, account);
+  read_history(ticket, [this, query, height, account = *account](HistoryReader& history) {
+    return read_statement(history, reader_.get_timestamps(), query, height, account);
   });
 }
 
@@ -161,8 +161,10 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
     start_statement(ticket, *statement);
   } else if (const auto* outcomes = std::get_if<OutcomesQuery>(&request.query)) {
-    read_history(ticket, [query = *outcomes, height = dependencies_.host.get_executor().get_finalized_height()](
-                             HistoryReader& history) { return read_outcomes(history, query, height); });
+    read_history(ticket, [this, query = *outcomes,
+                          height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
+      return read_outcomes(history, reader_.get_timestamps(), query, height);
+    });
   } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
     finish_query(ticket, [this, height = headers->first_height] { return read_headers(height); });
   } else {

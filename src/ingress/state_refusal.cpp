@@ -17,7 +17,10 @@ bool is_caused_by_tail(const Executor& executor, const Transaction& transaction,
     return !account || account->key == transaction.public_key;
   }
   if (reason == SkipReason::invalid_fields) {
-    return cancels_used_nonce(transaction, executor.find_executed_account(transaction.sender)) &&
+    // Only a used nonce makes a well-formed range invalid. One that the final account omits may not be final.
+    const Nonce last_nonce = get_last_nonce(transaction);
+    return transaction.nonce < last_nonce && last_nonce <= nonce_max &&
+           executor.get_executed_height() > executor.get_finalized_height() &&
            !cancels_used_nonce(transaction, executor.find_finalized_account(transaction.sender));
   }
   return reason == SkipReason::expired;

@@ -87,9 +87,10 @@ bool LeaderRole::order_block() {
     }
     return false;
   }
+  const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
+  if (!timestamp_ms) return false;
   last_block_time_ = now;
-  OrderedBlockPtr block = create_block(context_.tree.get_tip(), context_.holder.runtime.scheduler.get_wall_time_ms(),
-                                       context_.pool.select_batches(capacity));
+  OrderedBlockPtr block = create_block(context_.tree.get_tip(), *timestamp_ms, context_.pool.select_batches(capacity));
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));
   const BlockKey key = block->block->get_key();

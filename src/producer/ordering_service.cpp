@@ -50,7 +50,9 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                                     timer.record_sealed(*batch);
                                     exchange_.publish_batch(std::move(batch));
                                   }}),
-      context_{holder_, dependencies.settings, tree_, pool_, writer_, exchange_, custody_, dependencies.pipeline},
+      clock_(holder_, tree_, dependencies.pipeline),
+      context_{holder_,  dependencies.settings, tree_, pool_, writer_, exchange_,
+               custody_, dependencies.pipeline, clock_},
       announced_heads_(producer_count_max) {}
 
 void OrderingService::start_epoch(const ChainContext& previous) {
@@ -80,11 +82,18 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
   return announced_heads_[view_->leader].second;
 }
 
+std::optional<Height> OrderingService::find_acceptable_height() {
+  return clock_.find_acceptable_height(std::max(custody_.get_available_height(), view_ ? view_->base.height : 0));
+}
+
 void OrderingService::update_tip() {
   if (leader_) {
     recovered_tip_.reset();
     followed_head_ = {};
     missing_manifest_ = leader_->update_tip();
+    // The holders do not attest the blocks above it, whether an earlier leader or this one ordered them.
+    const std::optional<Height> height = is_leading() ? find_acceptable_height() : std::nullopt;
+    if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
     return;
   }
   std::optional<BlockKey> head = find_leader_head();
@@ -102,10 +111,12 @@ void OrderingService::update_tip() {
 void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.update(context_.pipeline.get_executed_height(), missing_manifest_);
+  custody_.set_attested_height_max(find_acceptable_height().value_or(0));
   custody_.update();
 }
 
 std::optional<std::string_view> OrderingService::find_leader_stall() {
+  if (monitor_ && clock_.is_leader_backdating(view_->view)) return "its blocks have timestamps in the past";
   return monitor_ ? monitor_->find_stall(find_leader_head()) : std::nullopt;
 }
 
@@ -115,6 +126,7 @@ void OrderingService::restore_forks() {
 
 void OrderingService::broadcast_status(HolderStatus status) {
   status.epoch = holder_.get_epoch();
+  status.wall_time_ms = holder_.runtime.scheduler.get_wall_time_ms();
   status.view = view_ ? view_->view : 0;
   status.durable_height = tree_.get_durable_height();
   if (is_leading()) status.head = tree_.get_tip();

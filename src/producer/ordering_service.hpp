@@ -77,6 +77,8 @@ class OrderingService {
 
  private:
   std::optional<BlockKey> find_leader_head() const;
+  /// See BlockClock::find_acceptable_height(). Blocks with a custody or quorum certificate are exempt.
+  std::optional<Height> find_acceptable_height();
   Status handle_status(uint32_t sender_index, HolderStatus status);
   Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
@@ -95,6 +97,7 @@ class OrderingService {
   CustodyTracker custody_;
   FreshnessMonitor freshness_{holder_};
   Lane lane_;
+  BlockClock clock_;
   ProducerContext context_;
 
   std::optional<ActiveView> view_;

@@ -5,6 +5,7 @@
 #include "availability/custody_tracker.hpp"
 #include "consensus/producer_consensus.hpp"
 #include "execution/pipeline.hpp"
+#include "producer/block_clock.hpp"
 #include "producer/settings.hpp"
 
 namespace proofledger {
@@ -19,6 +20,7 @@ struct ProducerContext {
   const BatchExchange& exchange;
   const CustodyTracker& custody;
   const Pipeline& pipeline;
+  BlockClock& clock;
 
   bool is_tip_executed() const { return pipeline.get_key(pipeline.get_executed_height()) == tree.get_tip(); }
 

@@ -120,7 +120,7 @@ class History {
   void expect_block(const OutcomeIndex& index, Height height) const {
     const CommittedBlock& block = blocks_[height - 1];
     EXPECT_EQ(encode(index.find_results(height)), encode(std::optional(block.executed->results)));
-    EXPECT_EQ(index.find_outline(height).value().ledger_time_ms, height % 7 == 0 ? height - 1 : height);
+    EXPECT_TRUE(index.find_outline(height));
     for (const OutcomeRecord& record : block.outcomes.records) {
       EXPECT_EQ(find_height(index, record.sender, record.first_nonce), height);
     }

@@ -62,10 +62,15 @@ TEST_F(HistoryQueryTest, AdjacentTimeRangesPartitionTheChainWhenClocksJumpBack) 
   EXPECT_FALSE(std::get<StatementAnswer>(query(make_time_query(4000, 5000))).is_closed);
 }
 
-TEST_F(HistoryQueryTest, TimeThatOnlyAJumpHasReachedIsRefused) {
-  commit_blocks_at({1000, 2000, 9'000'000, 3000});
+TEST_F(HistoryQueryTest, WrongTimestampsMoveNoOtherBlockToAnotherPeriod) {
+  commit_blocks_at({1000, 2000, 9'000'000, 3000, UINT64_MAX, 4000});
   EXPECT_EQ(resolve_times(0, 2000), std::pair(Height{1}, Height{1}));
-  EXPECT_EQ(query_error(make_time_query(0, 2500)), "time_ambiguous");
+  EXPECT_EQ(resolve_times(2000, 2500), std::pair(Height{2}, Height{3}));
+  EXPECT_EQ(resolve_times(2500, 4000), std::pair(Height{4}, Height{5}));
+  const auto stream = std::get<OutcomesAnswer>(query(OutcomesQuery{}));
+  std::vector<uint64_t> times_ms;
+  std::ranges::transform(stream.entries, std::back_inserter(times_ms), &OutcomeEntry::ledger_time_ms);
+  EXPECT_THAT(times_ms, ElementsAre(1000, 2000, 2000, 3000, 3000, 4000));
 }
 
 TEST_F(HistoryQueryTest, LaggingIndexNeverGivesAShortAnswer) {

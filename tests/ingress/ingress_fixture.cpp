@@ -61,7 +61,8 @@ void IngressTest::restart_service() {
                              *header_store,
                              block_store,
                              outcome_index,
-                             *this});
+                             *this,
+                             "headers"});
   service->on_connected(first_client);
   service->on_connected(second_client);
 }

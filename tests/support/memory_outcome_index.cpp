@@ -10,8 +10,7 @@ Height MemoryOutcomeIndex::get_indexed_height() const {
 void MemoryOutcomeIndex::add_block(const CommittedBlock& block) {
   const std::lock_guard lock(mutex_);
   if (block.header.height != pruned_height_ + blocks_.size() + 1) return;
-  blocks_.push_back(
-      summarize_block(block, blocks_.empty() ? pruned_ledger_time_ms_ : blocks_.back()->outline.ledger_time_ms));
+  blocks_.push_back(summarize_block(block));
 }
 
 void MemoryOutcomeIndex::flush() {
@@ -21,10 +20,7 @@ void MemoryOutcomeIndex::flush() {
 
 void MemoryOutcomeIndex::prune_through(Height height) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(blocks_, [&](const BlockSummaryPtr& block) {
-    if (block->height <= height) pruned_ledger_time_ms_ = block->outline.ledger_time_ms;
-    return block->height <= height;
-  });
+  std::erase_if(blocks_, [&](const BlockSummaryPtr& block) { return block->height <= height; });
   pruned_height_ = std::max(pruned_height_, height);
 }
 
@@ -54,7 +50,7 @@ BalanceChange MemoryOutcomeIndex::sum_changes(const PostingRange& range) const {
 void MemoryOutcomeIndex::discard_above(Height height) {
   const std::lock_guard lock(mutex_);
   std::erase_if(blocks_, [&](const BlockSummaryPtr& block) { return block->height > height; });
-  if (height < pruned_height_) pruned_height_ = pruned_ledger_time_ms_ = 0;
+  if (height < pruned_height_) pruned_height_ = 0;
   flushed_height_ = std::min(flushed_height_, height);
 }
 

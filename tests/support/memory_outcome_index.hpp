@@ -38,7 +38,6 @@ class MemoryOutcomeIndex final : public OutcomeIndex {
   Height pruned_height_ = 0;
   /// The blocks above pruned_height_.
   std::vector<BlockSummaryPtr> blocks_;
-  uint64_t pruned_ledger_time_ms_ = 0;
   Height flushed_height_ = 0;
   std::atomic<uint64_t> discard_count_ = 0;
 };

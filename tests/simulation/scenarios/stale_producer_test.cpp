@@ -30,12 +30,12 @@ TEST_F(StaleProducerTest, MessagesThatWaitedDuringAPauseDoNotMakeAProducerReady)
   cluster.finish();
 }
 
-class SevenHolderTest : public LoadedClusterTest {
+class StaleMinorityTest : public LoadedClusterTest {
  protected:
-  SevenHolderTest() : LoadedClusterTest({.chain = {.producer_count = 7}}) {}
+  StaleMinorityTest() : LoadedClusterTest({.chain = {.producer_count = 7}}) {}
 };
 
-TEST_F(SevenHolderTest, TwoIsolatedProducersDoNotConfirmEachOther) {
+TEST_F(StaleMinorityTest, TwoIsolatedProducersDoNotConfirmEachOther) {
   ClusterMember& producer = get_successor(2);
   cluster.get_network().isolate({&producer.host, &get_successor(3).host});
   cluster.run_for(2100ms);

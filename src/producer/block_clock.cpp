@@ -1,0 +1,82 @@
+#include "producer/block_clock.hpp"
+
+#include "history/ledger_times.hpp"
+
+namespace proofledger {
+namespace {
+
+/// The smallest sample whose median one clock cannot choose. Custody needs as many holders.
+constexpr size_t clock_count_min = 3;
+/// A leader uses its own clock this close to the median, because the others' readings are up to 0.5 s old.
+constexpr uint64_t own_clock_margin_ms = 1000;
+constexpr uint64_t acceptance_margin_ms = 5000;
+constexpr Duration backdating_timeout = 1s;
+
+}  // namespace
+
+bool BlockClock::sample_clocks() {
+  std::vector<uint64_t> wall_times_ms;
+  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
+    if (!holder_.peers.is_live(index)) continue;
+    const uint64_t time_ms = index == holder_.self_index ? holder_.runtime.scheduler.get_wall_time_ms()
+                                                         : holder_.peers.get_status(index).wall_time_ms;
+    wall_times_ms.push_back(std::min(time_ms, ledger_time_max_ms));
+  }
+  std::ranges::sort(wall_times_ms);
+  if (wall_times_ms.size() >= clock_count_min) sample_ = {holder_.get_time(), std::move(wall_times_ms)};
+  return !sample_.wall_times_ms.empty();
+}
+
+BlockClock::TimeRange BlockClock::get_range(size_t outlier_count, uint64_t margin_ms) const {
+  const std::vector<uint64_t>& times_ms = sample_.wall_times_ms;
+  const auto age_ms = static_cast<uint64_t>((holder_.get_time() - sample_.time) / 1ms);
+  return {std::max(times_ms[outlier_count] + age_ms, margin_ms) - margin_ms,
+          times_ms[times_ms.size() - 1 - outlier_count] + age_ms + margin_ms};
+}
+
+BlockClock::TimeRange BlockClock::get_acceptable_range() const {
+  const size_t clock_count = sample_.wall_times_ms.size();
+  return get_range(std::max<size_t>((clock_count - 1) / 3, 1), acceptance_margin_ms);
+}
+
+uint64_t BlockClock::get_timestamp(Height height) const {
+  if (height == pipeline_.get_finalized_height()) return pipeline_.find_header(height)->timestamp_ms;
+  const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height));
+  return entry != nullptr ? entry->manifest.descriptor.timestamp_ms : 0;
+}
+
+std::optional<uint64_t> BlockClock::choose_timestamp() {
+  if (!sample_clocks()) return std::nullopt;
+  const TimeRange median = get_range((sample_.wall_times_ms.size() - 1) / 2, own_clock_margin_ms);
+  const uint64_t time_ms =
+      std::clamp(holder_.runtime.scheduler.get_wall_time_ms(), median.earliest_ms, median.latest_ms);
+  const uint64_t parent_ms = get_timestamp(tree_.get_tip().height);
+  return parent_ms <= get_acceptable_range().latest_ms ? std::max(time_ms, parent_ms) : time_ms;
+}
+
+std::optional<Height> BlockClock::find_acceptable_height(Height settled_height) {
+  if (!sample_clocks()) return std::nullopt;
+  const TimeRange range = get_acceptable_range();
+  Height height = settled_height;
+  for (; height < tree_.get_tip().height; ++height) {
+    const uint64_t timestamp_ms = get_timestamp(height + 1);
+    if (timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height))) break;
+  }
+  return height;
+}
+
+bool BlockClock::is_leader_backdating(View view) {
+  if (std::exchange(sampled_view_, view) != view) backdating_interval_.reset();
+  const BlockKey tip = tree_.get_tip();
+  if (std::exchange(sampled_tip_, tip) != tip && sample_clocks()) {
+    const TimePoint now = holder_.get_time();
+    if (get_timestamp(tip.height) >= get_acceptable_range().earliest_ms) {
+      backdating_interval_.reset();
+    } else {
+      backdating_interval_ = {backdating_interval_ ? backdating_interval_->first : now, now};
+    }
+  }
+  return backdating_interval_ && backdating_interval_->second - backdating_interval_->first >= backdating_timeout;
+}
+
+}  // namespace proofledger

@@ -1,0 +1,75 @@
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+class BlockTimeTest : public LoadedClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  static Duration get_offset() { return GetParam() * 24h; }
+
+  uint64_t get_timestamp_ms(Height height) const {
+    return cluster.get_checker().get_ledger().get_header(height).timestamp_ms;
+  }
+
+  /// Requires that for 10 s no block is final with a timestamp further from the true time, and that the last is right.
+  void expect_timestamps_within(Duration error_max) {
+    Height height = cluster.get_finalized_height();
+    int64_t error_ms = INT64_MAX;
+    for (int step = 0; step < 100; ++step) {
+      cluster.run_for(100ms);
+      const int64_t elapsed_ms = (cluster.get_simulator().get_time() - start_time) / 1ms;
+      while (height < cluster.get_finalized_height()) {
+        error_ms = std::abs(static_cast<int64_t>(get_timestamp_ms(++height) - start_ms) - elapsed_ms);
+        ASSERT_LE(error_ms, error_max / 1ms) << "height " << height;
+      }
+    }
+    EXPECT_LE(error_ms, 2000);
+  }
+
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  const uint64_t start_ms = get_timestamp_ms(cluster.get_finalized_height());
+};
+
+TEST_P(BlockTimeTest, LeaderWithAWrongClockKeepsLeadingAndStampsTheTrueTime) {
+  const View view = cluster.get_view();
+  cluster.get_leader().host.settings.wall_clock_offset = get_offset();
+  expect_timestamps_within(2s);
+  EXPECT_EQ(cluster.get_view(), view);
+  cluster.finish();
+}
+
+TEST_P(BlockTimeTest, LeaderThatForgesTimestampsIsReplaced) {
+  ClusterMember& forger = install_faulty_leader("forge-timestamps");
+  wait_for_progress();
+  forger.host.settings.wall_clock_offset = get_offset();
+  expect_timestamps_within(5s);
+  EXPECT_NE(&cluster.get_leader(), &forger);
+  cluster.finish();
+}
+
+TEST_P(BlockTimeTest, FinalityContinuesWhenAllClocksDiffer) {
+  for (ClusterMember& member : cluster.get_members()) {
+    member.host.settings.wall_clock_offset = (member.get_id().index + 1) * get_offset();
+  }
+  wait_for_progress(2s);
+  cluster.get_leader().restart();
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(OffsetDays, BlockTimeTest, testing::Values(365, -6));
+
+using StoppedClockTest = LoadedClusterTest;
+
+TEST_F(StoppedClockTest, LeaderThatRepeatsATimestampIsReplaced) {
+  ClusterMember& forger = install_faulty_leader("forge-timestamps");
+  wait_for_progress();
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(100ms);
+    forger.host.settings.wall_clock_offset -= 100ms;
+  }
+  EXPECT_NE(&cluster.get_leader(), &forger);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace proofledger
