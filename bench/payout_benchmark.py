@@ -2,6 +2,7 @@
 """Times small and large payout files on a local cluster, and compares the large ones with `proofledger bench`."""
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -13,12 +14,17 @@ from pathlib import Path
 from program import PROGRAM, run_command, run_temporary_cluster
 from sample_host import JsonObject
 
+FILE_INDEXES = itertools.count()
+
 
 def write_payout_file(path: Path, row_count: int, wallet_count: int) -> None:
+    """Each file has its own amounts and references, so that the check for repeats runs and accepts it."""
+    file_index = next(FILE_INDEXES)
     with path.open("w") as file:
         file.write("recipient,amount,reference\n")
         for index in range(row_count):
-            file.write(f"{random.randrange(wallet_count)},0.{random.randrange(1, 100):02},INV-{index}\n")
+            amount = 5 * file_index + random.randint(1, 5)
+            file.write(f"{random.randrange(wallet_count)},{amount / 100:.2f},INV-{file_index}-{index}\n")
 
 
 def measure_payout(cluster: Path, sender: int, row_count: int, *arguments: str) -> JsonObject:

@@ -1,5 +1,4 @@
 #include "cli/commands.hpp"
-#include "cli/integer_option.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
@@ -12,13 +11,16 @@ namespace proofledger {
 namespace {
 
 constexpr unsigned network_thread_count = 2;
+/// Fetching fewer receipts takes about a second at most.
+constexpr uint64_t announced_fetch_count_min = 100'000;
 
 struct PayoutCommandOptions {
   WalletOptions wallet;
   std::filesystem::path file;
   std::filesystem::path results_file;
   std::string decimal_separator;
-  std::optional<uint32_t> edit_window_seconds;
+  std::vector<std::string> column_assignments;
+  std::vector<std::string> ignored_columns;
   PayoutOptions payout;
 };
 
@@ -33,7 +35,11 @@ std::filesystem::path choose_cache_directory(const PayoutCommandOptions& options
 /// Returns the file with its control totals in `summary`.
 Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSession& session,
                              boost::json::object& summary) {
-  PayoutFileOptions file_options{.currency = session.state.currency, .account_count = session.state.account_count};
+  Result<ColumnMapping> columns = parse_column_mapping(options.column_assignments);
+  if (!columns) return make_error(usage_error_code, "--column: {}", columns.error().message);
+  columns->ignored = options.ignored_columns;
+  PayoutFileOptions file_options{
+      .currency = session.state.currency, .account_count = session.state.account_count, .columns = *columns};
   if (!options.decimal_separator.empty())
     file_options.decimal_separator = options.decimal_separator == "point" ? '.' : ',';
   Result<PayoutFile> file = read_payout_file(options.file, file_options);
@@ -45,9 +51,9 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSe
   summary = {{"row_count", file->row_count},
              {"total_amount", session.format_amount(file->total_amount)},
              {"currency", get_currency_code(session.state.currency)}};
-  if (!file->ignored_columns.empty()) {
+  if (!file->extra_columns.names.empty()) {
     boost::json::array& names = summary["ignored_columns"].emplace_array();
-    for (const std::string& name : file->ignored_columns) names.emplace_back(escape_field(name));
+    for (const std::string& name : file->extra_columns.names) names.emplace_back(escape_field(name));
   }
   return file;
 }
@@ -68,7 +74,7 @@ Status check_failures(const PayoutFile& file, const PayoutTotals& totals) {
 
 CommandOutput report_payout(const PayoutCommandOptions& options, const WalletSession& session, const PayoutFile& file,
                             boost::json::object summary, Status status) {
-  const PayoutTotals totals = compute_totals(file.rows, session.state.account);
+  const PayoutTotals totals = compute_totals(file.rows, session.state.height);
   const Amount unpaid_amount = file.total_amount - totals.paid_amount;
   summary["is_already_paid"] = totals.previously_paid_row_count == file.row_count;
   summary["previously_paid_row_count"] = totals.previously_paid_row_count;
@@ -109,7 +115,10 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
 
   PayoutOptions payout_options = options.payout;
   payout_options.cache_directory = choose_cache_directory(options);
-  if (options.edit_window_seconds) payout_options.edit_window = *options.edit_window_seconds * 1s;
+  payout_options.on_history_fetch = [](uint64_t nonce_count) {
+    if (nonce_count >= announced_fetch_count_min)
+      print_progress(fmt::format("reading the receipts of {} earlier nonces, which the cache lacks", nonce_count));
+  };
   payout_options.stall_timeout += 20 * Duration(session->client->get_chain().genesis.proof_profile.merged_child_cpu_us);
   std::optional<ProgressBar> progress_bar;
   payout_options.on_progress = [&](uint64_t finished_row_count) {
@@ -148,16 +157,23 @@ void add_payout_command(CommandLine& command_line) {
   command.add_flag("--retry-failed", options->payout.retries_failed_rows, "Pay the rows that failed in an earlier run");
   command.add_flag("--amend", options->payout.is_amendment,
                    "The file is an edited version of an earlier payout's: pay only the rows that are still unpaid");
+  command.add_flag("--skip-paid", options->payout.skips_paid_rows,
+                   "Count a row as paid if an earlier transfer of the wallet has its recipient, amount and reference");
+  command.add_flag("--allow-repeats", options->payout.allows_repeats,
+                   "The unpaid rows that resemble earlier transfers are further payments");
   command
-      .add_option("--edit-window", options->edit_window_seconds,
-                  "How long a similar file of recurring rows counts as an edit of a payout (default: 5 days)")
-      ->transform(make_decimal_range(1, UINT32_MAX))
-      ->type_name("SECONDS");
+      .add_option("--column", options->column_assignments,
+                  "The header name of the recipient, amount, reference or currency")
+      ->allow_extra_args(false)
+      ->type_name("ROLE=NAME");
+  command.add_option("--ignore-column", options->ignored_columns, "Read the file as if it lacked this column")
+      ->allow_extra_args(false)
+      ->type_name("NAME");
   command.add_option("--decimal-separator", options->decimal_separator, "Needed for amounts such as 1,234")
       ->check(CLI::IsMember({"point", "comma"}));
   command
       .add_option("--cache-directory", options->payout.cache_directory,
-                  "Caches the wallet's earlier payouts (default: in the cluster directory, or in ~/.cache)")
+                  "Caches the wallet's earlier payments (default: in the cluster directory, or in ~/.cache)")
       ->type_name("DIR");
 }
 

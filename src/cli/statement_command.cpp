@@ -8,8 +8,8 @@
 #include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "payout/payout_log.hpp"
-#include "payout/reference.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "wallet/reference.hpp"
 #include "wallet/statement_check.hpp"
 
 namespace proofledger {
@@ -67,7 +67,7 @@ StatementRow format_entry(const StatementEntry& statement_entry, const WalletSes
   balance = session.format_amount(statement_entry.balance);
   nonce = std::to_string(record.first_nonce);
   if (!is_sender) counterparty = std::to_string(record.sender);
-  if (decode_log_entry({.nonce = record.first_nonce, .operation = entry.operation})) {
+  if (is_log_entry(record.first_nonce, entry.operation)) {
     kind = "payout_log_entry";
     outcome = "recorded";
   } else if (const auto* transfer = std::get_if<Transfer>(&entry.operation)) {

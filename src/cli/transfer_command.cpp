@@ -9,6 +9,7 @@
 #include "cli/wallet_session.hpp"
 #include "client/payment.hpp"
 #include "ledger/amount.hpp"
+#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
@@ -32,7 +33,7 @@ Result<Value> require_valid_option(std::string_view option_name, Result<Value> r
 Result<Payment> parse_payment(const TransferOptions& options) {
   Payment payment{.sender = options.sender.account_id, .recipient = options.recipient, .nonce = options.nonce};
   if (options.reference) {
-    const auto reference = require_valid_option("--reference", parse_fixed_hex<ClientReference>(*options.reference));
+    const auto reference = require_valid_option("--reference", encode_reference(*options.reference));
     PROOFLEDGER_RETURN_IF_ERROR(reference);
     payment.reference = *reference;
   }
@@ -129,6 +130,7 @@ Result<CommandOutput> run_transfer(const TransferOptions& options) {
   };
   const Result<SubmissionResult> result = send_payment(*session->client, SigningKey(*key_seed), *payment);
   PROOFLEDGER_RETURN_IF_ERROR(result);
+  report_repeat(*result);
   if (result->status == SubmissionStatus::finalized) return report_final_result(options, *session->client, *result);
   return result->proof ? report_conflict(*payment, *result) : report_missing_receipt(*result);
 }
@@ -153,8 +155,10 @@ void add_transfer_command(CommandLine& command_line) {
       .add_option("--nonce", options->nonce, "Idempotency key: a repeat returns the original outcome (default: unused)")
       ->transform(make_decimal_range(0, nonce_max))
       ->type_name("N");
-  command.add_option("--reference", options->reference, "32 hexadecimal digits that identify the payment")
-      ->type_name("HEX");
+  command
+      .add_option("--reference", options->reference,
+                  "Shown on both statements: text, a UUID or 32 hexadecimal digits. It is not an idempotency key.")
+      ->type_name("TEXT");
   command.add_option("--receipt", options->receipt_file, "Write the receipt to this file")->type_name("FILE");
 }
 

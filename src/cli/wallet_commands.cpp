@@ -9,7 +9,6 @@
 #include "ledger/address.hpp"
 #include "payout/payout_log.hpp"
 #include "payout/spreadsheet_amount.hpp"
-#include "wallet/nonce_ranges.hpp"
 
 namespace proofledger {
 namespace {
@@ -74,6 +73,7 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
     return make_error("nonce_conflict", "a different transaction used the --nonce of wallet {}",
                       options.registrar.account_id);
   }
+  report_repeat(*result);
   const OutcomeRecord& record = result->get_record();
   if (record.outcome != Outcome::applied) return make_error(get_outcome_name(record.outcome), "no wallet was opened");
   return CommandOutput{.json = {{"wallet", record.opened_account},
@@ -85,9 +85,11 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
 }
 
 /// Lists the unused nonces below a used one, apart from those of payouts.
-boost::json::array list_nonce_gaps(const Account& account) {
+Result<boost::json::array> list_nonce_gaps(Wallet& wallet) {
+  const Result<NonceSet> unused = wallet.prove_unused_nonces({0, payout_log_nonces.first - 1});
+  PROOFLEDGER_RETURN_IF_ERROR(unused);
   boost::json::array gaps;
-  for (const NonceRange& gap : list_unused_nonces(account, {0, payout_log_nonces.first - 1})) {
+  for (const NonceRange& gap : list_nonce_ranges(*unused)) {
     if (gap.last + 1 != payout_log_nonces.first)
       gaps.push_back({{"first", std::to_string(gap.first)}, {"last", std::to_string(gap.last)}});
   }
@@ -95,8 +97,10 @@ boost::json::array list_nonce_gaps(const Account& account) {
 }
 
 Result<CommandOutput> run_balance(const WalletOptions& options) {
-  const Result<WalletSession> session = open_wallet(options);
+  Result<WalletSession> session = open_wallet(options);
   PROOFLEDGER_RETURN_IF_ERROR(session);
+  const Result<boost::json::array> nonce_gaps = list_nonce_gaps(session->wallet);
+  PROOFLEDGER_RETURN_IF_ERROR(nonce_gaps);
   const Result<AccountsAnswer> executed = session->client->fetch_accounts({options.account_id});
   PROOFLEDGER_RETURN_IF_ERROR(executed);
   const FinalAccount& state = session->state;
@@ -113,14 +117,14 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"pending_height", is_newer ? executed->executed_height : state.height},
                {"public_key", format_hex(state.account.key)},
                {"next_nonce", std::to_string(state.account.next_nonce)},
-               {"nonce_gaps", list_nonce_gaps(state.account)}}};
+               {"nonce_gaps", *nonce_gaps}}};
 }
 
 Result<CommandOutput> run_status(const StatusOptions& options) {
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
   Result<WalletSession> session = open_wallet(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  const Result<LookupAnswer> answer = session->wallet.look_up_nonce(options.nonce, session->state.account);
+  const Result<LookupAnswer> answer = session->wallet.look_up_nonce(options.nonce);
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   if (answer->receipt) {
     if (!options.receipt_file.empty()) {

@@ -94,6 +94,13 @@ Status check_output_file(const std::filesystem::path& path, std::initializer_lis
   return check_result_file(path);
 }
 
+void report_repeat(const SubmissionResult& result) {
+  if (!result.is_repeat) return;
+  print_progress(
+      fmt::format("this is a repeat and had no effect: the outcome is that of the earlier command with nonce {}",
+                  result.transaction.nonce));
+}
+
 CommandOutput make_failure(boost::json::object summary, const Error& error) {
   print_progress(fmt::format("error: {} ({})", error.message, error.code));
   summary["error"] = {{"code", error.code}, {"message", error.message}};

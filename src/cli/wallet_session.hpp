@@ -45,6 +45,9 @@ Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned
 Status check_output_file(const std::filesystem::path& path,
                          std::initializer_list<std::filesystem::path> input_files = {});
 
+/// Says on standard error if `result` is that of an earlier command.
+void report_repeat(const SubmissionResult& result);
+
 /// Prints `error` on standard error, and returns a failed output that has it and `summary`.
 CommandOutput make_failure(boost::json::object summary, const Error& error);
 

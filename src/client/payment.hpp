@@ -10,8 +10,7 @@ struct Payment {
   Amount amount = 0;
   /// The idempotency key. Without it the payment is a new one, and takes an unused nonce.
   std::optional<Nonce> nonce;
-  /// Without it, a new payment gets a random reference, and a payment with a nonce matches any reference. Concurrent
-  /// new payments that are otherwise equal must not share a reference, or they count as one.
+  /// Without it, a new payment gets a random reference, and a payment with a nonce matches any reference.
   std::optional<ClientReference> reference;
   /// See Client::choose_expiry_height().
   Duration validity = 10min;
@@ -19,9 +18,14 @@ struct Payment {
   std::function<void(const Transaction&)> on_signed;
 };
 
-/// Returns an unused nonce, by the claim of a producer. A false claim causes only a conflict or a gap.
-/// `conflict_count` is the number of nonces that the caller has lost to other transactions in a row.
-Result<Nonce> choose_nonce(Client& client, AccountId sender, unsigned conflict_count);
+/// Signs `transaction` with a randomized signature, submits it, and waits for its result, in which it sets is_repeat.
+Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
+                                         const std::function<void(const Transaction&)>& on_signed = {});
+
+/// Calls `send` with unused nonces of `sender`, by the claim of a producer, until the result is not a conflict. A false
+/// claim causes only another attempt or a gap. If `requires_own_effect` is true, a repeat counts as a conflict.
+Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender, bool requires_own_effect,
+                                                const std::function<Result<SubmissionResult>(Nonce)>& send);
 
 /// Signs and submits a transfer, and waits for its result. A new payment moves to another nonce only on a verified
 /// receipt of a different transaction, so it pays at most once and never ends as a conflict. An error means that

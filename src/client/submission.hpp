@@ -46,6 +46,8 @@ struct SubmissionResult {
   uint32_t record_offset = 0;
   /// The last refusal, if any producer sent one. Always set if the status is `rejected`.
   std::optional<RefusalReason> refusal;
+  /// Set by sign_and_submit(): the status is `finalized`, but the receipt is for a transaction of another call.
+  bool is_repeat = false;
 
   // These require a proof.
   const OutcomeRecord& get_record() const { return proof->records[record_offset]; }

@@ -55,6 +55,21 @@ std::optional<PublicKey> add_point_of_order_two(PublicKey point) {
   return point;
 }
 
+using ScalarBytes = std::array<uint8_t, crypto_core_ed25519_SCALARBYTES>;
+using Sha512Digest = std::array<uint8_t, crypto_hash_sha512_BYTES>;
+
+ScalarBytes hash_to_scalar(std::initializer_list<ByteSpan> parts) {
+  crypto_hash_sha512_state state;
+  crypto_hash_sha512_init(&state);
+  for (const ByteSpan part : parts) crypto_hash_sha512_update(&state, part.data(), part.size());
+  Sha512Digest digest;
+  crypto_hash_sha512_final(&state, digest.data());
+  ScalarBytes scalar;
+  crypto_core_ed25519_scalar_reduce(scalar.data(), digest.data());
+  sodium_memzero(digest.data(), digest.size());
+  return scalar;
+}
+
 }  // namespace
 
 SigningKey::SigningKey(const KeySeed& seed) : seed_(seed) {
@@ -70,6 +85,31 @@ Signature SigningKey::sign(ByteSpan message) const {
   Signature signature;
   crypto_sign_ed25519_detached(signature.bytes.data(), nullptr, message.data(), message.size(), secret_key.data());
   sodium_memzero(secret_key.data(), secret_key.size());
+  return signature;
+}
+
+// RFC 8032, section 5.1.6, with r = SHA-512(prefix, 32 random bytes, message).
+Signature SigningKey::sign_randomized(ByteSpan message) const {
+  struct {
+    /// The secret scalar, then the prefix.
+    Sha512Digest expanded_key;
+    ScalarBytes random_bytes;
+    ScalarBytes commitment_scalar;
+    ScalarBytes product;
+  } secrets{};
+  crypto_hash_sha512(secrets.expanded_key.data(), seed_.bytes.data(), seed_.bytes.size());
+  secrets.expanded_key[0] &= 0xF8;
+  secrets.expanded_key[31] = (secrets.expanded_key[31] & 0x7F) | 0x40;
+  randombytes_buf(secrets.random_bytes.data(), secrets.random_bytes.size());
+  secrets.commitment_scalar = hash_to_scalar({ByteSpan(secrets.expanded_key).last(32), secrets.random_bytes, message});
+
+  Signature signature;
+  const int status = crypto_scalarmult_ed25519_base_noclamp(signature.bytes.data(), secrets.commitment_scalar.data());
+  PROOFLEDGER_ASSERT(status == 0, "the scalar of R is 0");
+  const ScalarBytes challenge = hash_to_scalar({ByteSpan(signature.bytes).first(32), public_key_.bytes, message});
+  crypto_core_ed25519_scalar_mul(secrets.product.data(), challenge.data(), secrets.expanded_key.data());
+  crypto_core_ed25519_scalar_add(&signature.bytes[32], secrets.commitment_scalar.data(), secrets.product.data());
+  sodium_memzero(&secrets, sizeof(secrets));
   return signature;
 }
 

@@ -14,6 +14,8 @@ class SigningKey {
   explicit SigningKey(const KeySeed& seed);
 
   Signature sign(ByteSpan message) const;
+  /// Hashes random bytes into the secret scalar of R, so that each call returns another valid signature.
+  Signature sign_randomized(ByteSpan message) const;
   const PublicKey& get_public_key() const { return public_key_; }
   const KeySeed& get_seed() const { return seed_; }
 

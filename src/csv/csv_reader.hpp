@@ -24,19 +24,33 @@ struct CsvRow {
   std::span<const std::string> fields;
 };
 
-struct CsvSummary {
-  /// The header's names that are neither required nor optional.
-  std::vector<std::string> ignored_columns;
-};
-
 using CsvRowHandler = std::function<Status(const CsvRow& row)>;
 
-/// Streams the data rows of a CSV file to `on_row`. The delimiter is the comma, semicolon, tab or vertical bar that
-/// yields a header with all required columns. A byte order mark, the line endings, quotes, blank rows, white space
-/// around fields and title rows above the header do not affect the result. Stops at the first error, also one from
-/// `on_row`, and prefixes its message with the path and line number.
-Result<CsvSummary> read_csv_file(const std::filesystem::path& path, const CsvColumns& columns,
-                                 const CsvRowHandler& on_row);
+using CsvFields = std::vector<std::string>;
+
+/// Recognizes the header of a file, and receives its records.
+class CsvTableHandler {
+ public:
+  virtual ~CsvTableHandler() = default;
+
+  /// For the error about a missing header.
+  virtual std::string describe_header() const = 0;
+  virtual bool is_header(const CsvFields& fields) const = 0;
+  virtual Status handle_title(const CsvFields& /*fields*/) { return {}; }
+  /// `fields` end with the last name.
+  virtual Status handle_header(const CsvFields& fields, char delimiter) = 0;
+  /// `fields` has the size of the header, and may be modified.
+  virtual Status handle_row(CsvFields& fields, size_t line_number) = 0;
+};
+
+/// Streams the records of a CSV file to `handler`. The delimiter is the comma, semicolon, tab or vertical bar that
+/// yields a header. A byte order mark, the line endings, quotes, blank rows and white space around fields do not affect
+/// the result. Stops at the first error, also one from `handler`, and prefixes its message with the path and line
+/// number.
+Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handler);
+
+/// Calls read_csv_table() for a header with all required `columns`, and passes the data rows to `on_row`.
+Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row);
 
 /// Parses a decimal integer from 0 to `maximum`. The error names `column_name`.
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum);

@@ -5,8 +5,17 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 namespace proofledger {
+
+bool resembles_data_row(const std::vector<std::string>& fields) {
+  const auto is_number = [](const std::string& field) {
+    const auto digit_count = std::ranges::count_if(field, [](char byte) { return byte >= '0' && byte <= '9'; });
+    return 2 * static_cast<size_t>(digit_count) > trim_white_space(field).size();
+  };
+  return std::ranges::count_if(fields, is_number) >= 2;
+}
 
 std::string_view trim_white_space(std::string_view text) {
   constexpr std::array<std::string_view, 6> spaces{" ", "\t", "\r", "\n", "\u00A0", "\u202F"};
@@ -65,12 +74,33 @@ void CsvRecordParser::handle_field(void* data, size_t size, void* self) {
     boost::replace_all(field, "\r\n", "\n");
     std::ranges::replace(field, '\r', '\n');
   }
-  parser.quoted_line_break_count_ += std::ranges::count(field, '\n');
+  if (const size_t line_break_count = std::ranges::count(field, '\n'); line_break_count != 0) {
+    parser.quoted_line_break_count_ += line_break_count;
+    parser.multiline_fields_.push_back(field);
+  }
   if (const std::string_view trimmed = trim_white_space(field); trimmed.size() != field.size()) field = trimmed;
+}
+
+// Two stray quotation marks in one column, such as ditto marks, are valid CSV: they quote the rows between them.
+Status CsvRecordParser::check_multiline_fields() const {
+  const auto delimiter = static_cast<char>(csv_get_delim(parser_.get()));
+  for (const std::string& field : multiline_fields_) {
+    const size_t delimiter_count = std::ranges::count(field, delimiter);
+    if (delimiter_count == 0 || delimiter_count + 1 < fields_.size()) continue;
+    std::vector<std::string> parts;
+    boost::split(parts, field, [&](char byte) { return byte == delimiter || byte == '\n'; });
+    if (trim_white_space(parts.front()).empty() || resembles_data_row(parts)) {
+      return make_error("csv_invalid",
+                        "a quoted field includes what looks like the next row; replace ditto marks by their values, "
+                        "and remove stray quotation marks");
+    }
+  }
+  return {};
 }
 
 void CsvRecordParser::handle_record_end(int terminator, void* self) {
   auto& parser = *static_cast<CsvRecordParser*>(self);
+  if (parser.status_) parser.status_ = parser.check_multiline_fields();
   if (parser.status_ && !std::ranges::all_of(parser.fields_, &std::string::empty)) {
     parser.status_ = parser.on_record_(parser.fields_);
   }
@@ -80,6 +110,7 @@ void CsvRecordParser::handle_record_end(int terminator, void* self) {
   parser.quoted_line_break_count_ = 0;
   parser.unterminated_size_ = 0;
   parser.fields_.clear();
+  parser.multiline_fields_.clear();
 }
 
 }  // namespace proofledger

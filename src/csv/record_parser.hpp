@@ -35,10 +35,13 @@ class CsvRecordParser {
  private:
   static void handle_field(void* data, size_t size, void* self);
   static void handle_record_end(int terminator, void* self);
+  Status check_multiline_fields() const;
 
   std::unique_ptr<csv_parser> parser_;
   RecordHandler on_record_;
   std::vector<std::string> fields_;
+  /// The fields of the current record that have a line break, before trimming.
+  std::vector<std::string> multiline_fields_;
   size_t line_number_ = 1;
   size_t quoted_line_break_count_ = 0;
   /// Bytes in the blocks that ended no record, since the last one that did.
@@ -46,6 +49,9 @@ class CsvRecordParser {
   bool follows_carriage_return_ = false;
   Status status_;
 };
+
+/// Returns true if several of `fields` are numbers. A title has at most one, such as a date or a control total.
+bool resembles_data_row(const std::vector<std::string>& fields);
 
 /// Removes ASCII white space and the no-break spaces U+00A0 and U+202F from both ends.
 std::string_view trim_white_space(std::string_view text);

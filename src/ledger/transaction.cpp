@@ -63,6 +63,11 @@ void sign_transaction(Transaction& transaction, const Hash& chain_id, const Sign
   transaction.signature = key.sign(compute_signed_digest(transaction, chain_id).bytes);
 }
 
+void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id, const SigningKey& key) {
+  transaction.public_key = key.get_public_key();
+  transaction.signature = key.sign_randomized(compute_signed_digest(transaction, chain_id).bytes);
+}
+
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds) {
   PROOFLEDGER_ASSERT(seeds.size() == transactions.size(), "{} seeds for {} transactions", seeds.size(),
                      transactions.size());

@@ -101,6 +101,8 @@ inline const MembershipChange* find_membership_change(const Transaction& transac
 
 /// Sets public_key and signature. The signature covers the chain id and all other fields.
 void sign_transaction(Transaction& transaction, const Hash& chain_id, const SigningKey& key);
+/// The same with SigningKey::sign_randomized(), so the signer can tell its transaction from another with equal fields.
+void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id, const SigningKey& key);
 /// Signs each transaction with the seed of the same index. It is faster than sign_transaction() from two on.
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds);
 

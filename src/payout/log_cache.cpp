@@ -25,23 +25,27 @@ Hash compute_checksum(const LogCache& cache, const PayoutLog& log) {
 
 }  // namespace
 
-PayoutLog LogCache::load_log(const Account& account) const {
+void create_cache_directory(const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  if (std::filesystem::create_directories(directory, ignored_error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, ignored_error);
+  }
+}
+
+PayoutLog LogCache::load_log(const NonceSet& used_nonces) const {
   if (directory.empty()) return {};
   const Result<CacheFile> file = read_text_file(get_file_path(*this)).and_then([](const std::string& text) {
     return decode<CacheFile>(as_byte_span(text));
   });
   const bool is_valid = file && file->checksum == compute_checksum(*this, file->log) &&
-                        account.is_nonce_used(file->log.next_entry_nonce - 1);
+                        contains(used_nonces, file->log.next_entry_nonce - 1);
   return is_valid ? file->log : PayoutLog{};
 }
 
 // A torn or interleaved write fails the checksum.
 void LogCache::save_log(const PayoutLog& log) const {
   if (directory.empty()) return;
-  std::error_code ignored_error;
-  if (std::filesystem::create_directories(directory, ignored_error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, ignored_error);
-  }
+  create_cache_directory(directory);
   std::ofstream(get_file_path(*this), std::ios::binary)
       << as_string_view(encode(CacheFile{log, compute_checksum(*this, log)}));
 }

@@ -9,14 +9,17 @@
 
 namespace proofledger {
 
+/// Creates `directory`, if it is missing, with access for its owner only. Ignores failures.
+void create_cache_directory(const std::filesystem::path& directory);
+
 struct LogCache {
   /// Empty disables the cache.
   std::filesystem::path directory;
   Hash chain_id;
   AccountId sender = 0;
 
-  /// Returns an empty log if the file is missing or damaged, or has an entry whose nonce is unused in `account`.
-  PayoutLog load_log(const Account& account) const;
+  /// Returns an empty log if the file is missing or damaged, or has an entry whose nonce is not in `used_nonces`.
+  PayoutLog load_log(const NonceSet& used_nonces) const;
   /// Ignores failures.
   void save_log(const PayoutLog& log) const;
 };

@@ -4,10 +4,10 @@
 #include <thread>
 
 #include "ledger/amount.hpp"
+#include "net/host.hpp"
 #include "payout/log_cache.hpp"
-#include "payout/row_matching.hpp"
+#include "payout/repeat_check.hpp"
 #include "payout/spreadsheet_amount.hpp"
-#include "wallet/nonce_ranges.hpp"
 
 namespace proofledger {
 namespace {
@@ -17,13 +17,17 @@ constexpr HashDomain content_domain("proofledger payout content");
 constexpr unsigned step_count_max = 1000;
 constexpr Duration poll_interval = 50ms;
 
-/// The batches of one payout, oldest first.
-using Payout = std::vector<PayoutBatch>;
-
 enum class Progress : uint8_t { repeat, done };
 
+/// Files that differ only in a column such as "period" must not count as one.
+Hash hash_content(const PayoutFile& file) {
+  const uint64_t extra_digest = file.extra_columns.digest;
+  return extra_digest == 0 ? hash_values(content_domain, file.content_hash)
+                           : hash_values(content_domain, file.content_hash, extra_digest);
+}
+
 PayoutIdentity identify_file(const PayoutFile& file, const std::string& name) {
-  const Hash key_hash = name.empty() ? hash_values(content_domain, file.content_hash) : hash_values(name_domain, name);
+  const Hash key_hash = name.empty() ? hash_content(file) : hash_values(name_domain, name);
   PayoutIdentity identity;
   std::copy_n(key_hash.bytes.begin(), identity.key.bytes.size(), identity.key.bytes.begin());
   std::copy_n(file.sequence_hash.bytes.begin(), identity.sequence_digest.bytes.size(),
@@ -31,10 +35,11 @@ PayoutIdentity identify_file(const PayoutFile& file, const std::string& name) {
   return identity;
 }
 
-/// No row is paid twice, because of two rules:
+/// No row is paid twice, because of three rules:
 ///  1. A row is sent only with the nonce that a final log entry assigns to it.
 ///  2. An entry is appended only when all nonces of all earlier entries are used, and it covers only the rows that
 ///     the earlier batches of its payout did not pay.
+///  3. A row that resembles a transfer outside its payout is sent only if the user has declared it a new payment.
 /// Each step decides from verified state alone. If that state is stale, the entry's nonce is taken, and it repeats.
 class PayoutRun {
  public:
@@ -45,7 +50,8 @@ class PayoutRun {
         identity_(identify_file(file, options.name)),
         cache_{options.cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id()},
         state_(state),
-        log_(cache_.load_log(state.account)),
+        history_(wallet, options.cache_directory, options.on_history_fetch),
+        repeat_check_{wallet, history_, file, state.currency, log_, open_nonces_},
         may_retry_failures_(options.retries_failed_rows),
         match_{file.row_count, file.total_amount} {}
 
@@ -53,8 +59,8 @@ class PayoutRun {
     for (unsigned step_count = 0; step_count < step_count_max; ++step_count) {
       PROOFLEDGER_RETURN_IF_ERROR(read_log());
       const Result<Progress> progress = run_step();
-      PROOFLEDGER_RETURN_IF_ERROR(progress);
-      if (*progress == Progress::done) return {};
+      if (progress == Progress::done) return {};
+      if (!progress && !is_refusal_stale(progress.error())) return tl::unexpected(progress.error());
       PROOFLEDGER_RETURN_IF_ERROR(refresh_state());
     }
     return make_error("nonce_contention", "other transactions of wallet {} took the payout's nonces {} times",
@@ -62,91 +68,123 @@ class PayoutRun {
   }
 
  private:
+  /// The similar transfers may be those of a concurrent run of this file, whose entry the step had not read.
+  bool is_refusal_stale(const Error& error) {
+    const Nonce next_entry_nonce = log_.next_entry_nonce;
+    return error.code == "payout_similar" && read_log() && log_.next_entry_nonce != next_entry_nonce;
+  }
+
   Result<Progress> run_step() {
+    if (options_.name.empty() && log_.find_payout(identity_.key).empty()) adopt_identity();
     const Payout payout = log_.find_payout(identity_.key);
-    if (payout.empty() || payout.back().file != identity_) return start_file(payout);
-    if (options_.is_dry_run) return match_batches(payout).map([] { return Progress::done; });
+    if (payout.empty()) return start_file();
+    if (payout.back().file != identity_ || options_.skips_paid_rows)
+      return check_amendment(payout).and_then([&] { return replace_file(payout); });
+    if (options_.is_dry_run) return check_continuation(payout);
     if (sent_entry_nonce_ != payout.back().entry_nonce) return send_last_batch(payout);
-    if (count_unused_nonces() != 0) return wait_for_last_batch();
+    if (!open_nonces_.empty()) return wait_for_last_batch();
+    PROOFLEDGER_RETURN_IF_ERROR(check_continuation(payout));
+    return match_.unpaid_row_count == 0 ? Progress::done : append_batch(payout, identity_);
+  }
+
+  /// The same rows in the same order continue an interrupted batch, or retry the only payout that had them, whatever
+  /// its name and extra columns were.
+  void adopt_identity() {
+    auto batches = log_.batches | std::views::filter([&](const PayoutBatch& batch) {
+                     return batch.file.sequence_digest == identity_.sequence_digest;
+                   });
+    if (batches.empty()) return;
+    const PayoutBatch& latest = batches.back();
+    const bool is_unique = std::ranges::all_of(
+        batches, [&](const PayoutBatch& batch) { return batch.payout_nonce == latest.payout_nonce; });
+    const bool is_amended = log_.list_batches(latest.payout_nonce).back() != latest;
+    if (is_open(latest) || (is_unique && !is_amended && options_.retries_failed_rows)) identity_ = latest.file;
+  }
+
+  /// Matches the file of the last batch of `payout`, and checks its unpaid rows.
+  Result<Progress> check_continuation(const Payout& payout) {
     PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout));
-    return match_.unpaid_row_count == 0 ? Progress::done : append_batch(payout);
+    if (match_.unpaid_row_count != 0 && !options_.allows_repeats)
+      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_retried_rows(payout.back()));
+    return Progress::done;
   }
 
-  /// Handles a file that is not that of the last batch of any payout. `payout` has had a file with the same key.
-  Result<Progress> start_file(const Payout& payout) {
-    const Result<Payout> amended = payout.empty() ? find_amended_payout() : check_amendment(payout);
-    PROOFLEDGER_RETURN_IF_ERROR(amended);
-    if (count_unused_nonces() != 0) {
-      if (amended->empty() || amended->back() != log_.batches.back()) return wait_for_last_batch();
-      if (!options_.is_dry_run) {
-        // The cancelled rows are paid by the next batch.
-        may_retry_failures_ = true;
-        return wallet_.cancel_nonces(amended->back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
-      }
+  /// Handles a file whose key is in no entry.
+  Result<Progress> start_file() {
+    if (!options_.is_amendment && !options_.retries_failed_rows) return replace_file({});
+    const std::string_view option = options_.is_amendment ? "--amend" : "--retry-failed";
+    if (!options_.name.empty()) {
+      return make_error("payout_not_found", "{}: wallet {} has no payout with the name \"{}\"", option,
+                        wallet_.get_id(), options_.name);
     }
-    PROOFLEDGER_RETURN_IF_ERROR(match_batches(*amended));
-    if (!amended->empty()) PROOFLEDGER_RETURN_IF_ERROR(check_amended_rows(file_, match_, state_.currency));
-    // Sorting a finished file is no request to pay its failed or cancelled rows.
-    const bool is_finished = !amended->empty() && !options_.is_amendment && !may_retry_failures_;
-    return options_.is_dry_run || is_finished ? Progress::done : append_batch(*amended);
+    if (!options_.is_amendment) {
+      return make_error("payout_not_found",
+                        "--retry-failed: the rows of {} identify no payout of wallet {}; repeat its --name, or give "
+                        "--amend if the file was edited",
+                        file_.path.string(), wallet_.get_id());
+    }
+    return repeat_check_.find_amended_payout().and_then([&](const Payout& payout) { return replace_file(payout); });
   }
 
-  Result<Payout> check_amendment(const Payout& payout) const {
+  Status check_amendment(const Payout& payout) const {
     const bool has_same_key = payout.back().file.key == identity_.key;
     const bool is_only_reordered = has_same_key && options_.name.empty();
-    if (options_.is_amendment || is_only_reordered) return payout;
+    if (options_.is_amendment || options_.skips_paid_rows || is_only_reordered) return {};
     return make_error("payout_changed",
                       "{}; pay only the rows that are still unpaid with --amend, or all rows with a new --name",
                       has_same_key ? fmt::format("the payout \"{}\" was started with other rows", options_.name)
                                    : "another file has since amended the payout of this one");
   }
 
-  /// Returns no batches for a new payout.
-  Result<Payout> find_amended_payout() {
-    if (!options_.name.empty()) {
-      if (!options_.is_amendment) return Payout{};
-      return make_error("payout_not_found", "--amend: wallet {} has no payout with the name \"{}\"", wallet_.get_id(),
-                        options_.name);
+  /// Makes the file that of `payout`, which is empty for a new one.
+  Result<Progress> replace_file(const Payout& payout) {
+    const bool has_open_rows = !payout.empty() && is_open(payout.back());
+    if (!open_nonces_.empty() && !has_open_rows) return wait_for_last_batch();
+    const Result<NonceSet> skipped_nonces = check_new_file(payout);
+    PROOFLEDGER_RETURN_IF_ERROR(skipped_nonces);
+    if (options_.is_dry_run) return Progress::done;
+    if (has_open_rows) {
+      // The cancelled rows are paid by the next batch.
+      may_retry_failures_ = true;
+      return wallet_.cancel_nonces(payout.back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
     }
-    if (!options_.is_amendment && count_unused_nonces() != 0) return Payout{};
-    const auto similar = find_earlier_batch();
-    PROOFLEDGER_RETURN_IF_ERROR(similar);
-    if (!options_.is_amendment) {
-      if (!*similar) return Payout{};
-      return make_error("payout_similar",
-                        "{} shares rows with an earlier payout of {} rows from wallet {}; if it is that file or an "
-                        "edited version, pay "
-                        "only the rows that are still unpaid with --amend; to pay all rows, give a new --name",
-                        file_.path.string(), (*similar)->row_count, wallet_.get_id());
-    }
-    if (*similar) return log_.list_batches((*similar)->payout_nonce);
-    // The choice is kept, because the cancellation finishes the batch.
-    if (count_unused_nonces() != 0 && !unfinished_payout_nonce_)
-      unfinished_payout_nonce_ = log_.batches.back().payout_nonce;
-    if (unfinished_payout_nonce_) return log_.list_batches(*unfinished_payout_nonce_);
-    return make_error("payout_not_found",
-                      "--amend: wallet {} has no unfinished payout, and no recent one that shares rows with {}; if the "
-                      "payout is older than --edit-window, raise that",
-                      wallet_.get_id(), file_.path.string());
+    // Sorting a finished file is no request to pay its failed or cancelled rows.
+    if (!payout.empty() && !options_.is_amendment && !options_.skips_paid_rows && !may_retry_failures_)
+      return Progress::done;
+    if (options_.skips_paid_rows && match_.unpaid_row_count == 0) return Progress::done;
+    if (skipped_nonces->empty()) return append_batch(payout, identity_);
+    // Another run may skip other rows, so it must not derive the nonces of this batch. It cancels the open ones.
+    PayoutIdentity identity = identity_;
+    get_native_random_source().fill_bytes(identity.sequence_digest.bytes);
+    return append_batch(payout, identity);
   }
 
-  /// Finds the same rows under any name and of any age, or else similar ones.
-  Result<std::optional<PayoutBatch>> find_earlier_batch() {
-    for (const PayoutBatch& batch : std::views::reverse(log_.batches)) {
-      if (batch.file.sequence_digest == identity_.sequence_digest) return batch;
+  /// Matches a file that no entry covers, and checks its unpaid rows against all that the wallet has paid. Returns the
+  /// nonces outside `payout` that count as payments of its rows.
+  Result<NonceSet> check_new_file(const Payout& payout) {
+    PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout));
+    NonceSet skipped_nonces;
+    if (options_.skips_paid_rows) {
+      Result<NonceSet> equal_nonces = repeat_check_.find_equal_transfers(payout);
+      PROOFLEDGER_RETURN_IF_ERROR(equal_nonces);
+      skipped_nonces = std::move(*equal_nonces);
+      PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout, skipped_nonces));
     }
-    return find_similar_batch(wallet_, state_, log_, file_, options_.edit_window);
+    const bool has_new_name = payout.empty() && !options_.name.empty() && !options_.skips_paid_rows;
+    if (match_.unpaid_row_count != 0 && !has_new_name && !options_.allows_repeats)
+      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_new_rows(match_, payout, skipped_nonces));
+    return skipped_nonces;
   }
 
   /// Waits while another run finalizes the rows of the last batch of the log.
   Result<Progress> wait_for_last_batch() {
-    uint64_t unused_count = count_unused_nonces();
+    uint64_t unused_count = open_nonces_.size();
     auto deadline = std::chrono::steady_clock::now() + options_.stall_timeout;
     while (unused_count != 0 && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(poll_interval);
-      PROOFLEDGER_RETURN_IF_ERROR(refresh_state());
-      if (count_unused_nonces() < unused_count) {
-        unused_count = count_unused_nonces();
+      PROOFLEDGER_RETURN_IF_ERROR(prove_open_nonces());
+      if (open_nonces_.size() < unused_count) {
+        unused_count = open_nonces_.size();
         deadline = std::chrono::steady_clock::now() + options_.stall_timeout;
       }
     }
@@ -162,20 +200,22 @@ class PayoutRun {
   }
 
   /// Appends a batch for the unpaid rows of match_.
-  Result<Progress> append_batch(const Payout& payout) {
+  Result<Progress> append_batch(const Payout& payout, const PayoutIdentity& identity) {
     PROOFLEDGER_RETURN_IF_ERROR(check_payout_funds(wallet_.get_id(), state_, match_.unpaid_amount));
     const Nonce entry_nonce = log_.next_entry_nonce;
-    const Result<Nonce> first_row_nonce = log_.choose_first_row_nonce(state_.account, match_.unpaid_row_count);
+    const Result<Nonce> first_row_nonce =
+        wallet_.prove_unused_nonces(log_.get_unassigned_row_nonces()).and_then([&](const NonceSet& unused) {
+          return choose_first_row_nonce(unused, match_.unpaid_row_count);
+        });
     PROOFLEDGER_RETURN_IF_ERROR(first_row_nonce);
-    const PayoutBatch batch{entry_nonce, payout.empty() ? entry_nonce : payout.front().payout_nonce, identity_,
+    const PayoutBatch batch{entry_nonce, payout.empty() ? entry_nonce : payout.front().payout_nonce, identity,
                             *first_row_nonce, match_.unpaid_row_count};
-    return send_batch(batch, [&] { return record_batch(batch); });
+    return send_batch(batch, NonceSet(make_nonce_interval(batch.get_row_nonces())),
+                      [&] { return record_batch(batch); });
   }
 
   /// Returns false if another transaction took the entry's nonce.
   Result<bool> record_batch(const PayoutBatch& batch) {
-    // Each recipient learns the sender's public key from its receipt.
-    PROOFLEDGER_RETURN_IF_ERROR(wallet_.start_salting(state_.account));
     const Result<SubmissionResult> result = encode_log_entry(batch).and_then(
         [&](const Transfer& entry) { return wallet_.send_operation(entry, batch.entry_nonce); });
     PROOFLEDGER_RETURN_IF_ERROR(result);
@@ -193,16 +233,18 @@ class PayoutRun {
       return make_error("payout_log_invalid", "the entry at nonce {} has {} rows, but {} rows of the file are unpaid",
                         batch.entry_nonce, batch.row_count, match_.unpaid_row_count);
     }
-    return send_batch(batch, [] { return true; });
+    if (is_open(batch) && !options_.allows_repeats) PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_open_rows());
+    return send_batch(batch, open_nonces_, [] { return true; });
   }
 
-  /// Sends the unpaid rows of match_.
-  Result<Progress> send_batch(const PayoutBatch& batch, const EntryWaiter& wait_for_entry) {
+  /// Sends the unpaid rows of match_. `new_nonces` are those that were unused before.
+  Result<Progress> send_batch(const PayoutBatch& batch, const NonceSet& new_nonces, const EntryWaiter& wait_for_entry) {
     const Result<bool> is_sent =
         send_rows(wallet_, file_.rows, batch.first_row_nonce, wait_for_entry, options_.on_progress);
     PROOFLEDGER_RETURN_IF_ERROR(is_sent);
     if (!*is_sent) return Progress::repeat;
-    matched_batches_.reset();
+    history_.record_rows(file_.rows, new_nonces);
+    matched_nonces_.reset();
     sent_entry_nonce_ = batch.entry_nonce;
 
     bool has_conflict = false;
@@ -217,52 +259,61 @@ class PayoutRun {
     return needs_batch ? Progress::repeat : Progress::done;
   }
 
-  /// Sets match_ and the rows' results to what `batches` have paid.
-  Status match_batches(std::span<const PayoutBatch> batches) {
-    if (matched_batches_ && std::ranges::equal(batches, *matched_batches_)) return {};
-    Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, state_.account, batches);
+  /// Sets match_ and the rows' results to what `batches` and `other_nonces` have paid.
+  Status match_batches(std::span<const PayoutBatch> batches, const NonceSet& other_nonces = {}) {
+    const NonceSet nonces = collect_row_nonces(batches) - open_nonces_ + other_nonces;
+    if (matched_nonces_ == nonces) return {};
+    Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, nonces);
     PROOFLEDGER_RETURN_IF_ERROR(transfers);
     match_ = match_rows(file_.rows, std::move(*transfers));
-    matched_batches_.emplace(batches.begin(), batches.end());
+    matched_nonces_ = nonces;
     return {};
   }
 
-  uint64_t count_unused_nonces() const {
-    if (log_.batches.empty()) return 0;
-    return count_nonces(list_unused_nonces(state_.account, log_.batches.back().get_row_nonces()));
+  bool is_open(const PayoutBatch& batch) const { return !open_nonces_.empty() && batch == log_.batches.back(); }
+
+  Status prove_open_nonces() {
+    if (log_.batches.empty()) return {};
+    return wallet_.prove_unused_nonces(log_.batches.back().get_row_nonces()).map([&](NonceSet nonces) {
+      open_nonces_ = std::move(nonces);
+    });
   }
 
   Status refresh_state() {
     return wallet_.prove_account().map([&](const FinalAccount& state) { state_ = state; });
   }
 
-  /// Reads the entries up to the first nonce that is unused in state_.
+  /// Reads the entries up to the first unused nonce, and sets open_nonces_.
   Status read_log() {
-    const Nonce first = log_.next_entry_nonce;
-    const std::vector<NonceRange> unused = list_unused_nonces(state_.account, {first, payout_log_nonces.last});
-    const Nonce end = unused.empty() ? payout_log_nonces.last + 1 : unused.front().first;
-    if (end <= first) return {};
-    PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(
-        {first, end - 1}, [&](const FinalTransaction& entry) { log_.add_transaction(entry.transaction); }));
-    cache_.save_log(log_);
-    return {};
+    const Result<NonceSet> used = wallet_.prove_used_nonces(payout_log_nonces);
+    PROOFLEDGER_RETURN_IF_ERROR(used);
+    if (log_.next_entry_nonce == payout_log_nonces.first) log_ = cache_.load_log(*used);
+    if (const auto entries = used->find(log_.next_entry_nonce); entries != used->end()) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          wallet_.scan_transactions(NonceSet(NonceInterval(log_.next_entry_nonce, entries->upper())),
+                                    [&](const FinalTransaction& entry) { log_.add_transaction(entry.transaction); }));
+      cache_.save_log(log_);
+    }
+    return prove_open_nonces();
   }
 
   Wallet& wallet_;
   PayoutFile& file_;
   const PayoutOptions& options_;
-  const PayoutIdentity identity_;
+  PayoutIdentity identity_;
   const LogCache cache_;
-  /// At or above the height of every entry of log_ when a step begins.
   FinalAccount state_;
   PayoutLog log_;
+  /// The unused nonces of the last batch of log_. All other batches have none.
+  NonceSet open_nonces_;
+  PaymentHistory history_;
+  const RepeatCheck repeat_check_;
   bool may_retry_failures_;
   RowMatch match_;
-  /// The batches that match_ and the rows' results reflect. Unset after rows were sent.
-  std::optional<Payout> matched_batches_ = Payout{};
+  /// The nonces that match_ and the rows' results reflect. Unset after rows were sent.
+  std::optional<NonceSet> matched_nonces_ = NonceSet();
   /// The last batch that this run has sent.
   std::optional<Nonce> sent_entry_nonce_;
-  std::optional<Nonce> unfinished_payout_nonce_;
 };
 
 }  // namespace

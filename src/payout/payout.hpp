@@ -14,14 +14,17 @@ struct PayoutOptions {
   bool retries_failed_rows = false;
   /// The file replaces that of an earlier payout, and only the rows that this has not paid are sent.
   bool is_amendment = false;
-  /// For this long after a payout, a file that shares its recurring rows counts as an edit of it. The default spans a
-  /// long weekend, and ends before the next weekly payroll. See find_similar_batch().
-  Duration edit_window = std::chrono::days(5);
-  /// See LogCache.
+  /// A row that equals a transfer outside the payout counts as paid by it.
+  bool skips_paid_rows = false;
+  /// The unpaid rows are further payments, even if they resemble paid ones.
+  bool allows_repeats = false;
+  /// See LogCache and FingerprintCache.
   std::filesystem::path cache_directory;
   /// Another payout that finalizes no row for this long counts as interrupted.
   Duration stall_timeout = 5s;
   RowProgressHandler on_progress = [](uint64_t) {};
+  /// Called before the receipts of earlier transactions that the cache lacks are fetched.
+  std::function<void(uint64_t nonce_count)> on_history_fetch = [](uint64_t) {};
 };
 
 /// Fails with "insufficient_funds" if `unpaid_amount` exceeds the final balance.

@@ -11,13 +11,12 @@
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
-#include "payout/reference.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr uint64_t listed_error_count_max = 20;
 /// Above what a chunk of valid rows can have.
 constexpr size_t raw_chunk_size_max = size_t{8} << 20;
 constexpr HashDomain row_domain("proofledger payout row");
@@ -39,14 +38,6 @@ Result<AccountId> parse_recipient(const std::string& text, uint32_t account_coun
   return make_error("address_invalid", "recipient {} is neither an address such as {} nor a wallet id{}",
                     quote_field(text), format_address(42), may_be_total ? "; if this is a totals row, remove it" : "");
 }
-
-struct RawRow {
-  uint64_t line_number = 0;
-  std::string recipient;
-  std::string amount;
-  std::string reference;
-  std::string currency;
-};
 
 /// What the amounts show about the file's decimal separator.
 struct SeparatorEvidence {
@@ -73,11 +64,6 @@ void add_hash(Hash& sum, const Hash& hash) {
 Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk& chunk) {
   const Result<AccountId> recipient = parse_recipient(row.recipient, options.account_count);
   PROOFLEDGER_RETURN_IF_ERROR(recipient);
-  const std::string_view currency_code = get_currency_code(options.currency);
-  if (!row.currency.empty() && !boost::iequals(row.currency, currency_code, std::locale::classic())) {
-    return make_error("currency_mismatch", "currency {} is not {}, the sender's currency", quote_field(row.currency),
-                      currency_code);
-  }
   const auto amount = parse_spreadsheet_amount(row.amount, options.currency, options.decimal_separator);
   PROOFLEDGER_RETURN_IF_ERROR(amount);
   if (amount->is_ambiguous) {
@@ -85,9 +71,13 @@ Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk&
   } else if (amount->decimal_separator != 0) {
     chunk.evidence.proven_separators.insert(amount->decimal_separator);
   }
-  return encode_reference(row.reference).map([&](const ClientReference& reference) {
-    chunk.rows.push_back({row.line_number, {*recipient, amount->amount, reference}, row.reference});
-  });
+  const Result<ClientReference> reference =
+      row.reference.empty() ? default_row_reference : encode_reference(row.reference);
+  if (!reference)
+    return make_error(reference.error().code, "{}; correct it, or save the file as \"CSV UTF-8\"",
+                      reference.error().message);
+  chunk.rows.push_back({row.line_number, {*recipient, amount->amount, *reference}, row.reference});
+  return {};
 }
 
 ParsedChunk parse_chunk(const std::vector<RawRow>& rows, const PayoutFileOptions& options) {
@@ -115,20 +105,20 @@ class PayoutFileReader {
       : options_(options), file_{.path = path}, errors_(path) {}
 
   Result<PayoutFile> read_file() && {
-    const CsvColumns columns{.required = {"recipient", "amount"}, .optional = {"reference", "currency"}};
-    const Result<CsvSummary> summary = read_csv_file(file_.path, columns, [&](const CsvRow& row) -> Status {
-      if (file_.row_count++ == payout_row_count_max) {
-        return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
-      }
-      raw_rows_.push_back({row.line_number, row.fields[0], row.fields[1], row.fields[2], row.fields[3]});
-      for (const std::string& field : row.fields) raw_size_ += field.size();
-      if (raw_size_ > raw_chunk_size_max) {
-        return make_error("payout_too_large", "{} rows have over {} bytes", raw_rows_.size(), raw_chunk_size_max);
-      }
-      if (raw_rows_.size() == RowStore::chunk_row_count) start_chunk();
-      return {};
-    });
-    PROOFLEDGER_RETURN_IF_ERROR(summary);
+    const Result<ExtraColumns> extra_columns =
+        read_payout_table(file_.path, options_.columns, options_.currency, errors_, [&](RawRow row) -> Status {
+          if (file_.row_count++ == payout_row_count_max) {
+            return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
+          }
+          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size();
+          raw_rows_.push_back(std::move(row));
+          if (raw_size_ > raw_chunk_size_max) {
+            return make_error("payout_too_large", "{} rows have over {} bytes", raw_rows_.size(), raw_chunk_size_max);
+          }
+          if (raw_rows_.size() == RowStore::chunk_row_count) start_chunk();
+          return {};
+        });
+    PROOFLEDGER_RETURN_IF_ERROR(extra_columns);
     if (!raw_rows_.empty()) start_chunk();
     pipeline_.finish_tasks();
     for (const auto& [separator, row] : evidence_.ambiguous_rows) {
@@ -137,7 +127,7 @@ class PayoutFileReader {
     }
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
     if (file_.row_count == 0) return make_error("payout_empty", "{} has no row below its header", file_.path.string());
-    file_.ignored_columns = summary->ignored_columns;
+    file_.extra_columns = *extra_columns;
     return std::move(file_);
   }
 
@@ -189,18 +179,6 @@ class PayoutFileReader {
 };
 
 }  // namespace
-
-void RowErrors::add_error(uint64_t line_number, const Error& error) {
-  if (error_count_ == 0) combined_error_.code = error.code;
-  if (++error_count_ > listed_error_count_max) return;
-  combined_error_.message += fmt::format("{} line {}: {}\n", path_.string(), line_number, error.message);
-}
-
-Status RowErrors::get_status() const {
-  if (error_count_ == 0) return {};
-  return make_error(combined_error_.code, "{}{} invalid {}; nothing was sent", combined_error_.message, error_count_,
-                    error_count_ == 1 ? "row" : "rows");
-}
 
 Result<PayoutFile> read_payout_file(const std::filesystem::path& path, const PayoutFileOptions& options) {
   return PayoutFileReader(path, options).read_file();

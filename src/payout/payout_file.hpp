@@ -1,6 +1,6 @@
 #pragma once
 
-#include "chain/genesis.hpp"
+#include "payout/payout_table.hpp"
 #include "payout/row_store.hpp"
 
 namespace proofledger {
@@ -14,6 +14,7 @@ struct PayoutFileOptions {
   uint32_t account_count = 0;
   /// '.' or ',', or 0 to infer it.
   char decimal_separator = 0;
+  ColumnMapping columns;
 };
 
 struct PayoutFile {
@@ -25,22 +26,7 @@ struct PayoutFile {
   Hash content_hash;
   /// Covers their order too.
   Hash sequence_hash;
-  std::vector<std::string> ignored_columns;
-};
-
-/// Collects the invalid rows of a file, so that one run reports many.
-class RowErrors {
- public:
-  explicit RowErrors(std::filesystem::path path) : path_(std::move(path)) {}
-
-  void add_error(uint64_t line_number, const Error& error);
-  /// Fails with the first error's code, and lists the first 20 errors with their line numbers.
-  Status get_status() const;
-
- private:
-  std::filesystem::path path_;
-  Error combined_error_;
-  uint64_t error_count_ = 0;
+  ExtraColumns extra_columns;
 };
 
 /// Reads and validates all rows of a file with the columns recipient and amount, and optionally reference and currency.

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "wallet/nonce_ranges.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -39,9 +37,14 @@ Result<Transfer> encode_log_entry(const PayoutBatch& batch) {
                   .reference = decode<ClientReference>(encode(reference)).value()};
 }
 
+bool is_log_entry(Nonce nonce, const Operation& operation) {
+  const auto* transfer = std::get_if<Transfer>(&operation);
+  return transfer != nullptr && transfer->recipient == log_recipient && contains_nonce(payout_log_nonces, nonce);
+}
+
 std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction) {
-  const auto* transfer = std::get_if<Transfer>(&transaction.operation);
-  if (transfer == nullptr || transfer->recipient != log_recipient) return std::nullopt;
+  if (!is_log_entry(transaction.nonce, transaction.operation)) return std::nullopt;
+  const auto* transfer = &std::get<Transfer>(transaction.operation);
   const EntryReference reference = decode<EntryReference>(transfer->reference.bytes).value();
   const PayoutBatch batch{.entry_nonce = transaction.nonce,
                           .payout_nonce = transaction.nonce - reference.payout_distance,
@@ -70,14 +73,26 @@ std::vector<PayoutBatch> PayoutLog::list_batches(Nonce payout_nonce) const {
   return payout;
 }
 
-// All nonces of earlier batches are used, so unused ones belong to none.
-Result<Nonce> PayoutLog::choose_first_row_nonce(const Account& account, uint32_t row_count) const {
-  const Nonce first = batches.empty() ? payout_row_nonces.first : batches.back().get_row_nonces().last + 1;
-  for (const NonceRange& gap : list_unused_nonces(account, {first, payout_row_nonces.last})) {
-    if (gap.last - gap.first + 1 >= row_count) return gap.first;
+const PayoutBatch* PayoutLog::find_batch(Nonce row_nonce) const {
+  const auto next = std::ranges::upper_bound(batches, row_nonce, {}, &PayoutBatch::first_row_nonce);
+  return next != batches.begin() && contains_nonce(next[-1].get_row_nonces(), row_nonce) ? &next[-1] : nullptr;
+}
+
+NonceRange PayoutLog::get_unassigned_row_nonces() const {
+  return {batches.empty() ? payout_row_nonces.first : batches.back().get_row_nonces().last + 1, payout_row_nonces.last};
+}
+
+NonceSet collect_row_nonces(std::span<const PayoutBatch> batches) {
+  NonceSet nonces;
+  for (const PayoutBatch& batch : batches) nonces += make_nonce_interval(batch.get_row_nonces());
+  return nonces;
+}
+
+Result<Nonce> choose_first_row_nonce(const NonceSet& unused_nonces, uint32_t row_count) {
+  for (const NonceInterval& gap : unused_nonces) {
+    if (length(gap) >= row_count) return gap.lower();
   }
-  return make_error("payout_log_full", "the wallet has no {} consecutive unused nonces from {} to {}", row_count, first,
-                    payout_row_nonces.last);
+  return make_error("payout_log_full", "the wallet has no {} consecutive unused row nonces", row_count);
 }
 
 }  // namespace proofledger

@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "ledger/account.hpp"
+#include "wallet/nonce_set.hpp"
 
 namespace proofledger {
 
@@ -41,9 +41,14 @@ struct PayoutBatch {
   bool operator==(const PayoutBatch&) const = default;
 };
 
+/// The batches of one payout, oldest first.
+using Payout = std::vector<PayoutBatch>;
+
 /// Returns a transfer to an id that no account can have, so it moves no money. Fails with "payout_log_full" if a field
 /// is out of range.
 Result<Transfer> encode_log_entry(const PayoutBatch& batch);
+/// Returns true for a transfer to that id with a nonce of the log. Its amount is not money.
+bool is_log_entry(Nonce nonce, const Operation& operation);
 /// Returns nothing for any other transaction.
 std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction);
 
@@ -58,8 +63,15 @@ struct PayoutLog {
   /// Returns the batches of the payout that has the latest entry with `key`, or none.
   std::vector<PayoutBatch> find_payout(const PayoutKey& key) const;
   std::vector<PayoutBatch> list_batches(Nonce payout_nonce) const;
-  /// Returns the lowest nonce above all batches from which `row_count` nonces are unused.
-  Result<Nonce> choose_first_row_nonce(const Account& account, uint32_t row_count) const;
+  /// Returns the batch that assigns `row_nonce`, or null.
+  const PayoutBatch* find_batch(Nonce row_nonce) const;
+  /// Returns the row nonces above all batches.
+  NonceRange get_unassigned_row_nonces() const;
 };
+
+NonceSet collect_row_nonces(std::span<const PayoutBatch> batches);
+
+/// Returns the lowest of `row_count` consecutive nonces in `unused_nonces`, or fails with "payout_log_full".
+Result<Nonce> choose_first_row_nonce(const NonceSet& unused_nonces, uint32_t row_count);
 
 }  // namespace proofledger

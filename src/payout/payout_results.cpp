@@ -29,7 +29,7 @@ std::string_view get_result_name(const PayoutRowResult& result) {
   return status_names.at(static_cast<size_t>(result.status));
 }
 
-PayoutTotals compute_totals(const RowStore& rows, const Account& initial_account) {
+PayoutTotals compute_totals(const RowStore& rows, Height initial_height) {
   PayoutTotals totals;
   rows.visit_rows([&](const PayoutRow& row) {
     ++totals.row_counts[get_result_name(row.result)];
@@ -37,7 +37,7 @@ PayoutTotals compute_totals(const RowStore& rows, const Account& initial_account
     if (!row.result.is_paid()) return;
     ++totals.paid_row_count;
     totals.paid_amount += row.transfer.amount;
-    if (initial_account.is_nonce_used(row.result.nonce)) ++totals.previously_paid_row_count;
+    if (row.result.height <= initial_height) ++totals.previously_paid_row_count;
   });
   return totals;
 }

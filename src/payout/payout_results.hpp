@@ -20,8 +20,8 @@ struct PayoutTotals {
 /// Returns the name of the outcome of a final row, and otherwise that of its status.
 std::string_view get_result_name(const PayoutRowResult& result);
 
-/// `initial_account` is the sender before the run.
-PayoutTotals compute_totals(const RowStore& rows, const Account& initial_account);
+/// `initial_height` is the final height before the run.
+PayoutTotals compute_totals(const RowStore& rows, Height initial_height);
 
 /// Writes one CSV row for each row of `file`, or fails with "file_unwritable".
 Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file, const PayoutTotals& totals,

@@ -34,6 +34,9 @@ struct PayoutRowResult {
   bool is_paid() const { return status == RowStatus::finalized && outcome == Outcome::applied; }
 };
 
+/// What a row without a reference signs, so that it differs from any other transfer without one.
+inline constexpr ClientReference default_row_reference{{'p', 'a', 'y', 'o', 'u', 't'}};
+
 struct PayoutRow {
   uint64_t line_number = 0;
   Transfer transfer;

@@ -1,25 +1,18 @@
 #include "wallet/wallet.hpp"
 
 #include <future>
-#include <numeric>
 #include <thread>
 
 #include "base/assert.hpp"
 #include "base/hex.hpp"
 #include "client/payment.hpp"
-#include "net/host.hpp"
-#include "wallet/nonce_ranges.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr Duration transaction_validity = 10min;
 constexpr Duration expiry_refresh_interval = 30s;
-/// Above the nonces of the SDK, and below those of payouts.
-constexpr NonceRange salt_nonces{Nonce{1} << 62, (Nonce{1} << 63) - 1};
 constexpr Duration retry_delay = 20ms;
-constexpr uint64_t scan_window_size = 8192;
-constexpr unsigned conflict_count_max = 64;
 
 }  // namespace
 
@@ -63,7 +56,6 @@ Result<FinalAccount> Wallet::prove_account() {
   PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("a recent proof", [&] {
     return client_.prove_account(account_id_).map([&](const AccountProofAnswer& answer) {
       state = {.height = answer.finality.headers.front().height,
-               .timestamp_ms = answer.finality.headers.front().timestamp_ms,
                .account = answer.proof.account,
                .account_count = answer.proof.account_count};
       return state.height >= observed_height_;
@@ -79,17 +71,49 @@ Result<FinalAccount> Wallet::prove_account() {
   return state;
 }
 
+Result<NonceSet> Wallet::prove_used_nonces(NonceRange bounds) {
+  return prove_account().map([&](const FinalAccount& state) {
+    NonceSet nonces(NonceInterval(0, state.account.next_nonce));
+    for (const NonceRange& range : state.account.used_nonces) nonces += make_nonce_interval(range);
+    NonceSet bounded_nonces;
+    add_intersection(bounded_nonces, nonces, make_nonce_interval(bounds));
+    return bounded_nonces;
+  });
+}
+
+Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {
+  return prove_used_nonces(bounds).map(
+      [&](const NonceSet& used) { return NonceSet(make_nonce_interval(bounds)) - used; });
+}
+
+Status Wallet::wait_for_executed_transactions() {
+  Height executed_height = UINT64_MAX;
+  return retry_until_timeout("the finality of the pending transactions", [&]() -> Result<bool> {
+    // A later, lower claim replaces that of a producer whose tail was dropped, or that lies.
+    const Result<AccountsAnswer> answer = client_.fetch_accounts({account_id_});
+    PROOFLEDGER_RETURN_IF_ERROR(answer);
+    executed_height = std::min(executed_height, answer->executed_height);
+    return prove_account().map([&](const FinalAccount& state) {
+      const std::optional<Account>& account = answer->accounts.front();
+      return state.height >= executed_height || !account ||
+             (account->balance == state.account.balance && account->next_nonce == state.account.next_nonce);
+    });
+  });
+}
+
 Status Wallet::check_key(const Account& account) const {
   if (!key_ || key_->get_public_key() == account.key) return {};
   return make_error("wrong_key", "wallet {} has the public key {}, but the signing key has {}; see --key-file",
                     account_id_, format_hex(account.key), format_hex(key_->get_public_key()));
 }
 
-Result<LookupAnswer> Wallet::look_up_nonce(Nonce nonce, const Account& account) {
+Result<LookupAnswer> Wallet::look_up_nonce(Nonce nonce) {
+  const Result<NonceSet> used = prove_used_nonces({nonce, nonce});
+  PROOFLEDGER_RETURN_IF_ERROR(used);
   Result<LookupAnswer> answer;
   PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("the receipt of a used nonce", [&] {
     answer = client_.look_up_transaction({account_id_, nonce});
-    return !answer || answer->receipt || !account.is_nonce_used(nonce);
+    return !answer || answer->receipt || used->empty();
   }));
   return answer;
 }
@@ -111,10 +135,16 @@ Result<std::vector<FinalTransaction>> Wallet::fetch_transactions(std::span<const
   return transactions;
 }
 
-Status Wallet::scan_transactions(NonceRange nonces, const std::function<void(const FinalTransaction&)>& visit) {
-  for (Nonce next_nonce = nonces.first; next_nonce <= nonces.last;) {
-    std::vector<Nonce> window(std::min(scan_window_size, nonces.last - next_nonce + 1));
-    std::iota(window.begin(), window.end(), next_nonce);
+Status Wallet::scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit) {
+  for (Nonce next_nonce = 0; !nonces.empty() && next_nonce < upper(nonces);) {
+    std::vector<Nonce> window;
+    for (auto interval = nonces.lower_bound(NonceInterval(next_nonce));
+         interval != nonces.end() && window.size() < scan_window_size; ++interval) {
+      for (Nonce nonce = std::max(next_nonce, interval->lower());
+           nonce < interval->upper() && window.size() < scan_window_size; ++nonce) {
+        window.push_back(nonce);
+      }
+    }
     const Result<std::vector<FinalTransaction>> transactions = fetch_transactions(window);
     PROOFLEDGER_RETURN_IF_ERROR(transactions);
     for (const FinalTransaction& consumer : *transactions) {
@@ -151,8 +181,9 @@ Transaction Wallet::sign_operation(const Operation& operation, Nonce nonce, Heig
 }
 
 Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonce nonce) {
-  Result<SubmissionResult> result = choose_expiry_height().and_then(
-      [&](Height expiry_height) { return client_.submit_and_wait(sign_operation(operation, nonce, expiry_height)); });
+  Result<SubmissionResult> result = choose_expiry_height().and_then([&](Height expiry_height) {
+    return sign_and_submit(client_, key_.value(), {account_id_, nonce, expiry_height, operation});
+  });
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (!result->proof) return tl::unexpected(describe_missing_receipt(*result));
   observe_final_height(result->get_height());
@@ -160,14 +191,10 @@ Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonc
 }
 
 Result<SubmissionResult> Wallet::send_new_operation(const Operation& operation) {
-  for (unsigned conflict_count = 0; conflict_count < conflict_count_max; ++conflict_count) {
-    Result<SubmissionResult> result = choose_nonce(client_, account_id_, conflict_count).and_then([&](Nonce nonce) {
-      return send_operation(operation, nonce);
-    });
-    if (!result || result->status == SubmissionStatus::finalized) return result;
-  }
-  return make_error("nonce_contention", "other transactions of wallet {} took {} nonces in a row", account_id_,
-                    conflict_count_max);
+  const bool is_idempotent =
+      std::holds_alternative<RotateKey>(operation) || std::holds_alternative<ChangeMembership>(operation);
+  return send_with_unused_nonce(client_, account_id_, !is_idempotent,
+                                [&](Nonce nonce) { return send_operation(operation, nonce); });
 }
 
 Result<Height> Wallet::rotate_key(const PublicKey& new_key) {
@@ -185,26 +212,16 @@ Result<Height> Wallet::rotate_key(const PublicKey& new_key) {
   });
 }
 
-Status Wallet::start_salting(const Account& account) {
-  if (count_nonces(list_unused_nonces(account, salt_nonces)) <= salt_nonces.last - salt_nonces.first) return {};
-  const Nonce nonce =
-      salt_nonces.first + get_native_random_source().draw_uint64() % (salt_nonces.last - salt_nonces.first);
-  return choose_expiry_height().and_then([&](Height expiry_height) {
-    const std::array submissions{Submission{sign_operation(CancelNonces{nonce}, nonce, expiry_height)}};
-    return client_.submit(submissions, [](auto) {});
-  });
-}
-
 // A cancellation is skipped if a transaction in flight takes any of its nonces first, so the gaps are read again.
 Result<uint64_t> Wallet::cancel_nonces(NonceRange nonces) {
   uint64_t cancelled_count = 0;
   const auto cancel_gaps = [&]() -> Result<bool> {
-    const Result<FinalAccount> state = prove_account();
-    PROOFLEDGER_RETURN_IF_ERROR(state);
+    const Result<NonceSet> unused = prove_unused_nonces(nonces);
+    PROOFLEDGER_RETURN_IF_ERROR(unused);
     const Result<Height> expiry_height = choose_expiry_height();
     PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
     std::vector<std::future<SubmissionResult>> results;
-    for (const NonceRange& gap : list_unused_nonces(state->account, nonces)) {
+    for (const NonceRange& gap : list_nonce_ranges(*unused)) {
       const std::array submissions{Submission{sign_operation(CancelNonces{gap.last}, gap.first, *expiry_height)}};
       const auto promise = std::make_shared<std::promise<SubmissionResult>>();
       results.push_back(promise->get_future());

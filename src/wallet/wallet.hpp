@@ -1,13 +1,16 @@
 #pragma once
 
 #include "client/client.hpp"
+#include "wallet/nonce_set.hpp"
 
 namespace proofledger {
+
+/// The number of receipts that Wallet::scan_transactions() fetches at a time.
+inline constexpr size_t scan_window_size = 8192;
 
 /// An account in a final block, verified against the genesis.
 struct FinalAccount {
   Height height = 0;
-  uint64_t timestamp_ms = 0;
   Account account;
   Currency currency;
   /// The accounts at `height` have the ids below this count.
@@ -32,16 +35,21 @@ class Wallet {
 
   /// Returns the account at or above every height that this object has seen.
   Result<FinalAccount> prove_account();
+  /// Return the used and the unused nonces within `bounds`, at or above every height that this object has seen.
+  Result<NonceSet> prove_used_nonces(NonceRange bounds);
+  Result<NonceSet> prove_unused_nonces(NonceRange bounds);
+  /// Returns once later proofs include the transactions of the account that a producer claims to have executed.
+  Status wait_for_executed_transactions();
   void observe_final_height(Height height) { observed_height_ = std::max(observed_height_, height); }
   /// Fails with "wrong_key" unless the wallet's key is that of `account`.
   Status check_key(const Account& account) const;
 
-  /// Accepts no answer without a receipt if `nonce` is used in `account`.
-  Result<LookupAnswer> look_up_nonce(Nonce nonce, const Account& account);
+  /// Accepts no answer without a receipt if a proof shows that `nonce` is used.
+  Result<LookupAnswer> look_up_nonce(Nonce nonce);
   /// Returns the transaction that consumed each of `nonces`. The caller has a proof that they are used.
   Result<std::vector<FinalTransaction>> fetch_transactions(std::span<const Nonce> nonces);
   /// Calls `visit` once for each transaction that consumed any of `nonces`, which must all be used, in order.
-  Status scan_transactions(NonceRange nonces, const std::function<void(const FinalTransaction&)>& visit);
+  Status scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
 
   /// Asks a producer at most every 30 s.
   Result<Height> choose_expiry_height();
@@ -49,15 +57,13 @@ class Wallet {
   void sign_batch(std::span<Transaction> transactions) const;
   /// Returns a result with the status `finalized` or `conflict`. After an error, the operation may still execute.
   Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce);
-  /// Sends `operation` with an unused nonce, and moves to another only on a verified conflict.
+  /// Sends `operation` with an unused nonce, and moves to another only on a verified receipt of another transaction.
+  /// An equal key rotation or membership change of another call counts as this one, since it has the same effect.
   Result<SubmissionResult> send_new_operation(const Operation& operation);
   /// Returns a final height at which the account has `new_key`.
   Result<Height> rotate_key(const PublicKey& new_key);
   /// Returns once all of `nonces` are used in a final block, with the count of those that it cancelled.
   Result<uint64_t> cancel_nonces(NonceRange nonces);
-  /// Starts to cancel one random nonce, unless `account` has such a nonce already. It salts the account's hash, which
-  /// the proof of the adjacent account contains, against guesses of the balance. Does not wait for the receipt.
-  Status start_salting(const Account& account);
 
  private:
   Transaction sign_operation(const Operation& operation, Nonce nonce, Height expiry_height) const;

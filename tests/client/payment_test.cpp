@@ -22,9 +22,12 @@ class PaymentTest : public testing::Test {
 };
 
 TEST_F(PaymentTest, PaysEachOfManyEqualConcurrentPayments) {
-  std::vector<std::future<SubmissionResult>> results(12);
-  for (auto& result : results)
-    result = std::async(std::launch::async, [this] { return pay({.recipient = 1, .amount = 5}); });
+  std::vector<std::future<SubmissionResult>> results(24);
+  for (size_t index = 0; index < results.size(); ++index) {
+    Payment payment{.recipient = 1, .amount = 5};
+    if (index % 2 == 0) payment.reference = ClientReference{{1}};
+    results[index] = std::async(std::launch::async, [this, payment] { return pay(payment); });
+  }
   std::set<Nonce> nonces;
   for (auto& future : results) {
     const SubmissionResult result = future.get();
@@ -39,6 +42,8 @@ TEST_F(PaymentTest, RecognizesARepeatByItsNonceAlone) {
   const SubmissionResult original = pay({.recipient = 1, .amount = 5});
   const SubmissionResult repeat = pay({.recipient = 1, .amount = 5, .nonce = original.transaction.nonce});
   ASSERT_EQ(repeat.status, SubmissionStatus::finalized);
+  EXPECT_FALSE(original.is_repeat);
+  EXPECT_TRUE(repeat.is_repeat);
   EXPECT_EQ(repeat.transaction, original.transaction);
   EXPECT_EQ(repeat.get_height(), original.get_height());
   EXPECT_EQ(get_paid_amount(), 5);

@@ -1,12 +1,10 @@
 """Payout files: validation, results, and the recognition of files that were paid."""
 
-import json
 import os
 import pty
 import subprocess
-import urllib.request
 
-from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command, wait_until
+from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command
 from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, make_rows, read_csv
 
 
@@ -55,7 +53,7 @@ class PayoutTest(PayoutTestCase):
                          "wallet_seed_file": self.cluster.directory / "wallet-seed.key",
                          "from": self.sender}
         self.assertTrue(run_command("payout", resaved, **other_machine)["is_already_paid"])
-        for cache_file in (self.cluster.directory / "payout-cache").iterdir():
+        for cache_file in filter(os.path.isfile, (self.cluster.directory / "payout-cache").rglob("*")):
             cache_file.write_bytes(cache_file.read_bytes()[:-1] + b"x")
         self.assertTrue(self.run_payout(resaved, dry_run=True)["is_already_paid"])
         self.assertTrue(self.run_payout(self.write_rows(rows[::-1]))["is_already_paid"])
@@ -92,9 +90,10 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(self.write_rows(rows))
         resaved = self.write_rows([(1, 100, "123"), (2, 200, "31/01/2027")])
         self.assert_error(self.run_payout(resaved, 1), "payout_similar")
-        self.assert_error(self.run_payout(resaved, 1, amend=True), "payout_row_changed")
+        self.assert_error(self.run_payout(resaved, 1, amend=True), "payout_not_found")
         next_rows = [(1, 100, "FEB-1"), (2, 200, "FEB-2")]
-        self.run_payout(self.write_rows(next_rows))
+        self.assert_error(self.run_payout(self.write_rows(next_rows), 1), "payout_similar", "--name")
+        self.run_payout(self.write_rows(next_rows), name="february")
         self.assert_paid_exactly(rows + next_rows)
 
     def test_named_file_is_recognized_without_its_name_after_many_payouts(self):
@@ -102,7 +101,7 @@ class PayoutTest(PayoutTestCase):
         file = self.write_rows(rows)
         self.run_payout(file, name="january")
         for index in range(8):
-            rows.append((9, 1, f"other-{index}"))
+            rows.append((9, 1 + index, f"other-{index}"))
             self.run_payout(self.write_rows(rows[-1:], "other"))
         self.assert_error(self.run_payout(file, 1), "payout_similar")
         self.assertTrue(self.run_payout(file, amend=True)["is_already_paid"])
@@ -117,38 +116,50 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(next_file, name="february")
         self.assert_paid_exactly(rows + next_rows)
 
-    def test_recurring_rows_are_due_again_after_the_edit_window_and_invoices_are_not(self):
-        salaries, invoices = [(1, 100, "salary"), (2, 200, "")], [(4, 400, "INV-1"), (5, 500, "INV-2")]
-        self.run_payout(self.write_rows(invoices))
-        self.run_payout(self.write_rows(salaries))
-        next_salaries = salaries + [(3, 300, "salary")]
-        next_file = self.write_rows(next_salaries, "next")
-        self.assert_error(self.run_payout(next_file, 1), "payout_similar")
+    def test_any_row_that_shares_two_fields_with_any_payment_is_refused(self):
+        rows = [(1, 100, "INV-1"), (2, 200, ""), (3, 300, "INV-3")]
+        self.run_payout(self.write_rows(rows[:2]))
+        self.cluster.transfer(self.sender, 3, "3.00", reference="INV-3")
+        for row in (1, 100, "other"), (1, 101, "INV-1"), (9, 100, "INV-1"), (2, 200, "a"), (3, 300, ""):
+            self.assert_error(self.run_payout(self.write_rows([(8, 800, "new"), row]), 1), "payout_similar", "line 3")
+        new_rows = [(2, 201, ""), (9, 200, ""), (7, 700, "INV-1")]
+        self.run_payout(self.write_rows(new_rows))
+        self.assert_paid_exactly(rows + new_rows)
 
-        def is_accepted():
-            process = self.start_payout(next_file, edit_window=1, dry_run=True).process
-            process.communicate()
-            return process.returncode == 0
+    def test_merged_files_pay_only_their_new_rows_and_only_on_request(self):
+        rows = [(index, 100, f"INV-{index}") for index in range(1, 6)]
+        self.run_payout(self.write_rows(rows[:2]))
+        self.run_payout(self.write_rows(rows[2:4]), name="second")
+        merged = self.write_rows(rows)
+        self.assert_error(self.run_payout(merged, 1, amend=True), "payout_ambiguous", "--skip-paid")
+        self.assert_error(self.run_payout(merged, 1, amend=True, name="second"), "payout_similar", "--skip-paid")
+        self.assertEqual(self.run_payout(merged, skip_paid=True)["paid_row_count"], 5)
+        self.assertTrue(self.run_payout(merged, skip_paid=True)["is_already_paid"])
+        self.assert_error(self.run_payout(merged, 1, retry_failed=True), "payout_similar")
+        self.assert_paid_exactly(rows)
 
-        wait_until("the edit window has ended", is_accepted)
-        self.run_payout(next_file, edit_window=1)
-        self.assert_error(self.run_payout(self.write_rows(invoices + [(6, 600, "INV-3")]), 1, edit_window=1),
-                          "payout_similar")
-        self.assert_paid_exactly(invoices + salaries + next_salaries)
+    def test_amendment_that_replaces_a_paid_row_needs_confirmation(self):
+        rows = [(1, 100, ""), (2, 200, ""), (3, 300, "")]
+        self.run_payout(self.write_rows(rows[:2]))
+        edited = self.write_rows(rows[::2])
+        self.assert_error(self.run_payout(edited, 1, amend=True), "payout_row_changed", "line 3", "2.00 to wallet 2")
+        self.run_payout(edited, amend=True, allow_repeats=True)
+        self.assert_paid_exactly(rows)
 
-    def test_payouts_leave_one_random_nonce_and_two_nonce_ranges(self):
-        url = self.cluster.get_node("producer-0")["url"]
+    def test_retry_creates_no_payout(self):
+        for options in {}, {"name": "mistyped"}:
+            self.assert_error(self.run_payout(self.write_rows(make_rows(2)), 1, retry_failed=True, **options),
+                              "payout_not_found")
+        self.assert_paid_exactly([])
 
-        def list_range_starts():
-            with urllib.request.urlopen(f"{url}/v1/accounts/{self.sender}") as response:
-                return [int(nonces["first"]) for nonces in json.load(response)["pending"]["used_nonces"]]
-
-        for index in range(3):
-            self.run_payout(self.write_rows(make_rows(2, prefix=index)))
-            wait_until("the wallet has three ranges", lambda: len(list_range_starts()) == 3)
-        salt_nonce, *payout_nonces = list_range_starts()
-        self.assertIn(salt_nonce, range(2**62, 2**63))
-        self.assertEqual(payout_nonces, [LOG_FIRST_NONCE, ROW_FIRST_NONCE])
+    def test_file_that_differs_only_in_an_extra_column_does_not_count_as_paid(self):
+        file = self.get_path("periods.csv")
+        file.write_text("recipient,Net,period\n1,1.00,January\n")
+        self.run_payout(file, column="amount=Net")
+        self.assertTrue(self.run_payout(file, column="amount=Net")["is_already_paid"])
+        file.write_text("recipient,Net,period\n1,1.00,February\n")
+        self.assert_error(self.run_payout(file, 1, column="amount=Net"), "payout_similar")
+        self.assert_paid_exactly([(1, 100, "")])
 
     def test_token_for_the_sender_alone_suffices(self):
         token_file = self.get_path("payroll.token")

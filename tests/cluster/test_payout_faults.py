@@ -51,31 +51,33 @@ class PayoutFaultTest(PayoutTestCase):
         for index in range(0, KILL_COUNT, 4):
             rows = make_rows(2000, prefix=f"{index}")
             file = self.write_rows(rows)
+            # The later files have the recipients and amounts of the first, and the probe has those of its first row.
+            options = {"name": index} if index % 8 else {"allow_repeats": True}
             start_time = time.monotonic()
-            self.run_payout(self.write_rows([(1, 1, f"probe-{index}")], "probe"))
+            self.run_payout(self.write_rows([(1, 1, f"probe-{index}")], "probe"), name=f"probe-{index}")
             run_seconds = time.monotonic() - start_time
             for _ in range(4):
-                command = self.start_payout(file)
+                command = self.start_payout(file, **options)
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     command.process.wait(generator.uniform(0, run_seconds))
                 kill_command(command)
                 shutil.rmtree(self.cluster.directory / "payout-cache", ignore_errors=True)
-            self.assertEqual(self.run_payout(file)["paid_row_count"], len(rows), f"seed {seed}")
+            self.assertEqual(self.run_payout(file, **options)["paid_row_count"], len(rows), f"seed {seed}")
             paid_rows += rows + [(1, 1, "")]
         self.assert_paid_exactly(paid_rows)
 
     def test_concurrent_runs_and_transfers_pay_each_row_once(self):
-        rows, other_rows = make_rows(1500), make_rows(9, prefix="other")
+        rows, other_rows = make_rows(1500), [(1 + index, 100, f"other-{index}") for index in range(9)]
         file, other_file = self.write_rows(rows), self.write_rows(other_rows, "other")
         commands = [self.start_payout(file) for _ in range(3)]
         other_command = self.start_payout(other_file)
-        commands += [self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.01")
+        commands += [self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09")
                      for _ in range(3)]
         for command in commands:
             command.wait_for_json()
         other_command.process.communicate()
         self.run_payout(other_file)
-        self.assert_paid_exactly(rows + other_rows + 3 * [(1, 1, "")])
+        self.assert_paid_exactly(rows + other_rows + 3 * [(1, 9, "")])
 
     def test_rows_whose_nonces_were_taken_move_to_new_ones(self):
         rows = make_rows(30)
@@ -144,6 +146,18 @@ class PayoutFaultTest(PayoutTestCase):
         self.run_payout(file)
         self.assert_paid_exactly(rows)
 
+    def test_rows_paid_separately_are_neither_continued_nor_retried(self):
+        rows = [(1, 100, "a"), (2, 200, "b"), (3, 300, "c")]
+        file = self.write_rows(rows)
+        self.register_file(file)
+        self.cluster.transfer(self.sender, 1, "1.00", reference="a")
+        self.assert_error(self.run_payout(file, 1), "payout_similar", "line 2")
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 2)
+        self.run_payout(self.write_rows(rows[1:2], "part"))
+        self.assert_error(self.run_payout(file, 1, retry_failed=True), "payout_similar", "line 2", "line 3")
+        self.run_payout(file, retry_failed=True, skip_paid=True)
+        self.assert_paid_exactly(rows)
+
     def test_cancelled_rows_stay_unpaid(self):
         rows = make_rows(5)
         file = self.write_rows(rows)
@@ -184,15 +198,16 @@ class PayoutFaultTest(PayoutTestCase):
     def test_rows_are_not_sent_when_another_transaction_takes_the_entry(self):
         rows = make_rows(5)
         with self.pause_finality():
-            transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.01",
+            transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09",
                                                   nonce=LOG_FIRST_NONCE)
             wait_until("the transfer is pending", lambda: self.get_nonce_status(LOG_FIRST_NONCE) == "pending")
-            self.assert_error(self.run_payout(self.write_rows(rows), 1, timeout=2), "timeout")
+            # Without a new name, a run would wait for the transfer before it sends its entry.
+            self.assert_error(self.run_payout(self.write_rows(rows), 1, name="new", timeout=2), "timeout")
             self.assertEqual(self.get_nonce_status(ROW_FIRST_NONCE), "unknown")
-            command = self.start_payout(self.write_rows(rows))
+            command = self.start_payout(self.write_rows(rows), name="new")
         transfer.wait_for_json()
         command.wait_for_json()
-        self.assert_paid_exactly(rows + [(1, 1, "")])
+        self.assert_paid_exactly(rows + [(1, 9, "")])
 
     def test_interrupted_payout_continues_with_a_rotated_key(self):
         rows = make_rows(5)

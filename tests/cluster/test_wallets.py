@@ -38,6 +38,16 @@ class WalletTest(ClusterTestCase):
         self.assertEqual((balance["final_balance"], balance["pending_balance"], balance["currency"]),
                          ("3.75", "3.75", "USD"))
 
+    def test_equal_concurrent_commands_each_have_their_own_effect(self):
+        public_key = run_command("key", "create", self.get_path("custodian.key"))["public_key"]
+        openings = [self.cluster.start_command("wallet", "open", registrar=0, public_key=public_key) for _ in range(8)]
+        transfers = [self.cluster.start_command("transfer", "--from", 50, to=51, amount="1.00", reference="rent")
+                     for _ in range(8)]
+        self.assertEqual(len({opening.wait_for_json()["wallet"] for opening in openings}), 8)
+        height = max(transfer.wait_for_json()["height"] for transfer in transfers)
+        entries = self.run_wallet_command("statement", 51, to=height)["entries"]
+        self.assertEqual([(entry["credit"], entry["reference"]) for entry in entries], 8 * [("1.00", "rent")])
+
     def test_rotation_keeps_both_keys_and_can_be_repeated(self):
         first_file, second_file = self.get_path("first.key"), self.get_path("second.key")
         refusal = self.cluster.run_command("key", "rotate", wallet=10, new_key_file=self.get_path("absent/new.key"),

@@ -186,5 +186,14 @@ TEST(Ed25519Test, KeyValidityDependsOnlyOnTheOrderOfThePoint) {
   }
 }
 
+TEST(Ed25519Test, RandomizedSignaturesAreValidAndDistinct) {
+  for (uint8_t seed_byte = 0; seed_byte < 200; ++seed_byte) {
+    const SigningKey key(KeySeed{{seed_byte}});
+    const Signature signature = key.sign_randomized(as_byte_span("message"));
+    EXPECT_TRUE(verify_signature(key.get_public_key(), as_byte_span("message"), signature));
+    EXPECT_NE(signature, key.sign_randomized(as_byte_span("message")));
+  }
+}
+
 }  // namespace
 }  // namespace proofledger

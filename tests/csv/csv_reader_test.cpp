@@ -16,7 +16,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 /// Returns "LINE:id/value/note" for each row, or the error message.
-std::string read_rows(const std::string& text, CsvSummary* summary = nullptr) {
+std::string read_rows(const std::string& text) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "input.csv";
   std::ofstream(path, std::ios::binary) << text;
@@ -26,7 +26,6 @@ std::string read_rows(const std::string& text, CsvSummary* summary = nullptr) {
     return Status{};
   });
   if (!result) return result.error().message;
-  if (summary != nullptr) *summary = *result;
   return fmt::format("{}", fmt::join(rows, " "));
 }
 
@@ -58,12 +57,6 @@ TEST(CsvReader, SkipsTitleRowsAndCountsEveryLine) {
   EXPECT_EQ(read_rows("sep=;\r\nPayroll, January 2027;;\r\nDate;2027-01-31;\r\n\r\nid;value;note\r\n"
                       "1;2;\"a\r\nb \"\"c\"\";\"\r\n;;\r\n3;4,5;\r\n"),
             "6:1/2/a\nb \"c\"; 9:3/4,5/");
-}
-
-TEST(CsvReader, ReportsIgnoredColumns) {
-  CsvSummary summary;
-  EXPECT_EQ(read_rows("Name,id,value,Ccy\nx,1,2,y\n", &summary), "2:1/2/");
-  EXPECT_THAT(summary.ignored_columns, ElementsAre("Name", "Ccy"));
 }
 
 TEST(CsvReader, DecodesUtf16AcrossBlockBoundaries) {

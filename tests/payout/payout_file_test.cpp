@@ -4,7 +4,6 @@
 
 #include <fstream>
 
-#include "payout/reference.hpp"
 #include "payout/row_matching.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -14,10 +13,12 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-Result<PayoutFile> read_text(const std::string& text, const Currency& currency = {{'U', 'S', 'D'}, 2}) {
+Result<PayoutFile> read_text(const std::string& text, const Currency& currency = {{'U', 'S', 'D'}, 2},
+                             const ColumnMapping& columns = {}) {
   const TemporaryDirectory directory;
   std::ofstream(directory.get_path() / "payout.csv") << text;
-  return read_payout_file(directory.get_path() / "payout.csv", {.currency = currency, .account_count = 100});
+  return read_payout_file(directory.get_path() / "payout.csv",
+                          {.currency = currency, .account_count = 100, .columns = columns});
 }
 
 TEST(PayoutFile, HashesDependOnlyOnTheRows) {
@@ -66,34 +67,68 @@ TEST(PayoutFile, RefusesInvalidRowsWithTheirLines) {
   EXPECT_EQ(read_text("recipient,amount\n").error().code, "payout_empty");
 }
 
-TEST(Reference, KeepsShortTextsAndUuids) {
-  EXPECT_EQ(format_reference(encode_reference("Müller 2027-01").value()), "Müller 2027-01");
-  EXPECT_EQ(format_reference(encode_reference("").value()), "payout");
-  EXPECT_EQ(format_reference(encode_reference("123E4567-e89b-12d3-a456-426614174000").value()),
-            "123e4567e89b12d3a456426614174000");
-  EXPECT_NE(encode_reference("a reference of many bytes 1").value(),
-            encode_reference("a reference of many bytes 2").value());
-  EXPECT_EQ(format_reference({}), "");
-  EXPECT_EQ(format_reference({{0x1B, 'c'}}), "1b630000000000000000000000000000");
+TEST(PayoutFile, ReadsOtherHeadersAndMappedColumns) {
+  const Hash expected_hash = read_text("recipient,amount,reference\n2,1.50,a\n")->content_hash;
+  for (const char* text : {
+           "Recipient ID,Payment Amount,Currency Code,Reference ID,Note to recipient\n2,1.50,USD,a,b",
+           "name,recipient,sourceCurrency,targetCurrency,amountCurrency,amount,paymentReference\nRon,2,USD,usd,target,"
+           "1.50,a",
+           "Payee,Wallet Address,Amount (USD),Invoice No.\nBOB,2,1.50,a",
+           "Payroll in USD\nbeneficiary;amount_usd;End-to-End ID;Address\n2;1,50;a;\"1 Main St; Apt 2\nSpringfield; "
+           "IL; US\"",
+           "recipient,amount,Amount (EUR),reference,memo\n2,1.50,1.40,a,b",
+       }) {
+    const Result<PayoutFile> file = read_text(text);
+    ASSERT_TRUE(file) << file.error().message;
+    EXPECT_EQ(file->content_hash, expected_hash) << text;
+  }
+  ColumnMapping mapping =
+      parse_column_mapping(std::array<std::string, 3>{"recipient=Konto", "amount=net pay", "reference=Zweck"}).value();
+  mapping.ignored = {"Home currency"};
+  const Currency usd{{'U', 'S', 'D'}, 2};
+  EXPECT_EQ(read_text("Konto,amount,Net Pay,Zweck,Home currency\n2,9.00,1.50,a,EUR", usd, mapping).value().content_hash,
+            expected_hash);
+  EXPECT_THAT(read_text("Konto,Net Pay\n2,1.50", usd, mapping).error().message, HasSubstr("no column \"Zweck\""));
+  EXPECT_FALSE(parse_column_mapping(std::array<std::string, 1>{"amount"}));
 }
 
-TEST(Reference, RecognizesWhatSpreadsheetsRewrite) {
-  const auto is_similar = [](std::string_view original, std::string_view text) {
-    return may_be_reformatted(encode_reference(original).value(), text);
+TEST(PayoutFile, RefusesWhatWouldPayAnotherAmount) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"Recipient,Amount,Currency Code\n2,150000,JPY", "currency_mismatch"},
+      {"recipient,sourceCurrency,targetCurrency,amountCurrency,amount\n3,USD,PHP,target,1.50", "currency_mismatch"},
+      {"recipient,amount,Ccy\n2,1.00,€", "currency_mismatch"},
+      {"recipient,amount,Unit\n2,1.00,USD\n3,1.00,JPY", "currency_mismatch"},
+      {"recipient,Amount (JPY)\n2,1", "currency_mismatch"},
+      {"Amounts in JPY\nrecipient,amount\n2,1", "currency_mismatch"},
+      {"recipient,amount_cents\n2,1", "csv_invalid"},
+      {"payee,beneficiary,amount\n2,3,1", "csv_invalid"},
+      {"recipient,amount,reference\n2,5.00,7\n10,1,250.00", "amount_invalid"},
+      {"recipient,amount,note\n10,$1,250", "amount_invalid"},
+      {"recipient,amount,reference\n2,5.00,a\n10,12,50", "amount_invalid"},
+      {"recipient,amount,reference\n1,1.00,a\n2,2.00,\"\n3,$3,\"\n", "csv_invalid"},
+      {"reference,recipient,amount\na,1,1.00\n\",2,2.00\n\",3,3.00\n", "csv_invalid"},
+      {"recipient;amount;reference\n2;2.00;\"a\n3;3.00;b\"\n", "csv_invalid"},
   };
-  EXPECT_TRUE(is_similar("00123", "123"));
-  EXPECT_TRUE(is_similar("2027-01-31", "1/31/27"));
-  EXPECT_TRUE(is_similar("12345678901234567890", "1,23457E+19"));
-  EXPECT_FALSE(is_similar("2027-01-28", "28/02/2027"));
-  EXPECT_FALSE(is_similar("1001", "1002"));
-  EXPECT_FALSE(is_similar("JAN-1", "FEB-1"));
+  for (const auto& [text, code] : cases) {
+    const Result<PayoutFile> file = read_text(text);
+    ASSERT_FALSE(file) << text;
+    EXPECT_EQ(file.error().code, code) << text;
+  }
+  EXPECT_EQ(read_text("recipient,amount,reference,name\n1,1,250,RON\n2,2,1001,ANN").value().total_amount, 300);
+}
+
+TEST(PayoutFile, ListsAndDigestsExtraColumns) {
+  const ExtraColumns january = read_text("Name,recipient,amount,Period\nx,2,1.00,Jan").value().extra_columns;
+  EXPECT_THAT(january.names, ElementsAre("Name", "Period"));
+  EXPECT_EQ(read_text("Month,recipient,amount,Name\nJan,2,1.00,x").value().extra_columns.digest, january.digest);
+  EXPECT_NE(read_text("Name,recipient,amount,Period\nx,2,1.00,Feb").value().extra_columns.digest, january.digest);
 }
 
 TEST(RowMatching, EachTransferPaysOneEqualRowAcrossChunks) {
   std::string text = "recipient,amount\n";
   for (size_t index = 0; index < RowStore::chunk_row_count; ++index) text += "1,1\n";
   PayoutFile file = read_text(text + "2,2\n2,2\n3,3\n1,1\n").value();
-  const ClientReference reference = encode_reference("").value();
+  const ClientReference reference = default_row_reference;
   std::vector<PaidTransfer> transfers{{{2, 200, reference}, 9}, {{3, 301, reference}, 8}, {{4, 400, reference}, 7}};
   for (Nonce nonce = 10; nonce <= 10 + RowStore::chunk_row_count; ++nonce)
     transfers.push_back({{1, 100, reference}, nonce});
@@ -105,8 +140,8 @@ TEST(RowMatching, EachTransferPaysOneEqualRowAcrossChunks) {
   std::vector<Nonce> nonces;
   for (const PayoutRow& row : file.rows.read_chunk(1)) nonces.push_back(row.result.nonce);
   EXPECT_THAT(nonces, ElementsAre(9, 0, 0, 10 + RowStore::chunk_row_count));
-  EXPECT_THAT(check_amended_rows(file, match, {.decimal_count = 2}).error().message,
-              testing::AllOf(HasSubstr("line 4100: this payout has paid 3.01"), HasSubstr("1 invalid row;")));
+  EXPECT_THAT(match.surplus_transfers,
+              ElementsAre(testing::Field(&PaidTransfer::nonce, 8), testing::Field(&PaidTransfer::nonce, 7)));
 }
 
 }  // namespace

@@ -56,22 +56,24 @@ TEST(PayoutLog, SkipsOtherTransactionsAndGroupsBatches) {
   EXPECT_THAT(log.find_payout({{2}}), ElementsAre(other));
   EXPECT_THAT(log.find_payout({{4}}), ElementsAre());
 
-  const Account account{.used_nonces = {{row_nonce, row_nonce + 11}, {row_nonce + 15, row_nonce + 15}}};
-  EXPECT_EQ(log.choose_first_row_nonce(account, 3).value(), row_nonce + 12);
-  EXPECT_EQ(log.choose_first_row_nonce(account, 4).value(), row_nonce + 16);
+  EXPECT_EQ(*log.find_batch(row_nonce + 9), other);
+  EXPECT_EQ(log.find_batch(row_nonce + 12), nullptr);
+  const NonceSet unused = NonceSet(make_nonce_interval(log.get_unassigned_row_nonces())) - (row_nonce + 15);
+  EXPECT_EQ(choose_first_row_nonce(unused, 3).value(), row_nonce + 12);
+  EXPECT_EQ(choose_first_row_nonce(unused, 4).value(), row_nonce + 16);
 }
 
 TEST(LogCache, IsUsedOnlyIfTheAccountConfirmsIt) {
   const TemporaryDirectory directory;
   const LogCache cache{.directory = directory.get_path() / "cache", .sender = 1};
-  const Account account{.used_nonces = {{log_nonce, log_nonce}}};
-  EXPECT_THAT(cache.load_log(account).batches, ElementsAre());
+  const NonceSet used_nonces(log_nonce);
+  EXPECT_THAT(cache.load_log(used_nonces).batches, ElementsAre());
   PayoutLog log;
   log.add_transaction(make_entry({log_nonce, log_nonce, {}, row_nonce, 5}));
   cache.save_log(log);
-  EXPECT_EQ(cache.load_log(account).batches, log.batches);
-  EXPECT_THAT(cache.load_log(Account{}).batches, ElementsAre());
-  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_log(account).batches, ElementsAre());
+  EXPECT_EQ(cache.load_log(used_nonces).batches, log.batches);
+  EXPECT_THAT(cache.load_log(NonceSet()).batches, ElementsAre());
+  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_log(used_nonces).batches, ElementsAre());
 }
 
 }  // namespace

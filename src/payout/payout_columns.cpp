@@ -1,0 +1,207 @@
+#include "payout/payout_columns.hpp"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/join.hpp>
+#include <map>
+#include <regex>
+#include <set>
+
+#include "csv/csv_reader.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Bounds the recursion of std::regex.
+constexpr size_t name_size_max = 200;
+
+/// Regular expressions for normalized names. The first that matches any column decides.
+using NamePatterns = std::vector<std::regex>;
+
+struct KnownNames {
+  NamePatterns recipient{std::regex("recipient"),
+                         std::regex("(recipient|payee|beneficiary|receiver|destination|to)?wallet(id|address)?"),
+                         std::regex("(recipient|payee|beneficiary|receiver|destination|to)(id|address|account(id)?)?"),
+                         std::regex("address")};
+  NamePatterns amount{std::regex("amount"), std::regex("(payment|payout|transfer|instructed)?amount(topay|value)?")};
+  NamePatterns reference{std::regex("reference"),
+                         std::regex("(payment|payout|transfer)?ref(erence)?(id|number|no|code)?"),
+                         std::regex("endtoendid|senderitemid|clientpaymentid"), std::regex("invoice(id|number|no)?"),
+                         std::regex("remittanceinfo(rmation)?|notetorecipient|memo")};
+  std::regex currency{".*(currenc|ccy|hrung|devise|divisa|moneda|moeda|valuta|waluta).*|curr?(code)?"};
+};
+
+const KnownNames& get_known_names() {
+  static const KnownNames names;
+  return names;
+}
+
+/// Splits at ASCII punctuation and white space, and between a lower-case and an upper-case letter.
+std::vector<std::string> split_words(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (const unsigned char byte : text) {
+    const bool is_separator = byte < 0x80 && std::isalnum(byte) == 0;
+    const bool follows_lower_case =
+        !words.back().empty() && std::islower(static_cast<uint8_t>(words.back().back())) != 0;
+    if (is_separator || (follows_lower_case && std::isupper(byte) != 0)) words.emplace_back();
+    if (!is_separator) words.back() += static_cast<char>(byte);
+  }
+  std::erase(words, "");
+  return words;
+}
+
+std::string normalize_name(std::string_view name) {
+  return boost::to_lower_copy(boost::join(split_words(name.substr(0, name_size_max)), ""), std::locale::classic());
+}
+
+/// Turns "Amount in USD" into "Amount".
+std::string remove_currency(std::string_view name) {
+  std::vector<std::string> words = split_words(name);
+  std::erase_if(words, [](const std::string& word) {
+    const std::string upper_case_word = boost::to_upper_copy(word, std::locale::classic());
+    return upper_case_word == "IN" || is_currency_code(upper_case_word);
+  });
+  return boost::join(words, " ");
+}
+
+class Header {
+ public:
+  Header(std::span<const std::string> names, const ColumnMapping& mapping) : names_(names) {
+    for (size_t index = 0; index < names.size(); ++index) unassigned_names_[index] = normalize_name(names[index]);
+    for (const std::string& name : mapping.ignored) take_columns(name, {});
+  }
+
+  /// Returns the unassigned columns that have `mapped_name`, or without it a known name, and assigns them.
+  std::vector<size_t> take_columns(const std::optional<std::string>& mapped_name,
+                                   std::span<const std::regex> patterns) {
+    if (mapped_name) {
+      return take_matches([expected = normalize_name(*mapped_name)](size_t, const std::string& name) {
+        return !name.empty() && name == expected;
+      });
+    }
+    for (const std::regex& pattern : patterns) {
+      auto indexes = take_matches([&](size_t, const std::string& name) { return std::regex_match(name, pattern); });
+      if (!indexes.empty()) return indexes;
+    }
+    return {};
+  }
+
+  std::vector<size_t> take_amount_columns(const std::optional<std::string>& mapped_name) {
+    std::vector<size_t> indexes = take_columns(mapped_name, get_known_names().amount);
+    if (mapped_name || !indexes.empty()) return indexes;
+    return take_matches([&](size_t index, const std::string&) {
+      return std::regex_match(normalize_name(remove_currency(names_[index])), get_known_names().amount.back());
+    });
+  }
+
+  std::vector<size_t> take_remaining_columns() {
+    return take_matches([](size_t, const std::string&) { return true; });
+  }
+
+ private:
+  std::vector<size_t> take_matches(const std::function<bool(size_t, const std::string&)>& matches) {
+    std::vector<size_t> indexes;
+    for (const auto& [index, name] : unassigned_names_) {
+      if (matches(index, name)) indexes.push_back(index);
+    }
+    for (const size_t index : indexes) unassigned_names_.erase(index);
+    return indexes;
+  }
+
+  std::span<const std::string> names_;
+  /// Normalized, by column index.
+  std::map<size_t, std::string> unassigned_names_;
+};
+
+Status check_selection(std::string_view role, std::span<const size_t> indexes, std::span<const std::string> header,
+                       const std::optional<std::string>& mapped_name) {
+  if (indexes.size() > 1) {
+    return make_error("csv_invalid", "the columns {1} and {2} could both be the {0}; choose with --column {0}=NAME",
+                      role, quote_field(header[indexes[0]]), quote_field(header[indexes[1]]));
+  }
+  if (!indexes.empty() || !mapped_name || mapped_name->empty()) return {};
+  return make_error("csv_invalid", "--column {}: the header has no column {}", role, quote_field(*mapped_name));
+}
+
+Status check_amount_unit(const std::string& name, std::string_view currency_code) {
+  for (std::string& word : split_words(name)) {
+    boost::to_upper(word, std::locale::classic());
+    if (word == "CENTS" || word == "MINOR" || (is_currency_code(word) && word != currency_code)) {
+      return make_error("currency_mismatch", "the unit of the column {} is not {}, the sender's currency",
+                        quote_field(name), currency_code);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ColumnMapping> parse_column_mapping(std::span<const std::string> assignments) {
+  ColumnMapping mapping;
+  const std::map<std::string, std::optional<std::string>*> names{{"recipient=", &mapping.recipient},
+                                                                 {"amount=", &mapping.amount},
+                                                                 {"reference=", &mapping.reference},
+                                                                 {"currency=", &mapping.currency}};
+  for (const std::string& assignment : assignments) {
+    const size_t name_offset = assignment.find('=') + 1;
+    const auto entry = names.find(assignment.substr(0, name_offset));
+    if (entry == names.end() || *entry->second) {
+      return make_error(
+          "column_invalid",
+          "expected recipient=NAME, amount=NAME, reference=NAME or currency=NAME, each at most once, got {}",
+          quote_field(assignment));
+    }
+    *entry->second = assignment.substr(name_offset);
+  }
+  return mapping;
+}
+
+bool is_payout_header(std::span<const std::string> fields, const ColumnMapping& mapping) {
+  Header header(fields, mapping);
+  return !header.take_columns(mapping.recipient, get_known_names().recipient).empty() &&
+         !header.take_amount_columns(mapping.amount).empty();
+}
+
+Result<PayoutColumns> select_payout_columns(std::span<const std::string> header, const ColumnMapping& mapping,
+                                            std::string_view currency_code) {
+  const KnownNames& known_names = get_known_names();
+  Header unassigned(header, mapping);
+  const std::vector<size_t> recipients = unassigned.take_columns(mapping.recipient, known_names.recipient);
+  PROOFLEDGER_RETURN_IF_ERROR(check_selection("recipient", recipients, header, mapping.recipient));
+  const std::vector<size_t> amounts = unassigned.take_amount_columns(mapping.amount);
+  PROOFLEDGER_RETURN_IF_ERROR(check_selection("amount", amounts, header, mapping.amount));
+  PROOFLEDGER_RETURN_IF_ERROR(check_amount_unit(header[amounts.at(0)], currency_code));
+  const std::vector<size_t> references = unassigned.take_columns(mapping.reference, known_names.reference);
+  PROOFLEDGER_RETURN_IF_ERROR(check_selection("reference", references, header, mapping.reference));
+
+  PayoutColumns columns{.recipient = recipients.at(0), .amount = amounts.at(0)};
+  if (!references.empty()) columns.reference = references.front();
+  columns.currencies = unassigned.take_columns(mapping.currency, {});
+  PROOFLEDGER_RETURN_IF_ERROR(check_selection("currency", columns.currencies, header, mapping.currency));
+  std::ranges::copy(unassigned.take_columns({}, {&known_names.currency, 1}), std::back_inserter(columns.currencies));
+  columns.extras = unassigned.take_remaining_columns();
+  return columns;
+}
+
+bool is_currency_code(std::string_view text) {
+  static const std::vector<std::string> sorted_codes = split_words(
+      "AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BRL BSD BTN BWP BYN BZD CAD CDF CHF CLP "
+      "CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HTG "
+      "HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL "
+      "MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR "
+      "RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TRY TTD TWD TZS "
+      "UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG");
+  return text.size() == 3 && std::ranges::binary_search(sorted_codes, text, std::less<>());
+}
+
+Status check_title_currency(std::string_view title, std::string_view currency_code) {
+  for (const std::string& word : split_words(title)) {
+    if (is_currency_code(word) && word != currency_code) {
+      return make_error("currency_mismatch", "the title row names the currency {}, but the sender has {}", word,
+                        currency_code);
+    }
+  }
+  return {};
+}
+
+}  // namespace proofledger

@@ -1,0 +1,48 @@
+#pragma once
+
+// Reads the text of a payout file's rows, and refuses a file whose other columns contradict that reading.
+
+#include <filesystem>
+#include <functional>
+
+#include "chain/genesis.hpp"
+#include "payout/payout_columns.hpp"
+
+namespace proofledger {
+
+struct RawRow {
+  uint64_t line_number = 0;
+  std::string recipient;
+  std::string amount;
+  std::string reference;
+};
+
+struct ExtraColumns {
+  std::vector<std::string> names;
+  /// Covers their non-empty fields in any order, and is 0 if there is none.
+  uint64_t digest = 0;
+};
+
+/// Collects the invalid rows of a file, so that one run reports many.
+class RowErrors {
+ public:
+  explicit RowErrors(std::filesystem::path path) : path_(std::move(path)) {}
+
+  void add_error(uint64_t line_number, const Error& error);
+  /// Fails with the first error's code, and lists the first 20 errors with their line numbers. `adjective` describes
+  /// the rows in the last line, which has their count.
+  Status get_status(std::string_view adjective = "invalid") const;
+
+ private:
+  std::filesystem::path path_;
+  Error combined_error_;
+  uint64_t error_count_ = 0;
+};
+
+/// Streams the rows to `on_row`. Adds to `errors` the rows that are not in `currency`, and those whose amount an
+/// unquoted comma may have split.
+Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const ColumnMapping& mapping,
+                                       const Currency& currency, RowErrors& errors,
+                                       const std::function<Status(RawRow)>& on_row);
+
+}  // namespace proofledger

@@ -1,0 +1,88 @@
+#include "payout/row_table.hpp"
+
+#include "payout/row_store.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint32_t end_of_list = UINT32_MAX;
+
+bool is_similar(const Transfer& row, const Transfer& paid) {
+  const bool has_equal_reference = row.reference == paid.reference && row.reference != default_row_reference;
+  return std::ranges::count(std::array{row.recipient == paid.recipient, row.amount == paid.amount, has_equal_reference},
+                            true) >= 2;
+}
+
+uint64_t join_words(uint32_t high, uint32_t low) {
+  return uint64_t{high} << 32 | low;
+}
+
+}  // namespace
+
+RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
+    : rows_(std::move(rows)),
+      rule_(rule),
+      key_count_(rule == MatchRule::similar ? key_count_max : 1),
+      next_entries_(rows_.size() * key_count_),
+      is_matched_(rows_.size()) {
+  first_entries_.reserve(next_entries_.size());
+  for (size_t row_index = rows_.size(); row_index-- > 0;) {
+    const Keys keys = compute_keys(compute_fingerprint(rows_[row_index]));
+    // The keys after the first cover the reference.
+    const size_t row_key_count = rows_[row_index].reference == default_row_reference ? 1 : key_count_;
+    for (size_t key_index = 0; key_index < row_key_count; ++key_index) {
+      const auto entry = static_cast<uint32_t>(row_index * key_count_ + key_index);
+      next_entries_[entry] =
+          std::exchange(first_entries_.try_emplace(keys[key_index], end_of_list).first->second, entry);
+    }
+  }
+}
+
+RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
+  const auto [recipient, amount, reference] = fingerprint;
+  if (rule_ == MatchRule::equal) return {join_words(recipient ^ amount, reference)};
+  return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference)};
+}
+
+bool RowTable::may_match_any_row(const Fingerprint& fingerprint) const {
+  const Keys keys = compute_keys(fingerprint);
+  return std::ranges::any_of(std::span(keys).first(key_count_),
+                             [&](uint64_t key) { return first_entries_.contains(key); });
+}
+
+bool RowTable::may_match_open_row(const Fingerprint& fingerprint) const {
+  const Keys keys = compute_keys(fingerprint);
+  return !is_fully_matched() && std::ranges::any_of(std::span(keys).first(key_count_), [&](uint64_t key) {
+    const auto list = first_entries_.find(key);
+    return list != first_entries_.end() && list->second != end_of_list;
+  });
+}
+
+// The entries of matched rows are unlinked, so many equal rows and transfers take linear time.
+void RowTable::match_transfer(const PaidTransfer& paid) {
+  const Keys keys = compute_keys(compute_fingerprint(paid.transfer));
+  for (const uint64_t key : std::span(keys).first(key_count_)) {
+    const auto list = first_entries_.find(key);
+    if (list == first_entries_.end()) continue;
+    for (uint32_t* link = &list->second; *link != end_of_list;) {
+      const auto row_index = static_cast<uint32_t>(*link / key_count_);
+      const Transfer& row = rows_[row_index];
+      if (rule_ == MatchRule::equal ? row != paid.transfer : !is_similar(row, paid.transfer)) {
+        link = &next_entries_[*link];
+        continue;
+      }
+      *link = next_entries_[*link];
+      if (is_matched_[row_index]) continue;
+      is_matched_[row_index] = true;
+      matches_.emplace_back(row_index, paid);
+      if (rule_ == MatchRule::equal) return;
+    }
+  }
+}
+
+std::vector<RowTable::Match> RowTable::take_matches() && {
+  std::ranges::sort(matches_, {}, &Match::first);
+  return std::move(matches_);
+}
+
+}  // namespace proofledger

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "payout/fingerprint_cache.hpp"
+#include "payout/paid_transfer.hpp"
+
+namespace proofledger {
+
+enum class MatchRule : uint8_t {
+  /// Two of recipient, amount and reference are equal, where a missing reference equals none. A transfer matches any
+  /// number of rows.
+  similar,
+  /// All three are equal. A transfer matches one row: the first that has no match yet.
+  equal,
+};
+
+/// The build side of a hash join between rows and paid transfers. Each row gets at most one match.
+class RowTable {
+ public:
+  using Match = std::pair<uint32_t, PaidTransfer>;
+
+  RowTable(std::vector<Transfer> rows, MatchRule rule);
+
+  /// Has no false negatives. Other threads may call it during match_transfer().
+  bool may_match_any_row(const Fingerprint& fingerprint) const;
+  /// The same for the rows without a match, on the thread that calls match_transfer().
+  bool may_match_open_row(const Fingerprint& fingerprint) const;
+  /// Compares the fields themselves.
+  void match_transfer(const PaidTransfer& paid);
+  bool is_fully_matched() const { return matches_.size() == rows_.size(); }
+  /// Returns the matches by ascending row index.
+  std::vector<Match> take_matches() &&;
+
+ private:
+  static constexpr size_t key_count_max = 3;
+  using Keys = std::array<uint64_t, key_count_max>;
+
+  /// Transfers that match have the same key at one of the first key_count_ indexes.
+  Keys compute_keys(const Fingerprint& fingerprint) const;
+
+  std::vector<Transfer> rows_;
+  MatchRule rule_;
+  size_t key_count_;
+  /// For each key, a linked list of entries. An entry is row index * key_count_ + key index.
+  boost::unordered_flat_map<uint64_t, uint32_t> first_entries_;
+  std::vector<uint32_t> next_entries_;
+  std::vector<bool> is_matched_;
+  std::vector<Match> matches_;
+};
+
+}  // namespace proofledger
