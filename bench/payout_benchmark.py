@@ -14,23 +14,23 @@ from pathlib import Path
 from program import PROGRAM, run_command, run_temporary_cluster
 from sample_host import JsonObject
 
-FILE_INDEXES = itertools.count()
+# In minor units, above the amounts of a `bench` run of a million transfers.
+FILE_AMOUNTS = itertools.count(11)
 
 
 def write_payout_file(path: Path, row_count: int, wallet_count: int) -> None:
-    """Each file has its own amounts and references, so that the check for repeats runs and accepts it."""
-    file_index = next(FILE_INDEXES)
+    """Each file has its own amount and references, so that the check for repeats runs and accepts it."""
+    amount = next(FILE_AMOUNTS)
     with path.open("w") as file:
         file.write("recipient,amount,reference\n")
         for index in range(row_count):
-            amount = 5 * file_index + random.randint(1, 5)
-            file.write(f"{random.randrange(wallet_count)},{amount / 100:.2f},INV-{file_index}-{index}\n")
+            file.write(f"{random.randrange(wallet_count)},{amount / 100:.2f},INV-{amount}-{index}\n")
 
 
-def measure_payout(cluster: Path, sender: int, row_count: int, *arguments: str) -> JsonObject:
+def measure_payout(cluster: Path, row_count: int, *arguments: str) -> JsonObject:
     """Times the whole process, from reading the file to writing the results."""
     command = [str(PROGRAM), "payout", str(cluster.parent / "payout.csv"), "--cluster", str(cluster), "--from",
-               str(sender), "--results", str(cluster.parent / "results.csv"), "--json", *arguments]
+               "1", "--results", str(cluster.parent / "results.csv"), "--json", *arguments]
     start_time = time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         assert process.stdout is not None
@@ -48,15 +48,14 @@ def measure_cluster(cluster: Path, options: argparse.Namespace) -> JsonObject:
     report: JsonObject = {"small": [], "large": [], "bench_finalized_per_second": []}
     for index in range(options.repeats):
         write_payout_file(cluster.parent / "payout.csv", options.small_rows, options.wallets)
-        report["small"].append(measure_payout(cluster, 1, options.small_rows))
+        report["small"].append(measure_payout(cluster, options.small_rows))
         load = run_command("bench", "--cluster", cluster, "--rate", options.rate, "--seconds",
                            max(1, round(options.large_rows / options.rate)))
         report["bench_finalized_per_second"].append(round(load["finalized_per_second"]))
         write_payout_file(cluster.parent / "payout.csv", options.large_rows, options.wallets)
-        report["large"].append(measure_payout(cluster, 2 + index, options.large_rows))
-    last_sender = 1 + options.repeats
-    report["large_already_paid"] = measure_payout(cluster, last_sender, options.large_rows)
-    report["large_already_paid_dry_run"] = measure_payout(cluster, last_sender, options.large_rows, "--dry-run")
+        report["large"].append(measure_payout(cluster, options.large_rows))
+    report["large_already_paid"] = measure_payout(cluster, options.large_rows)
+    report["large_already_paid_dry_run"] = measure_payout(cluster, options.large_rows, "--dry-run")
     report["rate_ratios"] = [round(payout["rows_per_second"] / rate, 2)
                              for payout, rate in zip(report["large"], report["bench_finalized_per_second"])]
     return report

@@ -142,7 +142,7 @@ class PayoutTest(PayoutTestCase):
         rows = [(1, 100, ""), (2, 200, ""), (3, 300, "")]
         self.run_payout(self.write_rows(rows[:2]))
         edited = self.write_rows(rows[::2])
-        self.assert_error(self.run_payout(edited, 1, amend=True), "payout_row_changed", "line 3", "2.00 to wallet 2")
+        self.assert_error(self.run_payout(edited, 1, amend=True), "payout_row_changed", "2.00 to wallet 2")
         self.run_payout(edited, amend=True, allow_repeats=True)
         self.assert_paid_exactly(rows)
 

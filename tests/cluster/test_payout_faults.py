@@ -154,7 +154,7 @@ class PayoutFaultTest(PayoutTestCase):
         self.assert_error(self.run_payout(file, 1), "payout_similar", "line 2")
         self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 2)
         self.run_payout(self.write_rows(rows[1:2], "part"))
-        self.assert_error(self.run_payout(file, 1, retry_failed=True), "payout_similar", "line 2", "line 3")
+        self.assert_error(self.run_payout(file, 1, retry_failed=True), "payout_similar", "2 possibly repeated rows")
         self.run_payout(file, retry_failed=True, skip_paid=True)
         self.assert_paid_exactly(rows)
 

@@ -56,8 +56,9 @@ class Sequence:
     def edit_row(self, row):
         """Each debt has one field that edits change."""
         recipient, amount, reference = row
-        return [(self.random.randint(1, RECIPIENT_COUNT), amount, reference), (recipient, amount + 1, reference),
-                (recipient, amount, reference.lstrip("0") if reference.startswith("0") else "")][get_debt_id(amount) % 3]
+        versions = [(self.random.randint(1, RECIPIENT_COUNT), amount, reference), (recipient, amount + 1, reference),
+                    (recipient, amount, reference.lstrip("0") if reference.startswith("0") else "")]
+        return versions[get_debt_id(amount) % 3]
 
     def edit_file(self, file):
         rows = list(file.rows)
@@ -75,7 +76,7 @@ class Sequence:
     def start_run(self, file, options):
         self.trace.append(f"payout {file} {options}")
         self.last_row_nonce += 3 * len(file.rows)
-        header = self.random.choice([["recipient", "amount", "reference"], ["Payee", "Amount (USD)", "paymentReference"]])
+        header = self.random.choice([["recipient", "amount", "reference"], ["Payee", "Amount (USD)", "paymentRef"]])
         path = write_csv(self.test.get_path(f"model-{self.sender}.csv"), header + ["period"],
                          [(recipient, format_amount(amount), reference, file.period)
                           for recipient, amount, reference in file.rows])
@@ -85,7 +86,8 @@ class Sequence:
         """Returns how often each debt was paid, up to a transfer that follows all finished commands."""
         height = self.test.cluster.transfer(self.sender, 0, "0.01")["height"]
         entries = self.test.cluster.run_command("wallet", "statement", wallet=self.sender, to=height)["entries"]
-        self.paid_counts = collections.Counter(int(entry["debit"].split(".")[0]) for entry in entries if "debit" in entry)
+        debits = [int(entry["debit"].replace(".", "")) for entry in entries if "debit" in entry]
+        self.paid_counts = collections.Counter(map(get_debt_id, debits))
         del self.paid_counts[0]
         self.check(self.paid_counts <= self.due_counts, f"paid too often: {self.paid_counts - self.due_counts}")
         return self.paid_counts
