@@ -19,6 +19,7 @@ class Mutation(NamedTuple):
 
 
 SEEDS = Test("proofledger-simulate", "1..24")
+ADVERSARY = Test("simulation_tests", "ReactiveAdversaryTest.LeakedProvingKeyAndAllProducersCauseNoFork")
 
 
 def make_scenario(name):
@@ -79,7 +80,7 @@ MUTATIONS = [
                   [make_scenario("ByzantineTest.WithholdingLeaderGetsNoVoteAndIsReplaced")]),
     disable_check("lock", RULES, "check_base_reaches_lock(join)",
                   [make_rule_test("JoinBaseReachesTheLockAndPrecedesTheView"),
-                   make_scenario("IncidentTest.LaggingLeaderCannotStartBelowTheValidatorsLocks"), SEEDS]),
+                   make_scenario("IncidentTest.LaggingLeaderCannotStartBelowTheValidatorsLocks"), ADVERSARY, SEEDS]),
     Mutation("vote-fsync", "src/consensus/voting_record.cpp", "slot_size, bytes);\n  file_->sync();",
              "slot_size, bytes);",
              [make_scenario("IncidentTest.PowerLossOfEveryValidatorDirectlyAfterItsVoteKeepsTheVote"), SEEDS]),

@@ -69,9 +69,9 @@ struct ProverTime {
   double get_total_seconds() const { return segment_seconds + merge_seconds; }
 };
 
-TestChainOptions make_chain_options(uint32_t scale) {
-  ProofProfile profile = find_proof_profile("reference").value();
-  profile.transfer_cpu_us *= scale;
+TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
+  ProofProfile profile = find_proof_profile(options.profile_name).value();
+  profile.transfer_cpu_us *= options.scale;
   return {.producer_count = producer_count, .prover_count = prover_count, .proof_profile = profile};
 }
 
@@ -82,8 +82,10 @@ NodeSettings make_node_settings(const ProvingBenchmarkOptions& options) {
   return settings;
 }
 
-DurationRange get_latency(NodeId first, NodeId second) {
-  if (first.role == NodeRole::validator || second.role == NodeRole::validator) return {30ms, 50ms};
+DurationRange get_latency(NodeId first, NodeId second, Duration validator_latency) {
+  if (first.role == NodeRole::validator || second.role == NodeRole::validator) {
+    return {validator_latency - 10ms, validator_latency + 10ms};
+  }
   const bool is_local = first.index % failure_domain_count == second.index % failure_domain_count;
   return is_local ? DurationRange{100us, 300us} : DurationRange{10ms, 10500us};
 }
@@ -93,7 +95,7 @@ class ProvingBenchmark {
   explicit ProvingBenchmark(const ProvingBenchmarkOptions& options)
       : options_(options),
         accounts_(make_test_accounts(producer_count * accounts_per_client)),
-        chain_(make_test_chain_options(accounts_, make_chain_options(options.scale))),
+        chain_(make_test_chain_options(accounts_, make_chain_options(options))),
         deployment_{chain_.get_context(), accounts_, make_node_settings(options)},
         simulator_(options.seed),
         leader_index_(deployment_.chain.get_leader(1)) {
@@ -109,8 +111,8 @@ class ProvingBenchmark {
     }
     for (const SimulatedHost* first : simulator_.get_hosts()) {
       for (const SimulatedHost* second : simulator_.get_hosts()) {
-        simulator_.get_network().set_link_settings(*first, *second,
-                                                   {.latency = get_latency(first->get_id(), second->get_id())});
+        simulator_.get_network().set_link_settings(
+            *first, *second, {.latency = get_latency(first->get_id(), second->get_id(), options.validator_latency)});
       }
     }
   }
@@ -134,10 +136,13 @@ class ProvingBenchmark {
     run_until("all transfers are final",
               [&] { return samples_.back().finalized_count == samples_.back().ordered_count; });
 
-    const std::vector<double> latencies = compute_sorted_latencies(first_index, last_index);
+    const std::vector<double> latencies = compute_sorted_latencies(first_index, last_index, &Sample::proven_count);
     PROOFLEDGER_CHECK(!latencies.empty(), "no transfer was ordered in {} ms", options_.duration / 1ms);
     report.latency_p50_ms = latencies[latencies.size() / 2];
     report.latency_p99_ms = latencies[latencies.size() * 99 / 100];
+    const std::vector<double> finality = compute_sorted_latencies(first_index, last_index, &Sample::finalized_count);
+    report.finality_p50_ms = finality[finality.size() / 2];
+    report.finality_p99_ms = finality[finality.size() * 99 / 100];
     const ProverTime total = sum_prover_time(0, 1);
     report.merge_overhead_percent = 100 * total.merge_seconds / total.segment_seconds;
     report.repeated_core_seconds =
@@ -203,16 +208,18 @@ class ProvingBenchmark {
             .leader_utilization_percent = 100 * leader_seconds * producer_count / thread_seconds};
   }
 
-  /// Returns milliseconds, for each transaction that was ordered between the two samples.
-  std::vector<double> compute_sorted_latencies(size_t first_index, size_t last_index) const {
+  /// Returns the milliseconds until `end_count` includes it, for each transaction that was ordered between the two
+  /// samples.
+  std::vector<double> compute_sorted_latencies(size_t first_index, size_t last_index,
+                                               uint64_t Sample::* end_count) const {
     std::vector<double> latencies;
     size_t ordered_index = first_index;
-    size_t proven_index = first_index;
+    size_t end_index = first_index;
     const uint64_t last_count = std::min(samples_[last_index].ordered_count, samples_.back().proven_count);
     for (uint64_t count = samples_[first_index].ordered_count + 1; count <= last_count; ++count) {
       while (samples_[ordered_index].ordered_count < count) ++ordered_index;
-      while (samples_[proven_index].proven_count < count) ++proven_index;
-      latencies.push_back(static_cast<double>((proven_index - ordered_index) * (sample_interval / 1ms)));
+      while (samples_[end_index].*end_count < count) ++end_index;
+      latencies.push_back(static_cast<double>((end_index - ordered_index) * (sample_interval / 1ms)));
     }
     std::ranges::sort(latencies);
     return latencies;

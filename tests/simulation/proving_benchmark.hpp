@@ -1,9 +1,10 @@
 #pragma once
 
 // Measures the proving pipeline of the reference deployment in virtual time: 16 producers in four failure domains
-// 20 ms apart, 32 provers of 8 threads, and the proof profile `reference`.
+// 20 ms apart, 32 provers of 8 threads, and four validators.
 
 #include <cstdint>
+#include <string>
 
 #include "producer/settings.hpp"
 
@@ -21,6 +22,9 @@ struct ProvingBenchmarkOptions {
   Duration duration = 2s;
   /// A slow prover is slow from the start. Other faults begin after a quarter of `duration`.
   ProvingFault fault = ProvingFault::none;
+  std::string profile_name = "reference";
+  /// Mean one-way latency of a validator's links. 100 ms gives about the vote round of 4,000 home validators.
+  Duration validator_latency = 40ms;
   ProducerSettings producer;
 };
 
@@ -38,6 +42,9 @@ struct ProvingBenchmarkReport {
   double repeated_core_seconds = 0;
   /// Utilization of the provers whose home is the first leader.
   double leader_utilization_percent = 0;
+  /// From ordering to finality, over the same transfers as latency_p50_ms.
+  double finality_p50_ms = 0;
+  double finality_p99_ms = 0;
 };
 
 /// Throws CheckFailure unless every ordered transfer becomes final.

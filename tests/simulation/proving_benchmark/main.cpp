@@ -23,6 +23,7 @@ int run_program(int argc, const char* const* argv) {
   std::string fault_name = "none";
   int64_t duration_ms = options.duration / 1ms;
   int64_t block_interval_ms = producer.block_interval / 1ms;
+  int64_t validator_latency_ms = options.validator_latency / 1ms;
   bool has_header = false;
   CLI::App app("Measures the proving pipeline of the reference deployment in virtual time.");
   app.option_defaults()->always_capture_default();
@@ -36,6 +37,10 @@ int run_program(int argc, const char* const* argv) {
   app.add_option("--block-interval-ms", block_interval_ms, "Interval between blocks")->check(CLI::Range(1, 1000));
   app.add_option("--unproven-transfers-max", producer.unproven_transfers_max, "Limit of the tail");
   app.add_option("--fault", fault_name, "Fault to inject")->check(CLI::IsMember(faults));
+  app.add_option("--profile", options.profile_name, "Proof profile")
+      ->check(CLI::IsMember({"dev", "reference", "stark"}));
+  app.add_option("--validator-latency-ms", validator_latency_ms, "One-way latency of validators")
+      ->check(CLI::Range(10, 1000));
   app.add_flag("--header", has_header, "Print the column names first");
   try {
     app.parse(argc, argv);
@@ -44,18 +49,20 @@ int run_program(int argc, const char* const* argv) {
   }
   options.fault = faults.at(fault_name);
   options.duration = 1ms * duration_ms;
+  options.validator_latency = 1ms * validator_latency_ms;
   producer.block_interval = 1ms * block_interval_ms;
   const ProvingBenchmarkReport report = run_proving_benchmark(options);
   if (has_header) {
     fmt::print(
         "seed,scale,rate,duration_ms,fault,block_interval_ms,segment_size,merge_arity,p50_ms,p99_ms,"
-        "merge_overhead_percent,utilization_percent,goodput,repeated_core_seconds,leader_utilization_percent\n");
+        "merge_overhead_percent,utilization_percent,goodput,repeated_core_seconds,leader_utilization_percent,"
+        "finality_p50_ms,finality_p99_ms\n");
   }
-  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f}\n", options.seed, options.scale,
+  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{}\n", options.seed, options.scale,
              options.transfers_per_second, duration_ms, fault_name, block_interval_ms, producer.segment_size,
              producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms, report.merge_overhead_percent,
              report.utilization_percent, report.goodput, report.repeated_core_seconds,
-             report.leader_utilization_percent);
+             report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms);
   return 0;
 }
 
