@@ -58,6 +58,14 @@ function changeFinalAccount(id: number, fields: object): Corruption {
   return corruptBlock(3, ({ accounts }) => Object.assign(getElement(accounts, id), fields));
 }
 
+function changeProvenAccount(fields: object): Corruption {
+  return corruptEvents((history) => {
+    const report = history.getBlock(3).createAccountReport(1);
+    Object.assign(report.account_proof.proof.account, fields);
+    history.addExchange("producer-0", 3500, { type: "account", account_id: 1 }, 200, report);
+  });
+}
+
 function addResponse(node: string, request: Exchange["request"], status: number, body: unknown): Corruption {
   return corruptEvents((history) => history.addExchange(node, 3500, request, status, body));
 }
@@ -163,15 +171,18 @@ const CORRUPTIONS: Omit<CorruptionTable, FullHistoryCheck> = {
         history.addSubmission("producer-0", 3500, payment, 409, { receipt: history.getBlock(2).createReceipt(0) });
       }),
     ],
+    ["a changed salt", /account path/, changeProvenAccount({ salt: "1" })],
     [
-      "a changed balance",
-      /account path/,
-      corruptEvents((history) => {
-        const report = history.getBlock(3).createAccountReport(1);
-        report.account_proof.proof.account.balance = "31";
-        history.addExchange("producer-0", 3500, { type: "account", account_id: 1 }, 200, report);
-      }),
+      "omitted nonces without a tree",
+      /omitted_nonces/,
+      changeProvenAccount({ omitted_nonces: [{ first: "9", last: "9" }] }),
     ],
+    [
+      "used nonces that the tree does not show",
+      /differ from nonce_tree/,
+      changeProvenAccount({ nonce_tree: `010000000009${"00".repeat(8)}` }),
+    ],
+    ["a changed balance", /account path/, changeProvenAccount({ balance: "31" })],
   ],
   "single-outcome": [
     ["a payment that executes twice", /at 3\.0 .* at 2\.0/, executeInLastBlock(payment)],

@@ -1,5 +1,7 @@
 // Replays the receipts in a model of the recorders' wallets, written from the rules of docs/ledger.md.
 import type { Account, Hex, Outcome } from "../format/api.js";
+import { listOmittedNonces, listUsedNonces } from "../format/chain.js";
+import { type NonceInterval, subtractIntervals } from "../format/nonce-tree.js";
 import { listNonces } from "../format/transaction.js";
 import { groupBy } from "../support/collections.js";
 import type { Observations, ObservedOutcome } from "./observations.js";
@@ -11,10 +13,10 @@ interface ModelWallet {
   key: Hex;
   balance: bigint;
   /** Inclusive ranges: ascending, and neither overlapping nor adjacent. */
-  usedRanges: [bigint, bigint][];
+  usedRanges: NonceInterval[];
 }
 
-function addNonce(ranges: [bigint, bigint][], nonce: bigint): [bigint, bigint][] {
+function addNonce(ranges: NonceInterval[], nonce: bigint): NonceInterval[] {
   const first = ranges.find((range) => range[1] + 1n === nonce)?.[0] ?? nonce;
   const last = ranges.find((range) => range[0] - 1n === nonce)?.[1] ?? nonce;
   return [...ranges.filter((range) => range[1] < first), [first, last], ...ranges.filter((range) => range[0] > last)];
@@ -24,10 +26,8 @@ function describeWallet({ key, balance, usedRanges }: ModelWallet): string {
   return `balance ${balance}, used nonces [${usedRanges.map((range) => range.join("-")).join(" ")}], key ${key}`;
 }
 
-function convertAccount({ key, balance, next_nonce, used_nonces }: Account): ModelWallet {
-  const usedRanges = used_nonces.map(({ first, last }): [bigint, bigint] => [BigInt(first), BigInt(last)]);
-  if (BigInt(next_nonce) > 0n) usedRanges.unshift([0n, BigInt(next_nonce) - 1n]);
-  return { key, balance: BigInt(balance), usedRanges };
+function convertAccount(account: Account): ModelWallet {
+  return { key: account.key, balance: BigInt(account.balance), usedRanges: listUsedNonces(account) };
 }
 
 /** Applies a transaction and returns its expected outcome. The registrar is not modeled, so its outcomes are trusted. */
@@ -81,7 +81,11 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
     }
     const wallet = wallets.get(step.id);
     if (!wallet) continue;
-    const [actual, expected] = [describeWallet(convertAccount(step.account)), describeWallet(wallet)];
+    const usedRanges = subtractIntervals(wallet.usedRanges, listOmittedNonces(step.account));
+    const [actual, expected] = [
+      describeWallet(convertAccount(step.account)),
+      describeWallet({ ...wallet, usedRanges }),
+    ];
     verdict.expect(
       actual === expected,
       () => `${describeExchange(step.exchange)} proved at height ${step.height}: ${actual}; expected ${expected}`,
@@ -90,6 +94,7 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
   const counts = [...groupBy(outcomes, (outcome) => outcome.record.outcome)].map(
     ([name, all]) => `${all.length} ${name}`,
   );
+  counts.push(`${proofs.filter(({ id, account }) => wallets.has(id) && account.nonce_tree).length} nonce trees`);
   verdict.note = counts.join(", ") + (completeHeight < Infinity ? `; replayed only to height ${completeHeight}` : "");
 }
 

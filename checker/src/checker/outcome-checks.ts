@@ -1,6 +1,6 @@
 // Checks of what clients were told about their transactions.
 import type { Hex, TransactionResponse } from "../format/api.js";
-import { isNonceUsed } from "../format/chain.js";
+import { isNonceUnused } from "../format/chain.js";
 import { listNonces } from "../format/transaction.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
@@ -160,7 +160,7 @@ export function listUnresolvedTransactions(observations: Observations): SignedTr
     const isProvenExpired = () =>
       proofsByAccount
         .get(sender)
-        ?.some(({ height, account }) => height >= Number(expiry_height) && !isNonceUsed(account, BigInt(nonce)));
+        ?.some(({ height, account }) => height >= Number(expiry_height) && isNonceUnused(account, BigInt(nonce)));
     return !findDefect(signed) && !hasReceipt && !isProvenExpired();
   });
 }

@@ -9,6 +9,7 @@ export type Operation =
   | { kind: "open_account"; owner_key: Hex; currency: string }
   | { kind: "cancel_nonces"; last_nonce: Uint64 }
   | { kind: "rotate_key"; new_key: Hex }
+  | { kind: "salt_accounts"; first_account: number; last_account: number }
   | { kind: "change_membership"; change: MembershipChange };
 
 export interface Transaction {
@@ -96,13 +97,21 @@ export interface Receipt {
   proof: OutcomeProof;
 }
 
+export interface NonceRange {
+  first: Uint64;
+  last: Uint64;
+}
+
 export interface Account {
   key: Hex;
   balance: Uint64;
   currency: string;
   is_registrar: boolean;
   next_nonce: Uint64;
-  used_nonces: { first: Uint64; last: Uint64 }[];
+  used_nonces: NonceRange[];
+  omitted_nonces?: NonceRange[];
+  salt?: Uint64;
+  nonce_tree?: Hex;
 }
 
 export interface AccountReport {

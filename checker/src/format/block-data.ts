@@ -17,7 +17,7 @@ export interface BlockSummary {
 const DESCRIPTOR_SIZE = 116;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
-const OPERATION_SIZES = [28, 35, 32, 8];
+const OPERATION_SIZES = [28, 35, 32, 8, undefined, 8];
 /** Of a validator, a producer and a prover, without the address. */
 const MEMBER_SIZES = [184, 37, 36];
 const POLICY_SIZE = 12;

@@ -1,6 +1,6 @@
 // The hashes of the genesis, headers, votes, outcome records and accounts.
 import { readFileSync } from "node:fs";
-import type { Account, BlockReference, Genesis, Header, Hex, OutcomeRecord, Rank, Vote } from "./api.js";
+import type { Account, BlockReference, Genesis, Header, Hex, NonceRange, OutcomeRecord, Rank, Vote } from "./api.js";
 import { OUTCOMES } from "./api.js";
 import {
   encodeList,
@@ -13,6 +13,7 @@ import {
   ZERO_HASH,
 } from "./encoding.js";
 import { encodeMembership, hashMembership } from "./membership.js";
+import { decodeNonceTree, joinIntervals, type NonceInterval } from "./nonce-tree.js";
 
 export interface Chain {
   genesis: Genesis;
@@ -97,25 +98,46 @@ export function hashOutcomeRecord(record: OutcomeRecord): Hex {
   return hashParts("outcome", parts, 64);
 }
 
+function parseRanges(ranges: NonceRange[]): NonceInterval[] {
+  return ranges.map(({ first, last }) => [BigInt(first), BigInt(last)]);
+}
+
+export function listUsedNonces({ next_nonce, used_nonces }: Account): NonceInterval[] {
+  const prefix: NonceInterval[] = BigInt(next_nonce) > 0n ? [[0n, BigInt(next_nonce) - 1n]] : [];
+  return [...prefix, ...parseRanges(used_nonces)];
+}
+
+export function listOmittedNonces({ omitted_nonces = [] }: Account): NonceInterval[] {
+  return joinIntervals(parseRanges(omitted_nonces));
+}
+
+/** Throws if the account's lists of nonces differ from what its hash binds. */
 export function hashAccount(account: Account): Hex {
-  return hashParts("account", [
+  const tree = account.nonce_tree ? decodeNonceTree(account.nonce_tree) : undefined;
+  if (String(listOmittedNonces(account)) !== String(tree?.omitted ?? []))
+    throw new Error("omitted_nonces differs from nonce_tree");
+  if (tree && String(listUsedNonces(account)) !== String(tree.used))
+    throw new Error("the used nonces differ from nonce_tree");
+  const fields = [
     parseHex(account.key),
     encodeUint64(account.balance),
-    encodeUint64(account.next_nonce),
+    encodeUint64(tree ? 0 : account.next_nonce),
     Buffer.from(account.currency),
     encodeUint8(account.is_registrar),
-    Buffer.alloc(12),
-    ...account.used_nonces.flatMap(({ first, last }) => [encodeUint64(first), encodeUint64(last)]),
-  ]);
+    Buffer.alloc(4),
+    encodeUint64(account.salt ?? 0),
+  ];
+  return tree
+    ? hashParts("nonce tree account", [...fields, parseHex(tree.rootHash)])
+    : hashParts("account", [...fields, ...parseRanges(account.used_nonces).flat().map(encodeUint64)]);
 }
 
 export function hashStateRoot(accountCount: number, treeRoot: Hex): Hex {
   return hashParts("state root", [encodeUint32(accountCount), parseHex(treeRoot)]);
 }
 
-export function isNonceUsed(account: Account, nonce: bigint): boolean {
-  return (
-    nonce < BigInt(account.next_nonce) ||
-    account.used_nonces.some(({ first, last }) => BigInt(first) <= nonce && nonce <= BigInt(last))
+export function isNonceUnused(account: Account, nonce: bigint): boolean {
+  return [...listUsedNonces(account), ...listOmittedNonces(account)].every(
+    ([first, last]) => nonce < first || last < nonce,
   );
 }

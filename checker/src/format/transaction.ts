@@ -37,6 +37,8 @@ export function encodeOperation(operation: Operation): Buffer[] {
       return [encodeUint8(2), parseHex(operation.new_key)];
     case "change_membership":
       return [encodeUint8(CHANGE_KIND), encodeChange(operation.change)];
+    case "salt_accounts":
+      return [encodeUint8(5), encodeUint32(operation.first_account), encodeUint32(operation.last_account)];
     case "cancel_nonces":
       return [encodeUint8(3), encodeUint64(operation.last_nonce)];
   }

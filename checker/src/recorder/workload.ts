@@ -11,6 +11,7 @@ import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Wallet } from "./wallets.js
 const SCENARIO_COUNT_MAX = 300;
 const ATTEMPT_COUNT_MAX = 12;
 const HOT_NONCE_WINDOW = 32;
+const NONCE_GAP_SIZE_MAX = 100;
 const UNKNOWN_RECIPIENT = 4_000_000_000;
 
 /** Starts random client scenarios at a fixed rate. */
@@ -18,6 +19,7 @@ export class Workload {
   private readonly hotWallet: Wallet;
   private readonly otherWallets: Wallet[];
   private hotNonces: number[] = [];
+  private hotWindowCount = 0;
 
   constructor(
     private readonly client: RecordingClient,
@@ -101,7 +103,12 @@ export class Workload {
 
   private signHotTransfer(): Transaction {
     if (this.hotNonces.length === 0) {
-      const nonces = createRange(HOT_NONCE_WINDOW).map(() => this.hotWallet.nextNonce++);
+      // Every second window leaves gaps, so that the wallet gets a nonce tree.
+      const gapSizeMax = this.hotWindowCount++ % 2 === 0 ? 0 : NONCE_GAP_SIZE_MAX;
+      const nonces = createRange(HOT_NONCE_WINDOW).map(() => {
+        this.hotWallet.nextNonce += this.random.drawInteger(0, gapSizeMax);
+        return this.hotWallet.nextNonce++;
+      });
       this.hotNonces = this.random.drawSample(nonces, HOT_NONCE_WINDOW);
     }
     return this.signTransfer(this.hotWallet, this.hotNonces.pop());
