@@ -34,6 +34,9 @@ chain's origin plus its outages, so it never decreases among right clocks. The s
 blocks is trusted. It includes the genesis if the first block does not precede it, and then the newest block if it can. Other periods
 keep their intervals, and move to the end of the previous one. A chain without a fall keeps the dates that it had.
 
+Version 0.1.0 wrote a chain with five payments 2.7 s apart, under a leader clock that was right, a year ahead, right, six days
+behind and right. It dated the last four a year late. After the upgrade, all five were within 2.1 s of their true time.
+
 Three cases stay wrong. A wrong clock that happens to fit into an adjacent outage is not seen. A chain whose very first leader
 was behind looks like one with a wrong genesis. And while most holders' clocks are wrong, dates follow them until they are corrected.
 

@@ -30,6 +30,10 @@ and this half then shows those blocks as pending. A holder that lies about a low
 custom custody policy can keep a chain alive on under half of the holders, so holders that satisfy the policy and have all
 been overtaken since they answered confirm too.
 
+On loopback, at a load average near 70, the median of 300 sequential `GET /v1/accounts/ID` rose from 0.8 and 3.0 ms to between
+4.1 and 4.6 ms. That request makes two queries, and probes are at least 2 ms apart. Valid submissions wait for no probe.
+`transfer` reported an unknown wallet in 0.03 to 0.16 s, and a wrong key in 0.07 s.
+
 ## Permanence
 
 A refusal is evaluated on the executed state, as before. If the final state does not show the same reason, the answer is
