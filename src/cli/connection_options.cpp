@@ -10,15 +10,25 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command.add_option("--cluster", options.cluster_directory, "Cluster directory: supplies the defaults of all files")
       ->type_name("DIR");
   command.add_option("--genesis", options.genesis_file, "Genesis of the chain")->type_name("FILE");
+  add_endpoints_option(command, options);
+  command.add_option("--token-file", options.token_file, "API token (default: client.token in the cluster directory)")
+      ->type_name("FILE");
+  add_checkpoint_option(command, options);
+}
+
+void add_genesis_options(CLI::App& command, ConnectionOptions& options) {
+  command.add_option("--genesis", options.genesis_file, "Genesis of the chain")->type_name("FILE");
+  command.add_option("--cluster", options.cluster_directory, "Cluster directory that has the genesis")
+      ->type_name("DIR");
+}
+
+void add_endpoints_option(CLI::App& command, ConnectionOptions& options) {
   command
       .add_option("--endpoints", options.producer_addresses,
                   "Comma-separated address of every producer, by index (default: the addresses in the genesis)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("HOST:PORT");
-  command.add_option("--token-file", options.token_file, "API token (default: client.token in the cluster directory)")
-      ->type_name("FILE");
-  add_checkpoint_option(command, options);
 }
 
 void add_checkpoint_option(CLI::App& command, ConnectionOptions& options) {

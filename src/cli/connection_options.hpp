@@ -29,6 +29,9 @@ struct ConnectionOptions {
 
 /// Adds --cluster, --genesis, --endpoints, --token-file and --checkpoint. `options` must outlive the parse.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
+/// Adds --cluster and --genesis, for commands that work offline.
+void add_genesis_options(CLI::App& command, ConnectionOptions& options);
+void add_endpoints_option(CLI::App& command, ConnectionOptions& options);
 void add_checkpoint_option(CLI::App& command, ConnectionOptions& options);
 /// Adds --wallet-seed-file, for commands that sign.
 void add_wallet_seed_option(CLI::App& command, ConnectionOptions& options);

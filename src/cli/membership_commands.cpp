@@ -82,24 +82,15 @@ CommandOutput describe_epoch(const ChainContext& chain) {
 CommandOutput describe_draft(const ChangeDraft& draft) {
   const Membership& membership = draft.chain->membership;
   const ChangeReview review = review_change(draft);
-  std::vector<std::string> signers;
-  signers.reserve(draft.file.change.signatures.size());
-  for (const GovernanceSignature& signature : draft.file.change.signatures) {
-    signers.push_back(format_hex(membership.governance_keys[signature.key_index]));
-  }
   CommandOutput output{.json = {{"chain_id", format_hex(draft.file.chain_id)},
                                 {"epoch", membership.epoch},
                                 {"digest", format_hex(draft.compute_digest())}}};
   output.text = format_members(output.json) + "This change ends the epoch.\n";
   for (const std::string& effect : review.effects) output.text += fmt::format("- {}\n", effect);
   append_warnings(output, review.warnings);
-  output.text +=
-      fmt::format("It has {} of the {} required signatures.\n", signers.size(), membership.governance_threshold);
-  for (const std::string& signer : signers) output.text += fmt::format("  {}\n", signer);
   output.json["effects"] = boost::json::value_from(review.effects);
   output.json["changed_stake_percent"] = review.changed_stake_percent;
-  output.json["signers"] = boost::json::value_from(signers);
-  output.json["governance_threshold"] = membership.governance_threshold;
+  append_signers(output, membership, draft.file.change.signatures);
   return output;
 }
 
@@ -188,12 +179,6 @@ Result<CommandOutput> run_submit(const MembershipOptions& options) {
     if (!status) return make_failure(std::move(summary), status.error());
   }
   return CommandOutput{.json = std::move(summary)};
-}
-
-void add_genesis_options(CLI::App& command, ConnectionOptions& connection) {
-  command.add_option("--genesis", connection.genesis_file, "Genesis of the chain")->type_name("FILE");
-  command.add_option("--cluster", connection.cluster_directory, "Cluster directory that has the genesis")
-      ->type_name("DIR");
 }
 
 void add_draft_options(CLI::App& command, MembershipOptions& options) {

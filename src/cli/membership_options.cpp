@@ -1,5 +1,6 @@
 #include "cli/membership_options.hpp"
 
+#include "base/hex.hpp"
 #include "cli/integer_option.hpp"
 
 namespace proofledger {
@@ -50,6 +51,20 @@ void append_warnings(CommandOutput& output, const std::vector<ReviewWarning>& wa
     list.push_back({{"code", code}, {"message", message}});
     output.text += fmt::format("Warning: {}\n", message);
   }
+}
+
+void append_signers(CommandOutput& output, const Membership& membership,
+                    std::span<const GovernanceSignature> signatures) {
+  output.text +=
+      fmt::format("It has {} of the {} required signatures.\n", signatures.size(), membership.governance_threshold);
+  boost::json::array signers;
+  for (const GovernanceSignature& signature : signatures) {
+    const std::string signer = format_hex(membership.governance_keys[signature.key_index]);
+    output.text += fmt::format("  {}\n", signer);
+    signers.emplace_back(signer);
+  }
+  output.json["signers"] = std::move(signers);
+  output.json["governance_threshold"] = membership.governance_threshold;
 }
 
 }  // namespace proofledger

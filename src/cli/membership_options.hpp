@@ -24,5 +24,8 @@ void add_failure_domain_option(CLI::App& command, std::optional<uint32_t>& failu
 
 /// Adds `warnings` to the JSON and the text of `output`.
 void append_warnings(CommandOutput& output, const std::vector<ReviewWarning>& warnings);
+/// Adds the keys that made `signatures`, and the threshold of `membership`.
+void append_signers(CommandOutput& output, const Membership& membership,
+                    std::span<const GovernanceSignature> signatures);
 
 }  // namespace proofledger

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/parallel.hpp"
+#include "chain/membership.hpp"
 #include "deployment/node_files.hpp"
 #include "deployment/node_state.hpp"
 #include "deployment/startup_monitor.hpp"
@@ -115,6 +116,25 @@ bool has_answered(const NodeObservation& observation) {
   return !observation.status.empty();
 }
 
+/// Fails if so many validators lack a voting record that waiting for a final block is futile.
+Status check_voting_records(std::span<const NodeObservation> observations) {
+  const uint64_t epoch = find_maximum(observations, "epoch");
+  uint64_t total_stake = 0;
+  uint64_t lost_stake = 0;
+  for (const NodeObservation& observation : observations) {
+    if (observation.find_number("epoch") != epoch) continue;
+    total_stake = std::max(total_stake, observation.find_number("stake_total").value_or(0));
+    if (observation.find_number("has_voting_record") == 0) {
+      lost_stake += observation.find_number("validator_stake").value_or(0);
+    }
+  }
+  if (total_stake == 0 || is_stake_quorum(total_stake - lost_stake, total_stake)) return {};
+  return make_error("voting_records_lost",
+                    "validators with stake {} of {} have no voting record, because their data directories were erased, "
+                    "restored or copied; run \"proofledger cluster recover\"",
+                    lost_stake, total_stake);
+}
+
 Status wait_for_host(const Cluster& cluster, std::span<const NodePlan> host_nodes, std::span<const StartedNode> started,
                      const LaunchOptions& options, const ProgressReporter& report_progress) {
   const Duration timeout = options.timeout > 0s ? options.timeout : get_default_timeout(cluster);
@@ -125,6 +145,8 @@ Status wait_for_host(const Cluster& cluster, std::span<const NodePlan> host_node
   if (!options.waits_for_finality) return {};
 
   const auto observations = observe_nodes(cluster, host_nodes, StartupMonitor::status_timeout);
+  // With several hosts, the nodes of this one may not know the current stakes yet.
+  if (cluster.hosts.size() == 1) PROOFLEDGER_RETURN_IF_ERROR(check_voting_records(observations));
   const uint64_t initial_height = find_maximum(observations, "finalized_height");
   // A node that was running before may be paused or faulty, so only the most advanced of those is awaited.
   const auto most_advanced = std::ranges::max_element(observations, {}, [](const NodeObservation& observation) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "chain/membership.hpp"
+#include "diagnosis/voting_record_check.hpp"
 #include "net/http_json.hpp"
 #include "net/printable.hpp"
 #include "runtime/node_id.hpp"
@@ -131,6 +132,7 @@ class Examination {
   }
 
   std::optional<Finding> check_stake(std::span<const MissingValidator> validators) const {
+    if (auto finding = check_voting_records(reports_, get_field("stake_total"))) return finding;
     if (!is_stake_known() || get_online_percent() >= low_stake_percent) return std::nullopt;
     Finding finding{.code = lacks_quorum() ? "no_quorum" : "stake_low"};
     std::vector<std::string> shares;
@@ -139,9 +141,9 @@ class Examination {
       shares.push_back(fmt::format("{} ({:.3g}%)", validator.name, validator.percent));
     }
     finding.message = fmt::format(
-        "{} Validators with {:.1f}% of the stake vote, and finality needs more than two-thirds. Missing: {}. Ask "
-        "their operators to start or reconnect them.",
-        lacks_quorum() ? "There is no quorum." : "The quorum is at risk.", get_online_percent(), format_names(shares));
+        "{} Validators with {:.1f}% of the stake vote, and finality needs more than two-thirds. Missing: {}. {}",
+        lacks_quorum() ? "There is no quorum." : "The quorum is at risk.", get_online_percent(), format_names(shares),
+        lacks_quorum() ? format_quorum_advice(reports_) : "Ask their operators to start or reconnect them.");
     return finding;
   }
 

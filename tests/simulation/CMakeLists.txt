@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation STATIC ${sources})
 target_link_libraries(simulation PUBLIC
-  faults simulator test_support proofledger_producer proofledger_prover proofledger_validator)
+  faults simulator test_support proofledger_governance proofledger_producer proofledger_prover proofledger_validator)
 
 # Object files precede archives on the link line, so these replace the signature schemes of src/crypto.
 add_library(fast_crypto OBJECT fast_crypto/bls.cpp fast_crypto/ed25519.cpp)

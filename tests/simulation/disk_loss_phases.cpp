@@ -1,5 +1,7 @@
 #include "simulation/disk_loss_phases.hpp"
 
+#include "simulation/recovery_operator.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -129,6 +131,57 @@ void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random) {
 
   for (const auto& [id, disk] : old_holder_disks) cluster.get_member(id).restore_disk(newest_holder_disks.at(id));
   start_members(holders);
+  start_members(validators);
+  RecoveryOperator(cluster).recover_if_halted();
+}
+
+void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
+  const ChainContext& chain = cluster.get_plan().get_last_chain();
+  const MemberList holders = shuffle_members(cluster, NodeRole::producer, random);
+  const MemberList validators = shuffle_members(cluster, NodeRole::validator, random);
+  for (ClusterMember* validator : validators) {
+    if (validator->is_byzantine) validator->restart();
+  }
+  cluster.wait_until_ready();
+  cluster.run_for(random.draw_duration({200ms, 2s}));
+
+  const unsigned erased_percent = random.draw_chance(60) ? 0 : 80;
+  uint64_t intact_stake = chain.total_stake;
+  uint64_t online_stake = chain.total_stake;
+  uint64_t witness_stake = 0;
+  for (ClusterMember* validator : validators) {
+    const uint64_t stake = chain.membership.validators[validator->get_id().index].stake;
+    if (chain.is_quorum(intact_stake) || random.draw_chance(erased_percent)) {
+      intact_stake -= stake;
+      validator->restore_disk({});
+      validator->restart();
+    } else if (chain.is_quorum(online_stake - stake) && random.draw_chance(30)) {
+      online_stake -= stake;
+      validator->host.lose_power();
+    } else {
+      witness_stake += stake;
+      if (random.draw_chance(30)) validator->restart();
+    }
+  }
+  // Without witnesses, a recovery relies on the holders' certificates.
+  const bool has_witnesses = !chain.is_quorum(chain.total_stake - witness_stake);
+  if (has_witnesses && random.draw_chance(70)) {
+    for (const ClusterMember* holder : holders) holder->host.lose_power();
+    start_members(holders);
+  }
+
+  RecoveryOperator governance(cluster);
+  DraftRequest request;
+  if (!has_witnesses) request.accepted_warnings = {"witnesses_missing", "nodes_missing"};
+  const RecoveryDraft first = governance.create_draft(request);
+  if (random.draw_chance(50)) validators.front()->restart();
+  const RecoveryDraft second = governance.create_draft(request);
+  if (random.draw_chance(50)) PROOFLEDGER_CHECK(governance.apply_draft(first), "the first recovery was refused");
+  if (random.draw_chance(50)) start_members(validators);
+  cluster.run_for(random.draw_duration({0s, 2s}));
+  PROOFLEDGER_CHECK(governance.apply_draft(second), "the second recovery was refused");
+  const Height height = cluster.get_finalized_height();
+  cluster.wait_until("the chain resumes", [&] { return cluster.get_finalized_height() > height; });
   start_members(validators);
 }
 

@@ -18,4 +18,8 @@ void erase_signers_before_proof(SimulatedCluster& cluster, SeededRandom& random)
 /// may halt. Then the other nodes and the holders' newest disks return, and governance ends a halt.
 void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random);
 
+/// Erases validators with a third of the stake or more in the middle of a round, while others are offline and the
+/// holders may lose their newest certificates. Governance signs two recoveries, and applies them in any order.
+void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
+
 }  // namespace proofledger

@@ -72,14 +72,17 @@ Result<MembershipChange> EpochPlan::add_change(MembershipDelta delta) {
   return change;
 }
 
+SigningKey EpochPlan::get_governance_key(uint32_t key_index) const {
+  const auto seed = key_seeds_.find(get_last_chain().membership.governance_keys.at(key_index));
+  return seed != key_seeds_.end() ? SigningKey(seed->second) : make_test_governance_key(key_index);
+}
+
 MembershipChange EpochPlan::sign_change(MembershipDelta delta) const {
   const ChainContext& chain = get_last_chain();
   const Hash claim = hash_governance_claim(chain.chain_id, delta);
   MembershipChange change{.delta = std::move(delta)};
   for (uint32_t index = 0; index < chain.membership.governance_threshold; ++index) {
-    const auto seed = key_seeds_.find(chain.membership.governance_keys[index]);
-    const SigningKey key = seed != key_seeds_.end() ? SigningKey(seed->second) : make_test_governance_key(index);
-    change.signatures.push_back({index, key.sign(claim.bytes)});
+    change.signatures.push_back({index, get_governance_key(index).sign(claim.bytes)});
   }
   return change;
 }

@@ -29,6 +29,8 @@ class EpochPlan {
   const ChainContext& get_chain(Epoch epoch) const { return *get_epoch(epoch).chain; }
   const ChainContext& get_last_chain() const { return *epochs_.back().chain; }
   const KeySeed& get_key_seed(const PublicKey& identity_key) const { return key_seeds_.at(identity_key); }
+  /// `key_index` refers to the last epoch.
+  SigningKey get_governance_key(uint32_t key_index) const;
 
   // Each returns a member with a key that was never used.
   ValidatorMember create_validator(uint64_t stake = 1, bool is_relay = false);

@@ -83,7 +83,8 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   }
   injector.stop_faults();
   cluster.finish();
-  constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority};
+  constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority,
+                              lose_voting_records};
   if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {
     cluster.start_load({.transactions_per_second = 50});
     phases.at(phase_index)(cluster, random);

@@ -1,0 +1,251 @@
+#include <boost/json/value_from.hpp>
+
+#include "base/hex.hpp"
+#include "cli/commands.hpp"
+#include "cli/connection_options.hpp"
+#include "cli/integer_option.hpp"
+#include "cli/membership_options.hpp"
+#include "cli/receipt_file.hpp"
+#include "deployment/launcher.hpp"
+#include "files/directory_lock.hpp"
+#include "files/key_file.hpp"
+#include "files/text_file.hpp"
+#include "governance/recovery_session.hpp"
+
+namespace proofledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The options of all recovery commands, of which one runs.
+struct RecoveryOptions {
+  ConnectionOptions connection;
+  fs::path recovery_file;
+  std::vector<fs::path> recovery_files;
+  fs::path key_file;
+  std::vector<fs::path> governance_key_files;
+  std::vector<fs::path> receipt_files;
+  std::vector<std::string> accepted_warnings;
+  std::string expected_digest;
+  std::optional<View> view_floor;
+  uint32_t survey_seconds = 20;
+  uint32_t timeout_seconds = 120;
+};
+
+uint64_t get_wall_time_ms() {
+  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+}
+
+Result<RecoverySession> open_session(const RecoveryOptions& options) {
+  return load_client_chain(options.connection).map([&](std::shared_ptr<const ChainContext> genesis) {
+    return RecoverySession{std::move(genesis), options.connection.producer_addresses};
+  });
+}
+
+Result<std::vector<QuorumCertificate>> load_certificates(const RecoveryOptions& options,
+                                                         const RecoverySession& session) {
+  std::vector<QuorumCertificate> certificates;
+  for (const fs::path& path : options.receipt_files) {
+    const auto receipt = load_verified_receipt(path, session.genesis, std::nullopt);
+    PROOFLEDGER_RETURN_IF_ERROR(receipt);
+    certificates.push_back(receipt->proof.finality.certificate);
+  }
+  return certificates;
+}
+
+Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const RecoverySession& session,
+                                    const fs::path& key_file) {
+  const auto seed = read_key_file(key_file);
+  PROOFLEDGER_RETURN_IF_ERROR(seed);
+  const auto certificates = load_certificates(options, session);
+  PROOFLEDGER_RETURN_IF_ERROR(certificates);
+  print_progress(fmt::format("collecting the nodes' reports for up to {} s", options.survey_seconds));
+  return session.collect_draft(
+      {*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s, options.view_floor});
+}
+
+Result<RecoveryDraft> load_draft(const RecoveryOptions& options, const RecoverySession& session,
+                                 const std::vector<fs::path>& paths) {
+  auto draft = load_recovery_files(paths, session.genesis);
+  PROOFLEDGER_RETURN_IF_ERROR(draft);
+  const auto certificates = load_certificates(options, session);
+  PROOFLEDGER_RETURN_IF_ERROR(certificates);
+  PROOFLEDGER_RETURN_IF_ERROR(draft->check_certificates(*certificates));
+  return draft;
+}
+
+Status sign_draft(const RecoveryOptions& options, const fs::path& key_file, RecoveryDraft& draft) {
+  const auto seed = read_key_file(key_file);
+  PROOFLEDGER_RETURN_IF_ERROR(seed);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_warnings_accepted(review_recovery(draft, get_wall_time_ms()), options.accepted_warnings));
+  return draft.add_signature(SigningKey(*seed));
+}
+
+CommandOutput describe_draft(const RecoveryDraft& draft) {
+  const ChainContext& chain = *draft.chain;
+  const HaltRecovery& recovery = draft.get_recovery();
+  const RecoveryReview review = review_recovery(draft, get_wall_time_ms());
+  CommandOutput output{.json = {{"chain_id", format_hex(chain.chain_id)},
+                                {"epoch", chain.membership.epoch},
+                                {"digest", format_hex(draft.compute_digest())},
+                                {"lock_height", recovery.lock.vote.tip.height},
+                                {"view_floor", recovery.view_floor},
+                                {"report_count", draft.reports.size()},
+                                {"process_count", recovery.process_ids.size()},
+                                {"total_stake", std::to_string(chain.total_stake)},
+                                {"voting_stake", std::to_string(review.voting_stake)},
+                                {"named_stake", std::to_string(review.named_stake)},
+                                {"witness_stake", std::to_string(review.witness_stake)}}};
+  output.text = format_members(output.json) +
+                fmt::format("This recovery lets {} abstaining validators vote, on the chain up to height {}.\n",
+                            recovery.process_ids.size(), recovery.lock.vote.tip.height);
+  output.json["missing_nodes"] = boost::json::value_from(review.missing_nodes);
+  append_warnings(output, review.warnings);
+  append_signers(output, chain.membership, draft.signed_recovery.signatures);
+  return output;
+}
+
+Result<CommandOutput> apply_draft(const RecoveryOptions& options, const RecoverySession& session,
+                                  const RecoveryDraft& draft) {
+  return session.apply_draft(draft, options.timeout_seconds * 1s).map([&](Height height) {
+    CommandOutput output = describe_draft(draft);
+    output.json["finalized_height"] = height;
+    output.text += fmt::format("The chain has resumed: height {} is final.\n", height);
+    return output;
+  });
+}
+
+Result<CommandOutput> run_draft(const RecoveryOptions& options, const RecoverySession& session) {
+  if (fs::exists(options.recovery_file)) {
+    return make_error("file_exists", "{} exists, and may hold signatures or a key", options.recovery_file.string());
+  }
+  const auto draft = collect_draft(options, session, options.key_file);
+  PROOFLEDGER_RETURN_IF_ERROR(draft);
+  replace_text_file(fs::absolute(options.recovery_file), format_recovery_file(*draft), Durability::synced);
+  return describe_draft(*draft);
+}
+
+Result<CommandOutput> run_review(const RecoveryOptions& options, const RecoverySession& session) {
+  return load_draft(options, session, options.recovery_files).map(describe_draft);
+}
+
+Result<CommandOutput> run_sign(const RecoveryOptions& options, const RecoverySession& session) {
+  const fs::path path = fs::canonical(options.recovery_file);
+  const DirectoryLock lock(path.parent_path());
+  auto draft = load_draft(options, session, {path});
+  PROOFLEDGER_RETURN_IF_ERROR(draft);
+  if (const std::string digest = format_hex(draft->compute_digest());
+      !options.expected_digest.empty() && options.expected_digest != digest) {
+    return make_error("recovery_mismatch", "the digest is {}, expected --digest {}", digest, options.expected_digest);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(sign_draft(options, options.key_file, *draft));
+  replace_text_file(path, format_recovery_file(*draft), Durability::synced);
+  return describe_draft(*draft);
+}
+
+Result<CommandOutput> run_apply(const RecoveryOptions& options, const RecoverySession& session) {
+  return load_draft(options, session, options.recovery_files).and_then([&](const RecoveryDraft& draft) {
+    return apply_draft(options, session, draft);
+  });
+}
+
+Result<CommandOutput> run_cluster_recovery(const RecoveryOptions& options, const RecoverySession& session) {
+  const auto cluster = load_cluster(options.connection.cluster_directory);
+  PROOFLEDGER_RETURN_IF_ERROR(cluster);
+  if (cluster->hosts.size() == 1) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        start_host(*cluster, {.is_replacement = true, .waits_for_finality = false}, print_progress));
+  }
+  std::vector<fs::path> key_files = options.governance_key_files;
+  if (key_files.empty()) key_files = {cluster->layout.get_governance_key_file()};
+  auto draft = collect_draft(options, session, key_files.front());
+  PROOFLEDGER_RETURN_IF_ERROR(draft);
+  for (const fs::path& key_file : key_files) PROOFLEDGER_RETURN_IF_ERROR(sign_draft(options, key_file, *draft));
+  return apply_draft(options, session, *draft);
+}
+
+using RecoveryAction = Result<CommandOutput> (*)(const RecoveryOptions&, const RecoverySession&);
+
+/// Adds commands that share one RecoveryOptions, and the options that several of them have.
+struct CommandBuilder {
+  CommandLine& command_line;
+  CLI::App& group;
+  std::shared_ptr<RecoveryOptions> options = std::make_shared<RecoveryOptions>();
+
+  CLI::App& add_command(const char* name, const char* description, RecoveryAction run) const {
+    CLI::App& command = command_line.add_command(group, name, description, [parsed = options, run] {
+      return open_session(*parsed).and_then([&](const RecoverySession& session) { return run(*parsed, session); });
+    });
+    add_genesis_options(command, options->connection);
+    add_list_option(command, "--receipt", options->receipt_files, "FILE", "A receipt whose block must stay final");
+    return command;
+  }
+
+  void add_survey_options(CLI::App& command) const {
+    command
+        .add_option("--survey-seconds", options->survey_seconds, "How long to repeat the survey while it has warnings")
+        ->transform(make_decimal_range(1, 86400))
+        ->capture_default_str();
+    command.add_option("--view-floor", options->view_floor, "Above all views used so far (default: from the clock)")
+        ->transform(make_decimal_range(1, view_floor_max))
+        ->type_name("N");
+  }
+
+  void add_accept_option(CLI::App& command) const {
+    add_list_option(command, "--accept", options->accepted_warnings, "CODE", "Sign despite this warning")
+        ->delimiter(',');
+  }
+
+  void add_application_options(CLI::App& command) const {
+    add_endpoints_option(command, options->connection);
+    command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for a new final block")
+        ->transform(make_decimal_range(1, 86400))
+        ->capture_default_str();
+  }
+};
+
+}  // namespace
+
+void add_recovery_commands(CommandLine& command_line) {
+  const CommandBuilder builder{
+      command_line, command_line.add_group("recovery", "Resume a chain that has halted for lack of voting records")};
+  RecoveryOptions& options = *builder.options;
+  constexpr const char* copies_description = "Recovery file, or several copies with different signatures";
+
+  CLI::App& draft = builder.add_command("draft", "Survey the nodes, and write an unsigned recovery", run_draft);
+  draft.add_option("FILE", options.recovery_file, "The new recovery file")->required();
+  draft.add_option("--key-file", options.key_file, "A holder's or a governance key; it signs only the survey")
+      ->required()
+      ->type_name("FILE");
+  add_endpoints_option(draft, options.connection);
+  builder.add_survey_options(draft);
+
+  builder.add_command("review", "Verify a recovery and its reports offline, and describe its risks", run_review)
+      .add_option("FILE", options.recovery_files, copies_description)
+      ->required();
+
+  CLI::App& sign = builder.add_command("sign", "Add one governance key's signature to a recovery, offline", run_sign);
+  sign.add_option("FILE", options.recovery_file, "Recovery file")->required();
+  sign.add_option("--key-file", options.key_file, "A governance key")->required()->type_name("FILE");
+  sign.add_option("--digest", options.expected_digest, "Sign only the recovery with this digest")->type_name("HEX");
+  builder.add_accept_option(sign);
+
+  CLI::App& apply = builder.add_command("apply", "Send a signed recovery, and wait for a new final block", run_apply);
+  apply.add_option("FILE", options.recovery_files, copies_description)->required();
+  builder.add_application_options(apply);
+}
+
+void add_cluster_recovery_command(CommandLine& command_line, CLI::App& cluster_group) {
+  const CommandBuilder builder{command_line, cluster_group};
+  CLI::App& command = builder.add_command(
+      "recover", "Resume a cluster whose validators were erased, restored or copied", run_cluster_recovery);
+  command.get_option("--cluster")->required();
+  add_list_option(command, "--governance-key-file", builder.options->governance_key_files, "FILE",
+                  "Signs the recovery (default: the cluster's key)");
+  builder.add_survey_options(command);
+  builder.add_accept_option(command);
+  builder.add_application_options(command);
+}
+
+}  // namespace proofledger

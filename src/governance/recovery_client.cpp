@@ -1,0 +1,178 @@
+#include "governance/recovery_client.hpp"
+
+#include <ranges>
+
+namespace proofledger {
+namespace {
+
+constexpr Duration tick_interval = 50ms;
+/// Nodes answer at most two surveys of one signer a second.
+constexpr Duration survey_duration_min = 500ms;
+/// How long a request waits for the nodes that have not answered.
+constexpr Duration answer_timeout = 3s;
+
+template <typename Member>
+size_t count_members(const std::vector<Member>& members) {
+  return members.size() - static_cast<size_t>(std::ranges::count_if(members, &Member::is_vacant));
+}
+
+}  // namespace
+
+RecoveryClient::RecoveryClient(const Runtime& runtime, EpochHistory& epochs)
+    : runtime_(runtime),
+      epochs_(epochs),
+      follower_({.runtime = runtime,
+                 .epochs = epochs,
+                 .timeout = answer_timeout,
+                 .on_epoch_started = std::bind_front(&RecoveryClient::connect_holders, this)}) {
+  runtime.transport.set_membership(epochs.get_chain());
+  connect_holders(*epochs.get_chain());
+  runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
+}
+
+void RecoveryClient::connect_holders(const ChainContext& chain) const {
+  for (NodeId holder = make_producer_id(0); holder.index < chain.membership.producers.size(); ++holder.index) {
+    if (chain.is_member(holder)) runtime_.transport.connect(holder);
+  }
+}
+
+void RecoveryClient::start_draft(DraftRequest request, std::function<void(Result<RecoveryDraft>)> on_done) {
+  deadline_ = runtime_.scheduler.get_time() + request.timeout;
+  drafting_ = Drafting{.request = std::move(request), .on_done = std::move(on_done)};
+  start_survey();
+}
+
+void RecoveryClient::start_application(SignedRecovery signed_recovery, Duration timeout,
+                                       std::function<void(Status)> on_done) {
+  deadline_ = runtime_.scheduler.get_time() + timeout;
+  application_ = Application{.epoch = signed_recovery.recovery.lock.vote.epoch,
+                             .view_floor = signed_recovery.recovery.view_floor,
+                             .on_done = std::move(on_done)};
+  broadcast_request(std::move(signed_recovery));
+}
+
+void RecoveryClient::on_connected(NodeId peer) {
+  follower_.handle_connection(peer);
+  if (peer == bootstrap_peer) return;
+  holders_.insert(peer);
+  if (request_) runtime_.transport.send(peer, Channel::membership, request_);
+}
+
+void RecoveryClient::on_disconnected(NodeId peer) {
+  follower_.handle_disconnection(peer);
+  holders_.erase(peer);
+}
+
+Status RecoveryClient::on_message(NodeId peer, Channel channel, ByteSpan message) {
+  if (channel != Channel::membership) return {};
+  const auto decoded = decode<MembershipMessage>(message);
+  PROOFLEDGER_RETURN_IF_ERROR(decoded);
+  const auto* halt_message = std::get_if<HaltMessage>(&*decoded);
+  if (halt_message == nullptr || peer == bootstrap_peer) return follower_.handle_message(peer, message);
+  if (const auto* announcement = std::get_if<RecoveryAnnouncement>(halt_message); announcement && application_) {
+    application_->answers[peer] = announcement->view_floor;
+  }
+  if (const auto* signed_report = std::get_if<SignedReport>(halt_message);
+      signed_report && drafting_ && signed_report->report.survey_nonce == drafting_->survey.nonce &&
+      !drafting_->reports.contains(signed_report->report.node)) {
+    PROOFLEDGER_RETURN_IF_ERROR(verify_report(*epochs_.get_chain(), *signed_report));
+    drafting_->reports.emplace(signed_report->report.node, *signed_report);
+  }
+  return {};
+}
+
+void RecoveryClient::broadcast_request(HaltMessage message) {
+  request_ = encode_halt_message(std::move(message));
+  request_time_ = runtime_.scheduler.get_time();
+  for (const NodeId holder : holders_) runtime_.transport.send(holder, Channel::membership, request_);
+}
+
+void RecoveryClient::start_survey() {
+  auto& [request, on_done, subject, survey, has_subject, reports] = *drafting_;
+  const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  has_subject = !reports.empty() && survey.epoch == chain->membership.epoch;
+  std::set<Hash> process_ids;
+  for (const auto& [node, signed_report] : std::exchange(reports, {})) {
+    const StateReport& report = signed_report.report;
+    if (node.role == NodeRole::validator && report.state.is_abstaining) process_ids.insert(report.process_id);
+  }
+  subject.process_ids.assign(process_ids.begin(), process_ids.end());
+  runtime_.random.fill_bytes(subject.salt.bytes);
+  const SignedSurvey signed_survey =
+      sign_survey(*chain, SigningKey(request.key_seed), runtime_.scheduler.get_wall_time_ms(), subject.compute_nonce());
+  survey = signed_survey.survey;
+  // A holder closes the link after an unauthorized survey, and its hand-overs may be what authorizes the key.
+  if (check_survey_signer(*chain, survey.signer)) return broadcast_request(signed_survey);
+  request_ = nullptr;
+  request_time_ = runtime_.scheduler.get_time();
+}
+
+std::optional<Result<RecoveryDraft>> RecoveryClient::advance_draft() {
+  const TimePoint now = runtime_.scheduler.get_time();
+  const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  const Membership& membership = chain->membership;
+  if (drafting_->survey.epoch == membership.epoch) {
+    const bool is_complete =
+        drafting_->reports.size() == count_members(membership.producers) + count_members(membership.validators);
+    if (now < request_time_ + (is_complete ? survey_duration_min : answer_timeout)) return std::nullopt;
+    if (drafting_->has_subject || drafting_->reports.empty()) {
+      Result<RecoveryDraft> draft = build_draft();
+      if (now >= deadline_ ||
+          (draft && check_warnings_accepted(review_recovery(*draft, runtime_.scheduler.get_wall_time_ms()),
+                                            drafting_->request.accepted_warnings))) {
+        return draft;
+      }
+    }
+  }
+  start_survey();
+  return std::nullopt;
+}
+
+Result<RecoveryDraft> RecoveryClient::build_draft() const {
+  const DraftRequest& request = drafting_->request;
+  if (drafting_->reports.empty()) {
+    const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+    PROOFLEDGER_RETURN_IF_ERROR(check_survey_signer(*chain, drafting_->survey.signer));
+    return make_error("cluster_unreachable", "no node of epoch {} answered the survey; {} holders are connected",
+                      chain->membership.epoch, holders_.size());
+  }
+  const auto reports = std::views::values(drafting_->reports);
+  return draft_recovery(epochs_, drafting_->subject, {reports.begin(), reports.end()}, request.certificates,
+                        request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+}
+
+std::optional<Status> RecoveryClient::find_application_result() const {
+  const auto& [epoch, view_floor, on_done, answers] = *application_;
+  const TimePoint now = runtime_.scheduler.get_time();
+  const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  if (chain->membership.epoch > epoch) {
+    return make_error("recovery_outdated", "the recovery is for epoch {}, but the chain has reached epoch {}", epoch,
+                      chain->membership.epoch);
+  }
+  if (answers.size() < count_members(chain->membership.producers) && now < request_time_ + answer_timeout) {
+    return std::nullopt;
+  }
+  if (std::ranges::count(std::views::values(answers), view_floor) != 0) return Status();
+  for (const auto& [holder, announced_floor] : answers) {
+    if (announced_floor < view_floor) continue;
+    return make_error("recovery_outdated", "the recovery has view_floor {}, but {} has adopted one with {}", view_floor,
+                      format_node_id(holder), announced_floor);
+  }
+  if (now < deadline_) return std::nullopt;
+  return make_error("cluster_unreachable", "no holder confirmed the recovery of epoch {}; {} are connected", epoch,
+                    holders_.size());
+}
+
+void RecoveryClient::run_tick() {
+  follower_.handle_tick();
+  if (auto draft = drafting_ ? advance_draft() : std::nullopt) {
+    request_ = nullptr;
+    std::exchange(drafting_, std::nullopt)->on_done(std::move(*draft));
+  }
+  if (const auto status = application_ ? find_application_result() : std::nullopt) {
+    request_ = nullptr;
+    std::exchange(application_, std::nullopt)->on_done(*status);
+  }
+}
+
+}  // namespace proofledger

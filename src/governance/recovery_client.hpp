@@ -1,0 +1,76 @@
+#pragma once
+
+#include "client/epoch_follower.hpp"
+#include "governance/recovery_review.hpp"
+#include "membership/messages.hpp"
+
+namespace proofledger {
+
+struct DraftRequest {
+  /// Of a governance key or a holder's identity key, which signs the surveys.
+  KeySeed key_seed;
+  /// Verified finality certificates, such as those of receipts.
+  std::vector<QuorumCertificate> certificates;
+  /// The surveys continue while the draft has any other warning, until `timeout`.
+  std::vector<std::string> accepted_warnings;
+  Duration timeout = 20s;
+  /// By default, derive_view_floor() of the wall clock.
+  std::optional<View> view_floor;
+};
+
+/// Drafts and applies recoveries through all holders, none of which need be ready. One operation at a time.
+class RecoveryClient final : public TransportHandler {
+ public:
+  /// `epochs` must outlive the client, which adds the holders' hand-overs to it.
+  RecoveryClient(const Runtime& runtime, EpochHistory& epochs);
+
+  /// Runs at least two surveys. Each names the processes that abstained in the previous one.
+  void start_draft(DraftRequest request, std::function<void(Result<RecoveryDraft>)> on_done);
+  /// Succeeds once a holder has confirmed the recovery, and the others have answered or had time to.
+  void start_application(SignedRecovery signed_recovery, Duration timeout, std::function<void(Status)> on_done);
+
+  void on_connected(NodeId peer) override;
+  void on_disconnected(NodeId peer) override;
+  Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
+
+ private:
+  struct Drafting {
+    DraftRequest request;
+    std::function<void(Result<RecoveryDraft>)> on_done;
+    SurveySubject subject;
+    Survey survey;
+    /// The previous survey, of the same epoch, had reports.
+    bool has_subject = false;
+    std::map<NodeId, SignedReport> reports;
+  };
+
+  struct Application {
+    Epoch epoch = 0;
+    View view_floor = 0;
+    std::function<void(Status)> on_done;
+    /// The view floor that each holder has announced.
+    std::map<NodeId, View> answers;
+  };
+
+  void connect_holders(const ChainContext& chain) const;
+  void broadcast_request(HaltMessage message);
+  void start_survey();
+  /// Returns nothing while the surveys go on.
+  std::optional<Result<RecoveryDraft>> advance_draft();
+  Result<RecoveryDraft> build_draft() const;
+  std::optional<Status> find_application_result() const;
+  void run_tick();
+
+  Runtime runtime_;
+  EpochHistory& epochs_;
+  EpochFollower follower_;
+  std::set<NodeId> holders_;
+  /// The latest survey or recovery; null between operations.
+  SharedBytes request_;
+  TimePoint request_time_;
+  TimePoint deadline_;
+  std::optional<Drafting> drafting_;
+  std::optional<Application> application_;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,140 @@
+#include "governance/recovery_file.hpp"
+
+#include "chain/membership_json.hpp"
+#include "governance/signed_file.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint32_t format_version = 1;
+/// Honest producers use at most 10 views a second. At 250 a second, view_floor_max lasts until the year 2096.
+constexpr uint64_t milliseconds_per_view = 4;
+
+/// The byte strings are binary encodings.
+struct RecoveryFile {
+  Hash chain_id;
+  std::vector<GovernanceSignature> signatures;
+  Bytes recovery;
+  Hash survey_salt;
+  Bytes reports;
+  Bytes handovers;
+};
+BOOST_DESCRIBE_STRUCT(RecoveryFile, (), (chain_id, signatures, recovery, survey_salt, reports, handovers))
+
+/// Returns the highest of `lock` and the valid certificates in `reports`. A faulty node may report an invalid one.
+QuorumCertificate find_highest_certificate(const ChainContext& chain, QuorumCertificate lock,
+                                           std::span<const SignedReport> reports) {
+  for (const auto& [report, signature] : reports) {
+    const QuorumCertificate& certificate = report.state.highest_certificate;
+    if (certificate.vote.rank > lock.vote.rank && verify_quorum_certificate(chain, certificate)) lock = certificate;
+  }
+  return lock;
+}
+
+Status verify_reports(const RecoveryDraft& draft) {
+  const HaltRecovery& recovery = draft.get_recovery();
+  const Hash nonce = SurveySubject{draft.survey_salt, recovery.process_ids}.compute_nonce();
+  std::optional<NodeId> previous_node;
+  for (const SignedReport& signed_report : draft.reports) {
+    PROOFLEDGER_RETURN_IF_ERROR(verify_report(*draft.chain, signed_report));
+    const StateReport& report = signed_report.report;
+    if (report.survey_nonce != nonce || std::exchange(previous_node, report.node) >= report.node) {
+      return make_error("report_invalid", "the report of {} is out of order, or answers another survey",
+                        format_node_id(report.node));
+    }
+  }
+  return draft.check_certificates(std::array{find_highest_certificate(*draft.chain, recovery.lock, draft.reports)});
+}
+
+Result<RecoveryDraft> verify_draft(RecoveryDraft draft) {
+  PROOFLEDGER_RETURN_IF_ERROR(validate_halt_recovery(*draft.chain, draft.get_recovery()));
+  PROOFLEDGER_RETURN_IF_ERROR(verify_reports(draft));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_partial_signatures(draft.chain->membership, draft.compute_digest(), draft.signed_recovery.signatures));
+  return draft;
+}
+
+}  // namespace
+
+Status RecoveryDraft::add_signature(const SigningKey& key) {
+  return add_governance_signature(chain->membership, compute_digest(), key, signed_recovery.signatures);
+}
+
+Status RecoveryDraft::merge_signatures(const RecoveryDraft& other) {
+  if (other.compute_digest() != compute_digest()) {
+    return make_error("recovery_mismatch", "the digest is {}, expected {} as in the first file",
+                      format_hex(other.compute_digest()), format_hex(compute_digest()));
+  }
+  for (const GovernanceSignature& signature : other.signed_recovery.signatures) {
+    insert_signature(signed_recovery.signatures, signature);
+  }
+  return {};
+}
+
+Status RecoveryDraft::check_certificates(std::span<const QuorumCertificate> certificates) const {
+  const Vote& lock = get_recovery().lock.vote;
+  for (const auto& [vote, aggregate] : certificates) {
+    if (std::pair(vote.epoch, vote.rank) > std::pair(lock.epoch, lock.rank) ||
+        vote.justify_tip.height > lock.tip.height) {
+      return make_error("recovery_outdated",
+                        "a certificate of epoch {}, rank ({}, {}) and height {} is above the recovery's lock of epoch "
+                        "{}, rank ({}, {}) and height {}",
+                        vote.epoch, vote.rank.view, vote.rank.round, vote.tip.height, lock.epoch, lock.rank.view,
+                        lock.rank.round, lock.tip.height);
+    }
+  }
+  return {};
+}
+
+View derive_view_floor(uint64_t wall_time_ms) {
+  return wall_time_ms / milliseconds_per_view;
+}
+
+Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject subject,
+                                     std::vector<SignedReport> reports, std::span<const QuorumCertificate> certificates,
+                                     View view_floor) {
+  const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
+  QuorumCertificate lock = find_highest_certificate(*chain, make_genesis_certificate(*chain), reports);
+  for (const QuorumCertificate& certificate : certificates) {
+    if (certificate.vote.epoch == lock.vote.epoch && certificate.vote.rank > lock.vote.rank) lock = certificate;
+  }
+  RecoveryDraft draft{.signed_recovery = {.recovery = {view_floor, lock, std::move(subject.process_ids)}},
+                      .survey_salt = subject.salt,
+                      .reports = std::move(reports),
+                      .handovers = encode_handovers(epochs, chain->membership.epoch),
+                      .chain = chain};
+  PROOFLEDGER_RETURN_IF_ERROR(draft.check_certificates(certificates));
+  return verify_draft(std::move(draft));
+}
+
+std::string format_recovery_file(const RecoveryDraft& draft) {
+  const RecoveryFile file{.chain_id = draft.chain->chain_id,
+                          .signatures = draft.signed_recovery.signatures,
+                          .recovery = encode(draft.get_recovery()),
+                          .survey_salt = draft.survey_salt,
+                          .reports = encode(draft.reports),
+                          .handovers = draft.handovers};
+  return format_versioned_json(format_version, write_json(file));
+}
+
+Result<RecoveryDraft> parse_recovery_file(std::string_view text, const std::shared_ptr<const ChainContext>& genesis) {
+  const auto file = parse_versioned_json(format_version, text).and_then([](const boost::json::value& json) {
+    return read_json<RecoveryFile>(json, "recovery_file");
+  });
+  PROOFLEDGER_RETURN_IF_ERROR(file);
+  const auto chain = derive_file_chain(genesis, file->chain_id, file->handovers);
+  PROOFLEDGER_RETURN_IF_ERROR(chain);
+  const auto recovery = decode<HaltRecovery>(file->recovery);
+  PROOFLEDGER_RETURN_IF_ERROR(recovery);
+  const auto reports = decode<std::vector<SignedReport>>(file->reports);
+  PROOFLEDGER_RETURN_IF_ERROR(reports);
+  return verify_draft({{*recovery, file->signatures}, file->survey_salt, *reports, file->handovers, *chain});
+}
+
+Result<RecoveryDraft> load_recovery_files(const std::vector<std::filesystem::path>& paths,
+                                          const std::shared_ptr<const ChainContext>& genesis) {
+  return load_signed_files<RecoveryDraft>("recovery file", paths,
+                                          [&](const std::string& text) { return parse_recovery_file(text, genesis); });
+}
+
+}  // namespace proofledger

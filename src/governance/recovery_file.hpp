@@ -1,0 +1,59 @@
+#pragma once
+
+// The file that carries a halt recovery, and the reports that justify it, from its drafter to each signer.
+
+#include <filesystem>
+
+#include "chain/epoch_source.hpp"
+#include "chain/halt_recovery.hpp"
+
+namespace proofledger {
+
+/// The preimage of a survey's nonce. So the survey's reports are provably newer than the start of these processes.
+struct SurveySubject {
+  /// Random.
+  Hash salt;
+  /// In strictly ascending order.
+  std::vector<Hash> process_ids;
+
+  Hash compute_nonce() const { return hash_values(HashDomain("proofledger survey nonce"), *this); }
+};
+
+/// A recovery that is consistent with its reports and has only valid signatures, but possibly too few.
+struct RecoveryDraft {
+  SignedRecovery signed_recovery;
+  Hash survey_salt;
+  /// In strictly ascending order of node.
+  std::vector<SignedReport> reports;
+  /// The encoded hand-overs that lead to `chain`.
+  Bytes handovers;
+  std::shared_ptr<const ChainContext> chain;
+
+  const HaltRecovery& get_recovery() const { return signed_recovery.recovery; }
+  /// Returns the message that governance keys sign.
+  Hash compute_digest() const { return hash_halt_recovery(chain->chain_id, get_recovery()); }
+  Status add_signature(const SigningKey& key);
+  /// Takes the signatures of another copy of the recovery.
+  Status merge_signatures(const RecoveryDraft& other);
+  /// Fails with "recovery_outdated" if the recovery could revert what one of the verified `certificates` finalizes.
+  Status check_certificates(std::span<const QuorumCertificate> certificates) const;
+};
+
+/// Returns the view floor for a recovery that is drafted at `wall_time_ms`. Restored disks do not show which views were
+/// used after their backup, not even those of an earlier recovery. Only a clock has certainly moved on.
+View derive_view_floor(uint64_t wall_time_ms);
+
+/// Returns an unsigned recovery of the latest epoch. `reports` answer the survey of `subject`, in ascending order of
+/// node. `certificates` are verified, and of any epoch.
+Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject subject,
+                                     std::vector<SignedReport> reports, std::span<const QuorumCertificate> certificates,
+                                     View view_floor);
+
+std::string format_recovery_file(const RecoveryDraft& draft);
+/// Verifies the file against `genesis` alone.
+Result<RecoveryDraft> parse_recovery_file(std::string_view text, const std::shared_ptr<const ChainContext>& genesis);
+/// Merges the signatures of one or more copies of a recovery. Errors name the path.
+Result<RecoveryDraft> load_recovery_files(const std::vector<std::filesystem::path>& paths,
+                                          const std::shared_ptr<const ChainContext>& genesis);
+
+}  // namespace proofledger

@@ -1,0 +1,59 @@
+#include "governance/recovery_session.hpp"
+
+#include <thread>
+
+#include "audit/block_source.hpp"
+#include "net/host.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr Duration poll_interval = 100ms;
+
+/// Calls `start` with a client and a completion handler, and runs the client on this thread until that is called.
+template <typename Value, typename Start>
+Result<Value> run_operation(const RecoverySession& session, Start start) {
+  const auto host = Host::create(*session.genesis, {.producer_addresses = session.producer_addresses});
+  PROOFLEDGER_RETURN_IF_ERROR(host);
+  const Runtime runtime = (*host)->get_runtime();
+  runtime.logger.set_level(spdlog::level::off);
+  EpochHistory epochs(session.genesis);
+  RecoveryClient client(runtime, epochs);
+  runtime.transport.start(client);
+  Result<Value> result;
+  start(client, [&](Result<Value> value) {
+    result = std::move(value);
+    (*host)->stop();
+  });
+  (*host)->run();
+  return result;
+}
+
+}  // namespace
+
+Result<RecoveryDraft> RecoverySession::collect_draft(const DraftRequest& request) const {
+  return run_operation<RecoveryDraft>(
+      *this, [&](RecoveryClient& client, auto on_done) { client.start_draft(request, on_done); });
+}
+
+Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration timeout) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*draft.chain, draft.signed_recovery));
+  PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(*this, [&](RecoveryClient& client, auto on_done) {
+    client.start_application(draft.signed_recovery, timeout, on_done);
+  }));
+  const Height lock_height = draft.get_recovery().lock.vote.tip.height;
+  while (true) {
+    auto height = fetch_finalized_height(genesis, producer_addresses);
+    if (height && *height > lock_height) return height;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error("timeout",
+                        "the holders have the recovery, but no block above height {} became final within {} s. Run "
+                        "diagnose; a validator that has restarted since the draft needs a new recovery",
+                        lock_height, timeout / 1s);
+    }
+    std::this_thread::sleep_for(poll_interval);
+  }
+}
+
+}  // namespace proofledger

@@ -1,0 +1,19 @@
+#pragma once
+
+// The blocking forms of RecoveryClient's operations. `genesis` is the context of epoch 0, and `producer_addresses` is
+// as in ClientOptions.
+
+#include "governance/recovery_client.hpp"
+
+namespace proofledger {
+
+struct RecoverySession {
+  std::shared_ptr<const ChainContext> genesis;
+  std::vector<std::string> producer_addresses;
+
+  Result<RecoveryDraft> collect_draft(const DraftRequest& request) const;
+  /// Returns a final height above the recovery's lock.
+  Result<Height> apply_draft(const RecoveryDraft& draft, Duration timeout) const;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,61 @@
+#include "simulation/recovery_operator.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr NodeId operator_id{NodeRole::client, 1000};
+
+}  // namespace
+
+RecoveryOperator::RecoveryOperator(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      epochs_(cluster.get_plan().get_epoch(0).chain),
+      host_(cluster.get_simulator().add_host(operator_id)) {
+  host_.start([this](Runtime& runtime) { return std::make_unique<RecoveryClient>(runtime, epochs_); });
+}
+
+RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
+  const EpochPlan& plan = cluster_.get_plan();
+  const ChainContext& chain = plan.get_last_chain();
+  request.key_seed = plan.get_key_seed(chain.get_identity_key(make_producer_id(chain.leader_candidates.front())));
+  std::optional<Result<RecoveryDraft>> result;
+  host_.get_node<RecoveryClient>().start_draft(std::move(request),
+                                               [&](Result<RecoveryDraft> draft) { result = std::move(draft); });
+  cluster_.wait_until("the recovery is drafted", [&] { return result.has_value(); });
+  auto draft = result->and_then([&](const RecoveryDraft& unsigned_draft) {
+    return parse_recovery_file(format_recovery_file(unsigned_draft), plan.get_epoch(0).chain);
+  });
+  PROOFLEDGER_CHECK(draft, "cannot draft a recovery: {}", draft.error().message);
+  for (uint32_t index = 0; index < draft->chain->membership.governance_threshold; ++index) {
+    const Status status = draft->add_signature(plan.get_governance_key(index));
+    PROOFLEDGER_CHECK(status, "cannot sign the recovery: {}", status.error().message);
+  }
+  return std::move(*draft);
+}
+
+Status RecoveryOperator::apply_draft(const RecoveryDraft& draft) {
+  std::optional<Status> result;
+  host_.get_node<RecoveryClient>().start_application(draft.signed_recovery, 20s,
+                                                     [&](Status status) { result = std::move(status); });
+  cluster_.wait_until("the holders have answered the recovery", [&] { return result.has_value(); });
+  return *result;
+}
+
+std::vector<std::string> RecoveryOperator::list_warnings(const RecoveryDraft& draft) const {
+  const RecoveryReview review = review_recovery(draft, host_.get_runtime().scheduler.get_wall_time_ms());
+  std::vector<std::string> codes;
+  std::ranges::transform(review.warnings, std::back_inserter(codes), &ReviewWarning::code);
+  return codes;
+}
+
+void RecoveryOperator::recover_if_halted() {
+  const RecoveryDraft draft = create_draft({.accepted_warnings = {"not_halted", "witnesses_missing"}});
+  const std::vector<std::string> warnings = list_warnings(draft);
+  if (std::ranges::count(warnings, "not_halted") != 0) return;
+  PROOFLEDGER_CHECK(warnings.empty() || warnings == std::vector<std::string>{"witnesses_missing"},
+                    "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());
+  const Status status = apply_draft(draft);
+  PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
+}
+
+}  // namespace proofledger

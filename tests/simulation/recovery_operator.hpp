@@ -1,0 +1,30 @@
+#pragma once
+
+#include "governance/recovery_client.hpp"
+#include "simulation/simulated_cluster.hpp"
+
+namespace proofledger {
+
+/// Governance, with the shipped RecoveryClient on a host of its own. Its operations advance the clock.
+class RecoveryOperator {
+ public:
+  /// The cluster must have governance keys.
+  explicit RecoveryOperator(SimulatedCluster& cluster);
+  RecoveryOperator(const RecoveryOperator&) = delete;
+  RecoveryOperator& operator=(const RecoveryOperator&) = delete;
+  ~RecoveryOperator() { host_.crash(); }
+
+  /// Returns a draft that the threshold has signed, whatever its warnings. Sets request.key_seed.
+  RecoveryDraft create_draft(DraftRequest request = {});
+  Status apply_draft(const RecoveryDraft& draft);
+  std::vector<std::string> list_warnings(const RecoveryDraft& draft) const;
+  /// Applies a recovery unless a quorum can vote. Requires that no node which may know a higher lock is unreachable.
+  void recover_if_halted();
+
+ private:
+  SimulatedCluster& cluster_;
+  EpochHistory epochs_;
+  SimulatedHost& host_;
+};
+
+}  // namespace proofledger

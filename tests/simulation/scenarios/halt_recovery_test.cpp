@@ -1,0 +1,204 @@
+#include "simulation/recovery_operator.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Three of its seven validators block a quorum. All but the last two reach the producers only through those relays.
+class HaltRecoveryTest : public LoadedClusterTest {
+ protected:
+  HaltRecoveryTest()
+      : LoadedClusterTest({.chain = {.validator_count = 7, .relay_indexes = {5, 6}, .governance_key_count = 3}}) {}
+
+  void erase_validators(uint32_t validator_count) {
+    for (uint32_t index = 0; index < validator_count; ++index) {
+      get_validator(index).restore_disk({});
+      get_validator(index).restart();
+    }
+  }
+
+  ClusterMember& get_producer(uint32_t index) { return cluster.get_member(make_producer_id(index)); }
+
+  void resume_chain(const RecoveryDraft& draft) {
+    ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+    wait_for_progress();
+  }
+
+  /// Sends `message` from every producer to every validator that it has a link to.
+  void send_from_producers(const HaltMessage& message) {
+    for (uint32_t index = 0; index < 4; ++index) {
+      get_producer(index).is_byzantine = true;
+      for (NodeId validator = make_validator_id(0); validator.index < 7; ++validator.index) {
+        get_producer(index).host.get_runtime().transport.send(validator, Channel::membership,
+                                                              encode_halt_message(message));
+      }
+    }
+  }
+
+  RecoveryOperator governance{cluster};
+};
+
+TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
+  erase_validators(3);
+  expect_finality_halt();
+  const RecoveryDraft draft = governance.create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
+  EXPECT_EQ(draft.get_recovery().process_ids.size(), 3U);
+  EXPECT_EQ(draft.reports.size(), 11U);
+  resume_chain(draft);
+
+  for (ClusterMember& member : cluster.get_members()) member.host.lose_power(PowerLossMode::drop_all);
+  for (ClusterMember& member : cluster.get_members()) member.restart();
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, AllRecordsAreLostTwiceInALaterEpoch) {
+  apply_change({.validators = {{7, cluster.get_plan().create_validator()}}});
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    erase_validators(8);
+    expect_finality_halt(3s);
+    const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+    EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing"));
+    resume_chain(draft);
+  }
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, FinalityCertificateThatOnlyAnIsolatedLeaderHasIsKept) {
+  ClusterMember& leader = cluster.get_leader();
+  bool is_isolated = false;
+  cluster.schedule_after_message(
+      [&](const SentMessage& message) {
+        return &message.receiver == &leader.host && is_consensus_message<VoteBatch>(message);
+      },
+      [&] { is_isolated = true; });
+  // The leader completes the rounds in flight, but nothing that it sends afterwards arrives.
+  cluster.get_network().set_delay_rule(
+      [&](const SentMessage& message) -> Duration { return is_isolated && &message.sender == &leader.host ? 1h : 0h; });
+  cluster.run_for(200ms);
+  erase_validators(3);
+  cluster.get_network().set_delay_rule({});
+  cluster.get_network().isolate({&leader.host});
+  expect_finality_halt();
+  const Height hidden_height = leader.get_header_store()->get_last_header().height;
+  for (const ClusterMember& member : cluster.get_members()) {
+    if (&member == &leader || member.get_header_store() == nullptr) continue;
+    ASSERT_LT(member.get_header_store()->get_last_header().height, hidden_height);
+  }
+
+  const RecoveryDraft draft = governance.create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
+  EXPECT_GE(draft.get_recovery().lock.vote.tip.height, hidden_height);
+  resume_chain(draft);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, OfflineValidatorsReturnWithTheirOldRecords) {
+  for (const uint32_t index : {3U, 4U}) get_validator(index).host.crash();
+  cluster.run_for(2s);
+  erase_validators(1);
+  expect_finality_halt();
+  const RecoveryDraft draft = governance.create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
+  resume_chain(draft);
+  for (const uint32_t index : {3U, 4U}) get_validator(index).restart();
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, ReplayedRecoveryDoesNotApplyToLaterProcesses) {
+  erase_validators(3);
+  const RecoveryDraft draft = governance.create_draft();
+  resume_chain(draft);
+  erase_validators(3);
+  EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  expect_finality_halt();
+  EXPECT_EQ(get_validator(0).get_number("has_voting_record"), 0U);
+
+  const RecoveryDraft second = governance.create_draft();
+  resume_chain(second);
+  EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "recovery_outdated");
+  apply_change({.validators = {{7, cluster.get_plan().create_validator()}}});
+  EXPECT_EQ(get_error_code(governance.apply_draft(second)), "recovery_outdated");
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, RecoveryThatIsAppliedLongAfterTheChainResumedRevertsNothing) {
+  for (const uint32_t index : {3U, 4U}) get_validator(index).host.crash();
+  erase_validators(1);
+  const RecoveryDraft draft = governance.create_draft();
+  cluster.get_network().isolate({&get_validator(0).host});
+  for (const uint32_t index : {3U, 4U}) get_validator(index).restart();
+  wait_for_progress(60s);
+  cluster.run_for(5s);
+  EXPECT_THAT(governance.list_warnings(governance.create_draft({.timeout = 1s})), ElementsAre("not_halted"));
+  ASSERT_EQ(get_validator(0).get_number("has_voting_record"), 0U);
+  resume_chain(draft);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, ProducersCannotRecoverWithoutTheGovernanceThreshold) {
+  erase_validators(3);
+  const RecoveryDraft draft = governance.create_draft();
+  std::vector<SignedRecovery> forgeries(3, draft.signed_recovery);
+  forgeries[0].signatures.pop_back();
+  for (auto& [key_index, signature] : forgeries[1].signatures) {
+    signature = SigningKey(make_test_key_seed(make_producer_id(key_index))).sign(draft.compute_digest().bytes);
+  }
+  forgeries[2].recovery.lock = make_genesis_certificate(cluster.get_chain());
+  const auto& rejections = cluster.get_network().get_rejected_messages();
+  for (const SignedRecovery& forgery : forgeries) {
+    const size_t rejection_count = rejections.size();
+    send_from_producers(forgery);
+    expect_finality_halt(5s);
+    ASSERT_GT(rejections.size(), rejection_count);
+    EXPECT_EQ(rejections.back().error.code, "governance_unauthorized");
+  }
+  resume_chain(draft);
+}
+
+TEST_F(HaltRecoveryTest, MissingBlockDataKeepsTheChainHaltedUntilADiskReturns) {
+  std::vector<DiskBackup> old_disks(4);
+  for (uint32_t index = 0; index < 4; ++index) old_disks[index] = get_producer(index).back_up_disk();
+  cluster.run_for(2s);
+  erase_validators(3);
+  cluster.run_for(1s);
+  const DiskBackup newest_disk = get_producer(0).back_up_disk();
+  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restore_disk(old_disks[index]);
+  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restart();
+
+  const RecoveryDraft draft = governance.create_draft();
+  EXPECT_THAT(governance.list_warnings(draft), Contains("block_data_missing"));
+  get_producer(0).restore_disk(newest_disk);
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  cluster.run_for(10s);
+  EXPECT_LE(cluster.get_finalized_height(), draft.get_recovery().lock.vote.tip.height);
+  get_producer(0).restart();
+  cluster.finish();
+}
+
+TEST(HaltRecoveryScaleTest, SurveyAndRecoveryReachAThousandValidatorsThroughRelays) {
+  ClusterOptions options{.chain = {.validator_count = 1000, .governance_key_count = 3}};
+  for (uint32_t index = 0; index < 100; ++index) options.chain.relay_indexes.push_back(index);
+  options.links.latency = {10ms, 40ms};
+  SimulatedCluster cluster(options);
+  for (uint32_t index = 0; index < 1000; ++index) {
+    ClusterMember& validator = cluster.get_member(make_validator_id(index));
+    validator.restore_disk({});
+    validator.restart();
+  }
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  EXPECT_EQ(draft.reports.size(), 1004U);
+  EXPECT_EQ(cluster.get_finalized_height(), 0U);
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  cluster.wait_until("a block is final", [&] { return cluster.get_finalized_height() != 0; });
+}
+
+}  // namespace
+}  // namespace proofledger
