@@ -36,11 +36,16 @@ Result<Nonce> choose_nonce(Client& client, AccountId sender, unsigned conflict_c
   const Result<AccountsAnswer> answer = client.fetch_accounts({sender});
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   if (!answer->accounts.front()) return make_error("unknown_account", "sender {} does not exist", sender);
+  Account account = *answer->accounts.front();
+  if (conflict_count != 0) {
+    if (const Result<AccountProofAnswer> proven = client.prove_account(sender))
+      account.next_nonce = std::max(account.next_nonce, proven->proof.account.next_nonce);
+  }
 
   // Of the senders that race for the lowest nonce, only one wins in each round, so repeated losers spread over up to
   // 256 nonces. Later payments fill the gaps.
   const uint64_t candidate_count = uint64_t{1} << (2 * (std::clamp(conflict_count, 1U, 5U) - 1));
-  NonceAllocator allocator(*answer->accounts.front());
+  NonceAllocator allocator(account);
   std::optional<Nonce> nonce = allocator.allocate_nonce();
   if (!nonce) return make_error("nonces_exhausted", "sender {} has no unused nonce", sender);
   for (uint64_t skip_count = get_native_random_source().draw_uint64() % candidate_count; skip_count > 0; --skip_count) {

@@ -51,10 +51,10 @@ Status Wallet::retry_until_timeout(std::string_view subject, const std::function
   }
 }
 
-Result<FinalAccount> Wallet::prove_account() {
+Result<FinalAccount> Wallet::prove_account(Nonce first_nonce) {
   FinalAccount state;
   PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("a recent proof", [&] {
-    return client_.prove_account(account_id_).map([&](const AccountProofAnswer& answer) {
+    return client_.prove_nonces({account_id_, first_nonce}).map([&](const AccountProofAnswer& answer) {
       state = {.height = answer.finality.headers.front().height,
                .account = answer.proof.account,
                .account_count = answer.proof.account_count};
@@ -72,13 +72,20 @@ Result<FinalAccount> Wallet::prove_account() {
 }
 
 Result<NonceSet> Wallet::prove_used_nonces(NonceRange bounds) {
-  return prove_account().map([&](const FinalAccount& state) {
-    NonceSet nonces(NonceInterval(0, state.account.next_nonce));
-    for (const NonceRange& range : state.account.used_nonces) nonces += make_nonce_interval(range);
-    NonceSet bounded_nonces;
-    add_intersection(bounded_nonces, nonces, make_nonce_interval(bounds));
-    return bounded_nonces;
-  });
+  NonceSet nonces;
+  while (bounds.first <= bounds.last) {
+    const Result<FinalAccount> state = prove_account(bounds.first);
+    PROOFLEDGER_RETURN_IF_ERROR(state);
+    const Account& account = state->account;
+    const auto omitted = std::ranges::upper_bound(account.omitted_nonces, bounds.first, {}, &NonceRange::first);
+    const Nonce last_proven_nonce =
+        omitted == account.omitted_nonces.end() ? bounds.last : std::min(bounds.last, omitted->first - 1);
+    const NonceInterval proven = make_nonce_interval({bounds.first, last_proven_nonce});
+    nonces += NonceInterval(0, account.next_nonce) & proven;
+    for (const NonceRange& range : account.used_nonces) nonces += make_nonce_interval(range) & proven;
+    bounds.first = last_proven_nonce + 1;
+  }
+  return nonces;
 }
 
 Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {

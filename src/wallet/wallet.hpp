@@ -33,8 +33,8 @@ class Wallet {
   Client& get_client() const { return client_; }
   AccountId get_id() const { return account_id_; }
 
-  /// Returns the account at or above every height that this object has seen.
-  Result<FinalAccount> prove_account();
+  /// Returns the account at or above every height that this object has seen. It may omit any nonce but `first_nonce`.
+  Result<FinalAccount> prove_account(Nonce first_nonce = 0);
   /// Return the used and the unused nonces within `bounds`, at or above every height that this object has seen.
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);

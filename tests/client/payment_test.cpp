@@ -38,6 +38,19 @@ TEST_F(PaymentTest, PaysEachOfManyEqualConcurrentPayments) {
   EXPECT_EQ(get_paid_amount(), 5 * results.size());
 }
 
+TEST_F(PaymentTest, PaysEachEqualPaymentAlthoughTheProducerReportsAnOldNonce) {
+  producer.run_on_producer([](FakeLedger&, ProducerBehavior& behavior) {
+    behavior.modify_response = [](ClientResponse& response) {
+      auto* query_response = std::get_if<QueryResponse>(&response);
+      if (auto* answer = query_response != nullptr ? std::get_if<AccountsAnswer>(&query_response->answer) : nullptr)
+        answer->accounts.front()->next_nonce = 0;
+    };
+  });
+  for (Nonce nonce = 0; nonce < 5; ++nonce)
+    EXPECT_EQ(pay({.recipient = 1, .amount = 5, .reference = ClientReference{{1}}}).transaction.nonce, nonce);
+  EXPECT_EQ(get_paid_amount(), 25);
+}
+
 TEST_F(PaymentTest, RecognizesARepeatByItsNonceAlone) {
   const SubmissionResult original = pay({.recipient = 1, .amount = 5});
   const SubmissionResult repeat = pay({.recipient = 1, .amount = 5, .nonce = original.transaction.nonce});

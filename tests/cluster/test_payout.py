@@ -4,7 +4,8 @@ import os
 import pty
 import subprocess
 
-from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command
+from api_client import call_operation, make_transfer, sign_transactions
+from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command, wait_until
 from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, make_rows, read_csv
 
 
@@ -125,6 +126,16 @@ class PayoutTest(PayoutTestCase):
         new_rows = [(2, 201, ""), (9, 200, ""), (7, 700, "INV-1")]
         self.run_payout(self.write_rows(new_rows))
         self.assert_paid_exactly(rows + new_rows)
+
+    def test_payments_are_found_among_more_nonce_ranges_than_one_proof_has(self):
+        rows = [(1, 1 + index, "") for index in range(3000)]
+        batch = {"transactions": sign_transactions(self.cluster, [(self.sender, 700 * amount, make_transfer(1, amount))
+                                                                  for _, amount, _ in rows])}
+        url = self.cluster.get_node("producer-0")["url"]
+        wait_until("all transfers are final", lambda: all(
+            row["status"] == "final" for row in call_operation(url, "submitBatch", batch, wait="final")[1]["results"]))
+        self.assert_error(self.run_payout(self.write_rows(rows), 1), "payout_similar", "3000 possibly repeated rows")
+        self.assert_paid_exactly(rows)
 
     def test_merged_files_pay_only_their_new_rows_and_only_on_request(self):
         rows = [(index, 100, f"INV-{index}") for index in range(1, 6)]
