@@ -10,8 +10,8 @@
 namespace proofledger {
 namespace {
 
-/// For the unfinished requests of one kind.
-constexpr size_t reserved_size_max = size_t{256} << 20;
+/// The memory of one entry of a page, before it is formatted.
+constexpr size_t page_entry_size = 256;
 constexpr size_t request_base_size = size_t{16} << 10;
 /// Holds one transaction of any kind.
 constexpr size_t single_body_size_max = size_t{1} << 20;
@@ -60,6 +60,13 @@ std::optional<std::vector<std::string>> match_path(std::span<const std::string> 
   return values;
 }
 
+/// A row's receipt is larger than its request, and a page has no body at all.
+size_t estimate_memory(RouteKind kind, const HttpRequest& request) {
+  const size_t row_size = 2 * request.body.size();
+  if (kind != RouteKind::bulk_read) return request_base_size + row_size;
+  return 16 * request_base_size + row_size + page_entry_size * HttpParameters({}, request.query).take_limit();
+}
+
 class ClientApi {
  public:
   ClientApi(Scheduler& scheduler, ClientService& service)
@@ -101,13 +108,11 @@ class ClientApi {
           413, {"body_too_large", fmt::format("the body exceeds {} bytes", single_body_size_max)}, false);
     }
     const HttpWorkers& workers = workers_.at(static_cast<size_t>(route.kind));
-    // A row's receipt is larger than its request, and a page has no body at all.
-    const size_t size = ((route.kind == RouteKind::bulk_read ? 16 : 1) * request_base_size) + (2 * request.body.size());
-    if (*workers.reserved_size + size > reserved_size_max) {
+    const auto exchange = std::make_shared<HttpExchange>(
+        HttpExchange::Dependencies{scheduler_, service_, workers, *grant, responder}, get_quota_owner(request));
+    if (!exchange->reserve_memory(estimate_memory(route.kind, request))) {
       return make_query_error_response({"overloaded", "too many requests of this kind are unfinished", true});
     }
-    const auto exchange = std::make_shared<HttpExchange>(
-        HttpExchange::Dependencies{scheduler_, service_, workers, *grant, responder}, size);
     if (const Status status = route.start(exchange, parameters, request.body); !status) {
       return make_problem_response(400, status.error(), false);
     }

@@ -10,14 +10,8 @@ constexpr Duration query_timeout = 10s;
 
 }  // namespace
 
-HttpExchange::HttpExchange(Dependencies dependencies, size_t reserved_size)
-    : dependencies_(std::move(dependencies)), reserved_size_(reserved_size) {
-  *dependencies_.workers.reserved_size += reserved_size_;
-}
-
-HttpExchange::~HttpExchange() {
-  *dependencies_.workers.reserved_size -= reserved_size_;
-}
+HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
+    : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
 
 void HttpExchange::open_session(ResponseHandler on_response) {
   session_ = get_service().open_local_session(dependencies_.grant,

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <atomic>
-
 #include "ingress/client_service.hpp"
+#include "net/memory_quota.hpp"
 
 namespace proofledger {
 
 /// What the requests of one kind share: threads for JSON, and a limit on the memory of unfinished requests.
 struct HttpWorkers {
   JobQueue& job_queue;
-  std::shared_ptr<std::atomic<size_t>> reserved_size = std::make_shared<std::atomic<size_t>>(0);
+  std::shared_ptr<MemoryQuota> quota = std::make_shared<MemoryQuota>(size_t{512} << 20);
 };
 
 /// One authenticated HTTP request, served through a local session. Its pending job or open session keeps it alive. It
@@ -25,11 +24,10 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   };
   using ResponseHandler = std::function<void(const ClientResponse&)>;
 
-  /// Holds `reserved_size` bytes of the workers' limit until it is destroyed.
-  HttpExchange(Dependencies dependencies, size_t reserved_size);
-  HttpExchange(const HttpExchange&) = delete;
-  HttpExchange& operator=(const HttpExchange&) = delete;
-  ~HttpExchange();
+  HttpExchange(Dependencies dependencies, std::string quota_owner);
+
+  /// Holds `size` bytes of the workers' quota until the exchange is destroyed. Returns false if they are not available.
+  bool reserve_memory(size_t size) { return reservation_.reserve(size); }
 
   ClientService& get_service() const { return dependencies_.service; }
   const AccessGrant& get_grant() const { return *dependencies_.grant; }
@@ -62,7 +60,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
  private:
   Dependencies dependencies_;
-  size_t reserved_size_;
+  MemoryReservation reservation_;
   std::optional<NodeId> session_;
   std::function<void(const Answer&)> on_answer_;
   uint64_t query_count_ = 0;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "net/authenticator.hpp"
+#include "net/dialler.hpp"
 #include "net/home_link.hpp"
 #include "net/send_queue.hpp"
 #include "net/tls.hpp"

@@ -22,6 +22,11 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// HTTP connections, handshakes and clients each get at most a quarter, which leaves one for members.
+size_t fit_to_descriptor_limit(size_t connection_count) {
+  return std::min(connection_count, get_inbound_descriptor_limit() / 4);
+}
+
 class NativeHost final : public Host, private Scheduler {
  public:
   explicit NativeHost(const HostOptions& options)
@@ -36,7 +41,9 @@ class NativeHost final : public Host, private Scheduler {
   }
   ~NativeHost() override { shut_down(); }
 
-  Status open_transport(const ChainContext& chain, const HostOptions& options) {
+  Status open_transport(const ChainContext& chain, HostOptions options) {
+    options.handshake_count_max = fit_to_descriptor_limit(options.handshake_count_max);
+    options.client_count_max = fit_to_descriptor_limit(options.client_count_max);
     auto listener = options.listen_address.empty() ? nullptr : Listener::open(protocol_loop_, options.listen_address);
     PROOFLEDGER_RETURN_IF_ERROR(listener);
     const auto select_loop = std::bind_front(&NativeHost::select_network_loop, this);
@@ -51,7 +58,12 @@ class NativeHost final : public Host, private Scheduler {
 
   Status serve_http(const std::string& address, const HttpLimits& limits, HttpHandler handler,
                     const HttpSecurity& security) override {
-    const HttpServer::Options options{address, limits, security, static_cast<unsigned>(network_loops_.size())};
+    HttpServer::Options options{address, limits, security, static_cast<unsigned>(network_loops_.size())};
+    options.limits.connection_count_max = fit_to_descriptor_limit(limits.connection_count_max);
+    if (options.limits.connection_count_max < limits.connection_count_max) {
+      logger_.warn("the descriptor limit (RLIMIT_NOFILE) allows only {} HTTP connections instead of {}",
+                   options.limits.connection_count_max, limits.connection_count_max);
+    }
     return HttpServer::start(protocol_loop_, options, std::move(handler)).map([&](auto server) {
       http_servers_.push_back(std::move(server));
     });

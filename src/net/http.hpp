@@ -25,6 +25,9 @@ struct HttpRequest {
   bool is_http_1_0 = false;
 };
 
+/// Returns the same text for all requests with one bearer token, and for all without one.
+std::string get_quota_owner(const HttpRequest& request);
+
 struct HttpResponse {
   unsigned status = 200;
   std::string content_type = "application/json";
@@ -35,8 +38,10 @@ struct HttpResponse {
 
 struct HttpLimits {
   size_t body_size_max = size_t{1} << 20;
-  /// For the large bodies of all requests without a response. One more gets 429.
+  /// For the received parts of the large bodies of all requests without a response. One more gets 429.
   size_t buffered_body_size_max = size_t{256} << 20;
+  /// Likewise for large responses that their clients have not read. One token gets at most half of either.
+  size_t buffered_response_size_max = size_t{256} << 20;
   size_t connection_count_max = 1024;
   /// Limits the wait for a complete request, including the idle time before it, and the sending of a response.
   Duration io_timeout = 30s;

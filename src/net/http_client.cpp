@@ -7,8 +7,8 @@
 
 #include "base/assert.hpp"
 #include "net/address.hpp"
+#include "net/dialler.hpp"
 #include "net/http.hpp"
-#include "net/socket.hpp"
 
 namespace proofledger {
 namespace {

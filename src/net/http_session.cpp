@@ -19,7 +19,7 @@ namespace http = boost::beast::http;
 constexpr uint32_t header_size_max = 8192;
 /// Also bounds the chunk headers and trailers of a chunked body, which the parser's limits do not count.
 constexpr size_t read_buffer_size_max = size_t{64} << 10;
-/// A larger body is read only after HttpSecurity::check_header, and counts against buffered_body_size_max.
+/// A larger body is read only after HttpSecurity::check_header. Larger bodies and responses count against the quotas.
 constexpr size_t small_body_size_max = size_t{64} << 10;
 constexpr Duration close_timeout = 2s;
 constexpr Duration activity_report_interval = 1s;
@@ -52,7 +52,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!socket_.is_open()) return;
     close_socket(socket_);
     timer_.cancel();
-    release_body();
+    reservation_.reset();
     events_.on_closed();
   }
 
@@ -87,7 +87,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     parser_.emplace();
     parser_->header_limit(header_size_max);
     parser_->body_limit(context_.limits.body_size_max);
-    is_header_checked_ = !context_.security.check_header;
+    is_header_checked_ = false;
     is_continue_sent_ = false;
     set_timeout(context_.limits.io_timeout, [this] { close(); });
     use_stream([this](auto& stream) { http::async_read_header(stream, buffer_, *parser_, make_read_handler()); });
@@ -97,7 +97,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     const size_t body_size = std::max<size_t>(parser_->content_length().value_or(0), parser_->get().body().size());
     if (body_size > small_body_size_max) {
       if (!std::exchange(is_header_checked_, true)) return check_header();
-      if (!reserve_body(body_size)) {
+      if (!reservation_->reserve(parser_->get().body().size())) {
         return abort_request(
             make_problem_response(429, {"overloaded", "too many large requests are in progress"}, true));
       }
@@ -117,6 +117,8 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   void check_header() {
     auto request = convert_header();
     if (!request) return abort_request(make_problem_response(400, request.error(), false));
+    reservation_.emplace(context_.body_quota, get_quota_owner(*request));
+    if (!context_.security.check_header) return continue_request();
     auto on_result = bind_to_step<std::optional<HttpResponse>>([this](std::optional<HttpResponse> refusal) {
       refusal ? abort_request(std::move(*refusal)) : continue_request();
     });
@@ -125,13 +127,6 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
           on_result(context.security.check_header(request));
         });
   }
-
-  bool reserve_body(size_t body_size) {
-    const size_t added_size = body_size - std::exchange(reserved_body_size_, body_size);
-    return (context_.buffered_body_size += added_size) <= context_.limits.buffered_body_size_max || added_size == 0;
-  }
-
-  void release_body() { context_.buffered_body_size -= std::exchange(reserved_body_size_, 0); }
 
   void handle_read_error(ErrorCode error) {
     const bool is_parse_error = error.category() == http::make_error_code(http::error::bad_method).category();
@@ -186,7 +181,9 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
       write_response(make_problem_response(504, {"timeout", "the node did not complete the request in time"}, true));
     });
     HttpResponder responder =
-        bind_to_step<HttpResponse>([this](HttpResponse response) { write_response(std::move(response)); });
+        bind_to_step<HttpResponse>([this, owner = get_quota_owner(*request)](HttpResponse response) {
+          write_response_within_quota(owner, std::move(response));
+        });
     context_.dispatcher.dispatch(
         [&context = context_, request = std::move(*request), responder = std::move(responder)] {
           if (context.handler(request, responder)) return;
@@ -213,8 +210,15 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     };
   }
 
+  void write_response_within_quota(const std::string& owner, HttpResponse response) {
+    reservation_.emplace(context_.response_quota, owner);
+    if (response.body.size() > small_body_size_max && !reservation_->reserve(response.body.size())) {
+      response = make_problem_response(429, {"overloaded", "too many large responses are unread"}, true);
+    }
+    write_response(std::move(response));
+  }
+
   void write_response(HttpResponse response) {
-    release_body();
     response_ = {};
     response_.result(response.status);
     response_.set(http::field::content_type, response.content_type);
@@ -227,7 +231,9 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     set_timeout(context_.limits.io_timeout, [this] { close(); });
     use_stream([this](auto& stream) {
       http::async_write(stream, response_, [this, self = shared_from_this()](ErrorCode error, size_t) {
-        response_ = {};
+        // Assigning a short string would keep the body's capacity.
+        std::string().swap(response_.body());
+        reservation_.reset();
         if (error || !socket_.is_open()) return close();
         is_keep_alive_ ? read_header() : begin_close();
       });
@@ -267,7 +273,8 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   http::response<http::string_body> response_;
   /// Counts reads, handler calls and writes, so that a late timer or responder has no effect on a later one.
   uint64_t step_ = 0;
-  size_t reserved_body_size_ = 0;
+  /// For a large body, and then for the response.
+  std::optional<MemoryReservation> reservation_;
   std::chrono::steady_clock::time_point next_report_time_;
   uint8_t first_byte_ = 0;
   bool is_loopback_ = false;

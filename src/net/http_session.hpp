@@ -1,9 +1,8 @@
 #pragma once
 
-#include <atomic>
-
 #include "net/http.hpp"
 #include "net/http_dispatcher.hpp"
+#include "net/memory_quota.hpp"
 #include "net/socket.hpp"
 
 namespace proofledger {
@@ -14,8 +13,8 @@ struct HttpServerContext {
   const HttpSecurity security;
   const HttpHandler handler;
   HttpDispatcher dispatcher;
-  /// The bytes of all large bodies whose requests have no response yet.
-  std::atomic<size_t> buffered_body_size = 0;
+  std::shared_ptr<MemoryQuota> body_quota = std::make_shared<MemoryQuota>(limits.buffered_body_size_max);
+  std::shared_ptr<MemoryQuota> response_quota = std::make_shared<MemoryQuota>(limits.buffered_response_size_max);
 };
 
 /// One connection, which handles one request at a time. Its pending operations keep it alive. All calls are on the

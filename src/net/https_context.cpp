@@ -36,6 +36,12 @@ Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem
   return context;
 }
 
+uint64_t get_certificate_expiry_time(const HttpsContext& context) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context->native_handle())), &time);
+  return std::max<time_t>(0, timegm(&time));
+}
+
 Result<HttpsContext> create_https_client_context(std::string_view authority_pem) {
   HttpsContext context = create_verifying_context();
   boost::system::error_code error;

@@ -16,6 +16,8 @@ using HttpsContext = std::shared_ptr<boost::asio::ssl::context>;
 
 /// Fails with "certificate_invalid" unless both are PEM, and the unencrypted key is that of the first certificate.
 Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem, std::string_view key_pem);
+/// Returns the end of the validity of a server's certificate, in seconds since the Unix epoch.
+uint64_t get_certificate_expiry_time(const HttpsContext& context);
 /// Trusts only the authorities in `authority_pem`. Fails with "certificate_invalid" unless that is PEM.
 Result<HttpsContext> create_https_client_context(std::string_view authority_pem);
 /// Trusts the authorities of the system.

@@ -12,26 +12,16 @@ using TcpSocket = asio::ip::tcp::socket;
 /// Cancels the socket's operations and closes it, ignoring errors.
 void close_socket(TcpSocket& socket);
 
-/// Resolves "host:port" without blocking the loop, and connects to it. All calls are on the loop's thread.
-class Dialler : public std::enable_shared_from_this<Dialler> {
- public:
-  using Handler = std::function<void(Result<TcpSocket>)>;
+/// Fails only on a socket that the peer has reset, which the next read reports.
+template <typename Option>
+void enable_socket_option(TcpSocket& socket) {
+  ErrorCode ignored;
+  std::ignore = socket.set_option(Option(true), ignored);
+}
 
-  explicit Dialler(asio::io_context& context) : resolver_(context), socket_(context) {}
-
-  /// Calls `handler` once, unless cancel() comes first. Fails with "address_invalid" or "connect_failed".
-  void dial(const std::string& address, Handler handler);
-  void cancel();
-
- private:
-  void connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints);
-  void finish(ErrorCode error);
-
-  asio::ip::tcp::resolver resolver_;
-  TcpSocket socket_;
-  std::string address_;
-  Handler handler_;
-};
+/// Returns how many of the process's descriptors accepted connections may reach. The rest are for files and for
+/// outbound connections.
+size_t get_inbound_descriptor_limit();
 
 /// A listening socket that accepts on one event loop.
 class Listener {

@@ -9,6 +9,7 @@
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/permissions.hpp"
+#include "node/abort_handler.hpp"
 #include "node/client_access.hpp"
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
@@ -24,7 +25,8 @@ void restrict_genesis_accounts(const std::filesystem::path& path) {
 }
 
 Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
-                    bool is_initializing, const std::optional<InstallationTarget>& installation) {
+                    bool is_initializing, const std::optional<InstallationTarget>& installation,
+                    const char* const* arguments) {
   const auto config = load_node_config(config_path, definition.role, definition.settings_tables);
   PROOFLEDGER_RETURN_IF_ERROR(config);
   const auto key_seed = read_key_file(config->key_file);
@@ -46,6 +48,7 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   PROOFLEDGER_RETURN_IF_ERROR(lock);
   restrict_to_owner(config->data_directory);
   restrict_genesis_accounts(config->genesis_accounts_file);
+  restart_after_abort_on_full_disk(config->data_directory, arguments);
   return is_initializing ? definition.initialize(environment) : run_nodes(definition, environment, *https_context);
 }
 
@@ -84,7 +87,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   Status status;
   try {
     status = load_and_run(definition, config_path, is_checking, is_initializing,
-                          *install ? std::optional(target) : std::nullopt);
+                          *install ? std::optional(target) : std::nullopt, argv);
   } catch (const IoError& error) {
     status = make_error("io_error", "{}", error.what());
   } catch (const std::filesystem::filesystem_error& error) {

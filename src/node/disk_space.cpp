@@ -3,7 +3,6 @@
 namespace proofledger {
 namespace {
 
-constexpr uint64_t available_size_min = uint64_t{16} << 20;
 constexpr uint64_t resume_size_min = uint64_t{128} << 20;
 
 /// A file system that cannot be queried reports the largest value, which leaves the error to the node's own I/O.
@@ -15,7 +14,7 @@ uint64_t get_available_size(const std::filesystem::path& directory) {
 }  // namespace
 
 bool is_disk_full(const std::filesystem::path& directory) {
-  return get_available_size(directory) < available_size_min;
+  return get_available_size(directory) < available_disk_size_min;
 }
 
 bool has_disk_space_to_resume(const std::filesystem::path& directory) {

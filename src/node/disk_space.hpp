@@ -6,6 +6,8 @@
 
 namespace proofledger {
 
+inline constexpr uint64_t available_disk_size_min = uint64_t{16} << 20;
+
 /// Returns true if the file system of `directory` has too little free space for a node to run.
 bool is_disk_full(const std::filesystem::path& directory);
 

@@ -1,6 +1,8 @@
 """`proofledger diagnose` on real clusters with each cause of a stall."""
 
+import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -114,6 +116,13 @@ class DiagnoseTest(ClusterTestCase):
             cluster.kill_node("producer-1")
             (directory / "remainder").write_bytes(bytes(shutil.disk_usage(directory).free))
             cluster.restart_node("producer-1")
+            self.assertEqual(cluster.fetch_node_status("producer-1")["disk_full"], 1)
+
+            # RocksDB aborts like this if a write fails before the node has seen the full disk.
+            log_file = Path(cluster.get_node("producer-1")["log_file"])
+            os.kill(cluster.get_node("producer-1")["pid"], signal.SIGABRT)
+            wait_until("the producer waits again",
+                       lambda: "started on chain" in log_file.read_text().partition("is full: starting again")[2])
             self.assertEqual(cluster.fetch_node_status("producer-1")["disk_full"], 1)
 
             (directory / "filler").unlink()

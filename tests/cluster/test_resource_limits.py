@@ -11,7 +11,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, wait_until
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, wait_until
 from test_bad_input import CLIENT_FRAME, HELLO_FRAME, encode_frame, split_address
 
 MIB = 1 << 20
@@ -197,3 +197,15 @@ class ResourceLimitTest(ClusterTestCase):
                 connection = self.open_link()
         self.assertEqual(payment.wait_for_json()["outcome"], "applied")
         self.assert_target_is_served_and_bounded(64)
+
+    def test_idle_connections_leave_descriptors_for_files(self):
+        descriptor_limit = 1024
+        subprocess.run(["prlimit", f"--nofile={descriptor_limit}", BIN_DIRECTORY / "proofledger", "cluster", "restart",
+                        self.target["name"], "--cluster", self.cluster.directory], check=True, capture_output=True)
+        self.target = self.cluster.get_node(self.target["name"])
+        self.cluster.wait_until_ready(self.target["name"])
+        for _ in range(descriptor_limit):
+            self.open_socket(split_address(self.target["url"].removeprefix("http://")))
+            self.open_socket(self.peer_address)
+            self.assertLess(self.count_descriptors(), descriptor_limit * 3 // 4)
+        self.assert_target_is_served_and_bounded(growth_mib_max=64)

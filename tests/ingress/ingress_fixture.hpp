@@ -126,7 +126,7 @@ class IngressTest : public testing::Test, private IngressHost {
   std::vector<Hash> take_receipt_hashes(NodeId client);
   uint64_t get_status_number(const std::string& name) const;
 
-  const std::vector<Account> accounts = make_test_accounts(8);
+  const std::vector<Account> accounts = add_test_salts(make_test_accounts(8));
   const TestChain chain{make_test_chain_options(accounts)};
   TestLedger ledger{chain.get_context(), accounts};
   IngressSettings settings;

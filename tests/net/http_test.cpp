@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/json/parse.hpp>
+#include <deque>
 #include <future>
 
 #include "net/test_host.hpp"
@@ -80,6 +81,30 @@ TEST_F(HttpTest, BoundsTheLargeBodiesOfAllConnections) {
   respond({});
   EXPECT_EQ(first_response.get().value().status, 200);
   EXPECT_EQ(send_request("/echo", body).value().status, 201);
+}
+
+TEST_F(HttpTest, AnAnnouncedBodyTakesNoMemoryFromOtherRequests) {
+  ASSERT_TRUE(start_server({.buffered_body_size_max = 150'000}));
+  const auto idle_socket = LoopbackSocket::connect_to(port);
+  idle_socket.write_bytes(as_byte_span("POST /echo HTTP/1.1\r\nContent-Length: 140000\r\n\r\n"));
+  EXPECT_EQ(send_request("/echo").value().status, 201);
+  EXPECT_EQ(send_request("/echo", std::string(100'000, 'x')).value().status, 201);
+}
+
+TEST_F(HttpTest, BoundsTheUnreadResponsesOfEachToken) {
+  // Larger than the socket buffers.
+  const std::string body(size_t{40} << 20, 'x');
+  ASSERT_TRUE(start_server({.buffered_response_size_max = 3 * body.size()}));
+  std::deque<LoopbackSocket> sockets;
+  for (const char* authorization : {"Bearer a", "bearer   A", "Bearer b"}) {
+    sockets.push_back(LoopbackSocket::connect_to(port));
+    sockets.back().write_bytes(
+        as_byte_span(fmt::format("GET /deferred HTTP/1.0\r\nAuthorization: {}\r\n\r\n", authorization)));
+    wait_for_deferred_request()({.body = body});
+    host.call([&](Host&) { deferred_responders.clear(); });
+  }
+  EXPECT_THAT(sockets[1].read_to_end().substr(0, 20), StartsWith("HTTP/1.1 429"));
+  for (const size_t index : {0, 2}) EXPECT_GT(sockets[index].read_to_end().size(), body.size());
 }
 
 TEST_F(HttpTest, PassesMethodBodyAndDecodedQuery) {

@@ -9,6 +9,11 @@ SigningKey make_test_wallet_key(AccountId account_id) {
   return SigningKey(KeySeed{hash_values(wallet_domain, account_id).bytes});
 }
 
+std::vector<Account> add_test_salts(std::vector<Account> accounts) {
+  for (size_t index = 0; index < accounts.size(); ++index) accounts[index].salt = index + 1;
+  return accounts;
+}
+
 std::vector<Account> make_test_accounts(uint32_t count, Amount balance) {
   std::vector<Account> accounts;
   accounts.reserve(count);

@@ -15,6 +15,7 @@ SigningKey make_test_wallet_key(AccountId account_id);
 
 /// Returns `count` wallets in test_currency. Wallet 0 is a registrar.
 std::vector<Account> make_test_accounts(uint32_t count, Amount balance = test_wallet_balance);
+std::vector<Account> add_test_salts(std::vector<Account> accounts);
 
 Hash compute_test_state_root(std::span<const Account> accounts);
 

@@ -1,6 +1,5 @@
 #include "client/support/fake_ledger.hpp"
 
-#include "ledger/nonce_set.hpp"
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
@@ -21,11 +20,10 @@ Outcome FakeLedger::apply_transfer(AccountRecord& sender, const Transfer& transf
 void FakeLedger::execute_transaction(const Transaction& transaction, FakeBlock& block) {
   AccountRecord& sender = accounts_.at(transaction.sender);
   const NonceRange range{transaction.nonce, get_last_nonce(transaction)};
-  if (is_any_nonce_used(sender.next_nonce, ranges_.get_ranges(sender), range) ||
-      !can_insert_nonces(sender.next_nonce, ranges_.get_ranges(sender), range)) {
+  if (ranges_.is_any_nonce_used(sender, range) || !ranges_.can_consume_nonces(sender, range, current_rules_version)) {
     return;
   }
-  ranges_.consume_nonces(sender, range);
+  ranges_.consume_nonces(sender, range, current_rules_version);
   const auto* transfer = std::get_if<Transfer>(&transaction.operation);
   locations_[{transaction.sender, range.last}] = {block.header.height, static_cast<uint32_t>(block.records.size())};
   block.transactions.push_back(transaction);
@@ -50,7 +48,7 @@ void FakeLedger::produce_block() {
 
 std::optional<Account> FakeLedger::find_account(AccountId account_id) const {
   if (account_id >= accounts_.size()) return std::nullopt;
-  return ranges_.export_account(accounts_[account_id]);
+  return ranges_.export_proven_account(accounts_[account_id], /*first_nonce=*/0);
 }
 
 std::optional<FakeLedger::Location> FakeLedger::find_final_location(const TransactionKey& key) const {

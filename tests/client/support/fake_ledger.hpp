@@ -4,7 +4,7 @@
 
 #include "api/messages.hpp"
 #include "base/time.hpp"
-#include "ledger/account_record.hpp"
+#include "ledger/nonce_table.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -58,7 +58,7 @@ class FakeLedger {
   Outcome apply_transfer(AccountRecord& sender, const Transfer& transfer);
 
   const TestChain& chain_;
-  NonceRangeTable ranges_;
+  NonceTable ranges_;
   std::vector<AccountRecord> accounts_;
   std::vector<Transaction> pending_;
   std::vector<FakeBlock> blocks_;

@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/http/status.hpp>
 #include <boost/json/object.hpp>
 #include <boost/json/serialize.hpp>
@@ -18,6 +19,12 @@ HttpResponse make_problem_response(unsigned status, const Error& error, bool is_
   HttpResponse response{status, "application/problem+json", boost::json::serialize(problem)};
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;
+}
+
+std::string get_quota_owner(const HttpRequest& request) {
+  const auto header = request.headers.find("authorization");
+  if (header == request.headers.end()) return {};
+  return boost::to_lower_copy(header->second.substr(header->second.find_last_of(" \t") + 1), std::locale::classic());
 }
 
 }  // namespace proofledger
