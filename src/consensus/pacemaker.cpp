@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-constexpr int backoff_exponent_max = 4;
+constexpr int backoff_exponent_max = 6;
 /// A timeout halves after this many of its current durations without expiring.
 constexpr int backoff_decay_factor = 4;
 /// The 250 ms of the contract, and slack for a busy caller.
@@ -103,6 +103,7 @@ void Pacemaker::set_view(View view, std::vector<ViewRequest> view_requests) {
 
 void Pacemaker::suspect_leader(std::string_view reason, bool is_permanent) {
   if (reported_reason_end_ == TimePoint::max()) return;
+  if (context_.get_time() >= reported_reason_end_) reported_reason_start_ = context_.get_time();
   reported_reason_ = reason;
   reported_reason_end_ = is_permanent ? TimePoint::max() : context_.get_time() + suspicion_lifetime;
 }
@@ -136,7 +137,12 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
   if (!can_lead(leader) && can_lead(context_.chain.get_leader(find_next_live_view()))) {
     return Suspicion{"the leader is stopping"};
   }
-  if (now < reported_reason_end_ && now >= view_time_ + view_duration_min) return Suspicion{reported_reason_};
+  if (now < reported_reason_end_ && now >= view_time_ + view_duration_min) {
+    if (reported_reason_end_ == TimePoint::max()) return Suspicion{reported_reason_};
+    // The reporters' timeouts are constants. They all back off here, by as much as the progress timeout has.
+    const Duration backoff = progress_timeout_.get_duration(now) - context_.settings.progress_timeout;
+    if (now >= reported_reason_start_ + backoff) return Suspicion{reported_reason_, &progress_timeout_};
+  }
 
   const Duration timeout = progress_timeout_.get_duration(now) + relay_delay_count * context_.estimate_relay_delay();
   if (!progress.is_certified && now >= view_time_ + context_.settings.mass_restart_timeout + timeout) {

@@ -113,6 +113,8 @@ class Pacemaker {
   bool has_skipped_rotations_ = false;
   bool is_draining_ = false;
   std::string reported_reason_;
+  /// Since when stalls have been reported without interruption.
+  TimePoint reported_reason_start_;
   TimePoint reported_reason_end_ = TimePoint::min();
 };
 
