@@ -64,7 +64,7 @@ void decode_and_authenticate_proposal(benchmark::State& state) {
   state.counters["bytes"] = static_cast<double>(bytes.size());
   measure_step(state, [&] {
     const auto received = decode<SignedProposal>(bytes).value();
-    return verify_leader_signature(fixture.context, 1, hash_proposal(fixture.context.chain_id, received.proposal),
+    return verify_leader_signature(fixture.context, 1, hash_proposal(fixture.context, received.proposal),
                                    received.signature);
   });
 }

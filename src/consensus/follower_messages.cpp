@@ -114,7 +114,7 @@ Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
   const Status shape = check_proposal_shape(proposal.proposal, vote, view_certificate_->join);
   if ((!shape || known != get_proposals().end()) && !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_leader_signature(
-      context_.chain, rank.view, hash_proposal(context_.chain.chain_id, proposal.proposal), proposal.signature));
+      context_.chain, rank.view, hash_proposal(context_.chain, proposal.proposal), proposal.signature));
   if (known != get_proposals().end()) {
     const std::shared_ptr<const ProposalPool::Entry> first = known->second;
     // Each producer may have seen only one of the two. One pair in a view is enough to replace its leader.
@@ -209,7 +209,7 @@ Status Follower::handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_hea
   }
   if (!guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_leader_signature(
-      context_.chain, heartbeat.view, hash_heartbeat(context_.chain.chain_id, heartbeat), signed_heartbeat.signature));
+      context_.chain, heartbeat.view, hash_heartbeat(context_.chain, heartbeat), signed_heartbeat.signature));
   const size_t bitmap_size = SignerSet::create_empty(context_.chain.membership.validators.size()).bits.size();
   if (!check_sync_state(heartbeat.state) || heartbeat.tallies.size() > sync_ballot_count_max ||
       std::ranges::any_of(heartbeat.tallies,

@@ -149,7 +149,7 @@ void Leader::send_heartbeat() {
   for (Tally& tally : heartbeat.tallies) {
     tally.counted = dependencies_.follower.get_aggregator().get_counted_signers(tally.digest);
   }
-  const Signature signature = dependencies_.identity_key.sign(hash_heartbeat(context.chain.chain_id, heartbeat).bytes);
+  const Signature signature = dependencies_.identity_key.sign(hash_heartbeat(context.chain, heartbeat).bytes);
   dependencies_.follower.publish_heartbeat({std::move(heartbeat), signature});
 }
 

@@ -41,12 +41,12 @@ Vote make_vote(const ChainContext& chain, const Proposal& proposal) {
           .challenge_root = proposal.challenge_root};
 }
 
-Hash hash_proposal(const Hash& chain_id, const Proposal& proposal) {
-  return hash_values(proposal_domain, chain_id, proposal);
+Hash hash_proposal(const ChainContext& chain, const Proposal& proposal) {
+  return hash_values(proposal_domain, chain.chain_id, chain.membership.epoch, proposal);
 }
 
 SignedProposal sign_proposal(const ChainContext& chain, const SigningKey& leader_key, Proposal proposal) {
-  const Signature signature = leader_key.sign(hash_proposal(chain.chain_id, proposal).bytes);
+  const Signature signature = leader_key.sign(hash_proposal(chain, proposal).bytes);
   return {std::move(proposal), signature};
 }
 
@@ -58,8 +58,8 @@ Hash hash_join_request(const Hash& chain_id, const JoinRequest& request) {
   return hash_values(join_request_domain, chain_id, request.join, request.attempt, request.base, request.view_requests);
 }
 
-Hash hash_heartbeat(const Hash& chain_id, const Heartbeat& heartbeat) {
-  return hash_values(heartbeat_domain, chain_id, heartbeat);
+Hash hash_heartbeat(const ChainContext& chain, const Heartbeat& heartbeat) {
+  return hash_values(heartbeat_domain, chain.chain_id, chain.membership.epoch, heartbeat);
 }
 
 Status verify_leader_signature(const ChainContext& chain, View view, const Hash& digest, const Signature& signature) {

@@ -179,15 +179,16 @@ inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
 /// Returns what a validator signs, through hash_vote(), to vote for `proposal`.
 Vote make_vote(const ChainContext& chain, const Proposal& proposal);
 
-/// Covers every byte of the proposal, so that whatever is wrong with a signed proposal is the leader's fault.
-Hash hash_proposal(const Hash& chain_id, const Proposal& proposal);
+/// Covers every byte of the proposal, so that whatever is wrong with a signed proposal is the leader's fault. Ranks
+/// restart in each epoch, so this hash and that of a heartbeat also cover the epoch of `chain`.
+Hash hash_proposal(const ChainContext& chain, const Proposal& proposal);
 SignedProposal sign_proposal(const ChainContext& chain, const SigningKey& leader_key, Proposal proposal);
 
 /// Returns the message that validators sign.
 Hash hash_join(const Hash& chain_id, const Join& join);
 /// Covers every field but the signature.
 Hash hash_join_request(const Hash& chain_id, const JoinRequest& request);
-Hash hash_heartbeat(const Hash& chain_id, const Heartbeat& heartbeat);
+Hash hash_heartbeat(const ChainContext& chain, const Heartbeat& heartbeat);
 
 /// Checks that the leader of `view` signed `digest`.
 Status verify_leader_signature(const ChainContext& chain, View view, const Hash& digest, const Signature& signature);

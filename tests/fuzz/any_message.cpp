@@ -19,7 +19,7 @@ void sign_as_producer(const ChainContext& chain, NodeId signer, AnyMessage& mess
   const SigningKey key(make_test_key_seed(signer));
   const Overloaded sign_part{
       [&](SignedProposal& part) { part = sign_proposal(chain, key, part.proposal); },
-      [&](SignedHeartbeat& part) { part.signature = key.sign(hash_heartbeat(chain.chain_id, part.heartbeat).bytes); },
+      [&](SignedHeartbeat& part) { part.signature = key.sign(hash_heartbeat(chain, part.heartbeat).bytes); },
       [&](JoinRequest& part) {
         part.join.base_rank = part.base.vote.rank;
         part.join.base_tip = part.base.vote.tip;

@@ -27,8 +27,7 @@ class ByzantineTest : public LoadedClusterTest {
         EXPECT_EQ(proposals[0].proposal.rank, proposals[1].proposal.rank);
         EXPECT_NE(make_vote(chain, proposals[0].proposal), make_vote(chain, proposals[1].proposal));
         for (const auto& [proposal, signature] : proposals) {
-          EXPECT_TRUE(
-              verify_leader_signature(chain, proposal.rank.view, hash_proposal(chain.chain_id, proposal), signature));
+          EXPECT_TRUE(verify_leader_signature(chain, proposal.rank.view, hash_proposal(chain, proposal), signature));
         }
         ++file_count;
       }
