@@ -5,26 +5,24 @@
 namespace proofledger {
 namespace {
 
-constexpr size_t attestation_count_max_per_holder = 4 * tail_block_count_max;
+/// Twice the most unfinalized blocks on the chain of an honest holder.
+constexpr size_t block_count_max = 4 * tail_block_count_max;
 
 }  // namespace
 
 CustodyTracker::CustodyTracker(const HolderContext& context, const BlockTree& tree)
-    : context_(context), tree_(tree), attestation_counts_(producer_count_max) {}
+    : context_(context), tree_(tree), attested_chains_(producer_count_max) {}
 
 void CustodyTracker::start_epoch() {
-  own_signatures_.clear();
-  attestations_.clear();
+  for (AttestedChain& chain : attested_chains_) chain.clear();
   certificates_.clear();
-  std::ranges::fill(attestation_counts_, 0);
 }
 
 void CustodyTracker::update() {
-  const BlockKey first_kept{.height = tree_.get_final_height() + 1};
-  own_signatures_.erase(own_signatures_.begin(), own_signatures_.lower_bound(first_kept));
-  certificates_.erase(certificates_.begin(), certificates_.lower_bound(first_kept));
-  while (!attestations_.empty() && attestations_.begin()->first < first_kept) {
-    release_attestations(attestations_.begin()->first);
+  const Height final_height = tree_.get_final_height();
+  certificates_.erase(certificates_.begin(), certificates_.lower_bound({.height = final_height + 1}));
+  for (AttestedChain& chain : std::span(attested_chains_).first(context_.peers.get_count())) {
+    chain.erase(chain.begin(), chain.upper_bound(final_height));
   }
   if (is_attesting_) attest_durable_blocks();
 }
@@ -32,15 +30,14 @@ void CustodyTracker::update() {
 void CustodyTracker::attest_durable_blocks() {
   // Blocks are attested in ascending order, so all ancestors of an attested block are attested too.
   Height height = tree_.get_durable_height();
-  while (height > get_settled_height() && !own_signatures_.contains(tree_.get_key(height))) --height;
-
+  while (height > get_settled_height() && find_attestation(context_.self_index, tree_.get_key(height)) == nullptr) {
+    --height;
+  }
   AttestationList list;
   while (++height <= std::min(tree_.get_durable_height(), attested_height_max_)) {
     const BlockKey& key = tree_.get_key(height);
-    const Signature signature = context_.key.sign(hash_custody_claim(*context_.chain, key).bytes);
-    own_signatures_.emplace(key, signature);
-    list.entries.push_back({key, signature});
-    if (!certificates_.contains(key)) add_attestation(key, {context_.self_index, signature});
+    list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key).bytes)});
+    add_attestation(context_.self_index, list.entries.back());
   }
   if (!list.entries.empty())
     context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(std::move(list)));
@@ -48,61 +45,102 @@ void CustodyTracker::attest_durable_blocks() {
 
 void CustodyTracker::resend_attestations(uint32_t peer_index) const {
   AttestationList list;
-  for (const auto& [key, signature] : own_signatures_) list.entries.push_back({key, signature});
+  for (const auto& [height, block] : attested_chains_[context_.self_index]) {
+    list.entries.push_back({{height, block.ordering_id}, block.signature});
+  }
   if (!list.entries.empty())
     context_.peers.send(peer_index, Channel::ordering, encode_shared<OrderingMessage>(std::move(list)));
 }
 
 Status CustodyTracker::handle_attestations(uint32_t sender_index, const AttestationList& list) {
+  if (list.entries.size() > block_count_max) {
+    return make_error("attestation_list_too_long", "list has {} attestations, expected at most {}", list.entries.size(),
+                      block_count_max);
+  }
   if (!list.entries.empty()) context_.peers.raise_durable_height(sender_index, list.entries.back().block.height);
-  for (const auto& [key, signature] : list.entries) {
-    if (key.height <= tree_.get_final_height() || certificates_.contains(key) || has_attestation(key, sender_index)) {
-      continue;
+  for (const AttestationList::Entry& entry : list.entries) {
+    if (entry.block.height <= tree_.get_final_height()) continue;
+    if (!add_attestation(sender_index, entry).is_signature_valid.value_or(true)) {
+      return verify_custody_attestation(*context_.chain, entry.block, {sender_index, entry.signature});
     }
-    if (attestation_counts_[sender_index] >= attestation_count_max_per_holder) break;
-    const CustodyAttestation attestation{sender_index, signature};
-    PROOFLEDGER_RETURN_IF_ERROR(verify_custody_attestation(*context_.chain, key, attestation));
-    add_attestation(key, attestation);
   }
   return {};
 }
 
 Status CustodyTracker::handle_certificate(const CustodyCertificate& certificate) {
-  const BlockKey& key = certificate.block;
-  if (key.height <= tree_.get_final_height() || certificates_.contains(key) ||
-      certificates_.size() >= attestation_count_max_per_holder) {
-    return {};
-  }
+  if (certificate.block.height <= tree_.get_final_height() || certificates_.contains(certificate.block)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_custody_certificate(*context_.chain, certificate));
   add_certificate(certificate);
   return {};
 }
 
-bool CustodyTracker::has_attestation(const BlockKey& key, uint32_t producer_index) const {
-  const auto found = attestations_.find(key);
-  return found != attestations_.end() &&
-         std::ranges::binary_search(found->second, producer_index, {}, &CustodyAttestation::producer_index);
+const CustodyTracker::AttestedBlock* CustodyTracker::find_attestation(uint32_t holder_index,
+                                                                      const BlockKey& key) const {
+  const AttestedChain& chain = attested_chains_[holder_index];
+  const auto found = chain.find(key.height);
+  return found != chain.end() && found->second.ordering_id == key.ordering_id ? &found->second : nullptr;
 }
 
-void CustodyTracker::add_attestation(const BlockKey& key, const CustodyAttestation& attestation) {
-  auto& attestations = attestations_[key];
-  attestations.insert(
-      std::ranges::lower_bound(attestations, attestation.producer_index, {}, &CustodyAttestation::producer_index),
-      attestation);
-  ++attestation_counts_[attestation.producer_index];
-  if (check_custody_policy(context_.chain->membership, attestations)) add_certificate({key, attestations});
+const CustodyTracker::AttestedBlock& CustodyTracker::add_attestation(uint32_t holder_index,
+                                                                     const AttestationList::Entry& entry) {
+  const BlockKey& key = entry.block;
+  if (const AttestedBlock* known = find_attestation(holder_index, key)) return *known;
+  AttestedChain& chain = attested_chains_[holder_index];
+  chain.erase(chain.lower_bound(key.height), chain.end());
+  if (chain.size() == block_count_max) chain.erase(chain.begin());
+  AttestedBlock& block = chain[key.height] = {key.ordering_id, entry.signature};
+  if (holder_index == context_.self_index) block.is_signature_valid = true;
+  if (!certificates_.contains(key)) {
+    if (const auto certificate = assemble_certificate(key, list_attestations(key))) add_certificate(*certificate);
+  }
+  return block;
+}
+
+bool CustodyTracker::satisfies_policy(std::span<const CustodyAttestation> attestations) const {
+  return check_custody_policy(context_.chain->membership, attestations).has_value();
+}
+
+std::vector<CustodyAttestation> CustodyTracker::list_attestations(const BlockKey& key) const {
+  std::vector<CustodyAttestation> attestations;
+  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
+    if (const AttestedBlock* block = find_attestation(index, key)) attestations.push_back({index, block->signature});
+  }
+  return attestations;
+}
+
+std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(
+    const BlockKey& key, std::vector<CustodyAttestation> attestations) const {
+  while (satisfies_policy(attestations)) {
+    // Every validator verifies every signature of the certificate.
+    CustodyCertificate certificate{key, attestations};
+    for (auto offset = std::ssize(attestations); offset-- > 0;) {
+      std::vector<CustodyAttestation> others = certificate.attestations;
+      others.erase(others.begin() + offset);
+      if (satisfies_policy(others)) certificate.attestations = std::move(others);
+    }
+    const auto invalid = std::ranges::find_if(certificate.attestations, [&](const CustodyAttestation& attestation) {
+      std::optional<bool>& is_valid = attested_chains_[attestation.producer_index].at(key.height).is_signature_valid;
+      if (!is_valid) is_valid = verify_custody_attestation(*context_.chain, key, attestation).has_value();
+      return !*is_valid;
+    });
+    if (invalid == certificate.attestations.end()) return certificate;
+    attestations.erase(std::ranges::find(attestations, invalid->producer_index, &CustodyAttestation::producer_index));
+  }
+  return std::nullopt;
+}
+
+std::optional<CustodyCertificate> CustodyTracker::assemble_live_certificate(const BlockKey& key) const {
+  std::vector<CustodyAttestation> attestations = list_attestations(key);
+  std::erase_if(attestations, [&](const auto& signer) { return !context_.peers.is_live(signer.producer_index); });
+  return assemble_certificate(key, std::move(attestations));
 }
 
 void CustodyTracker::add_certificate(const CustodyCertificate& certificate) {
+  if (certificates_.size() >= block_count_max) {
+    std::erase_if(certificates_, [&](const auto& entry) { return !tree_.is_on_chain(entry.first); });
+  }
   certificates_.emplace(certificate.block, certificate);
-  release_attestations(certificate.block);
   context_.request_update();
-}
-
-void CustodyTracker::release_attestations(BlockKey key) {
-  const auto entry = attestations_.extract(key);
-  if (entry.empty()) return;
-  for (const CustodyAttestation& attestation : entry.mapped()) --attestation_counts_[attestation.producer_index];
 }
 
 const CustodyCertificate* CustodyTracker::find_certificate(const BlockKey& key) const {
@@ -129,7 +167,7 @@ bool CustodyTracker::can_live_holders_certify() const {
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
     if (context_.peers.is_live(index)) signers.push_back({.producer_index = index});
   }
-  return check_custody_policy(context_.chain->membership, signers).has_value();
+  return satisfies_policy(signers);
 }
 
 }  // namespace proofledger

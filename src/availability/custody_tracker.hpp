@@ -8,6 +8,8 @@
 namespace proofledger {
 
 /// Attests the durable blocks of the chain, and collects all holders' attestations into custody certificates.
+///
+/// It keeps one chain of attestations for each holder, so abandoned forks use up nothing. See journal/custody.md.
 class CustodyTracker {
  public:
   CustodyTracker(const HolderContext& context, const BlockTree& tree);
@@ -20,13 +22,19 @@ class CustodyTracker {
   void start_epoch();
   void update();
 
+  /// Call it for each new link: the holder may have restarted without its data, and resends what it still has.
+  void forget_attestations(uint32_t peer_index) { attested_chains_[peer_index].clear(); }
   // The sender of the next two must be in this epoch.
   Status handle_attestations(uint32_t sender_index, const AttestationList& list);
   /// Adopts a certificate that another holder formed.
   Status handle_certificate(const CustodyCertificate& certificate);
-  /// Sends all of this holder's attestations for unfinalized blocks again.
+  /// Sends this holder's attestations for the unfinalized blocks of its chain again.
   void resend_attestations(uint32_t peer_index) const;
 
+  /// Returns a certificate from the attestations that live holders have sent over their current links. A leader
+  /// proposes no other kind.
+  std::optional<CustodyCertificate> assemble_live_certificate(const BlockKey& key) const;
+  /// Returns a certificate that the block once had. Its signers may have lost the data since.
   const CustodyCertificate* find_certificate(const BlockKey& key) const;
   /// Returns the height of the highest block of the chain that is certified or final.
   Height get_available_height() const;
@@ -36,23 +44,33 @@ class CustodyTracker {
   bool can_live_holders_certify() const;
 
  private:
+  struct AttestedBlock {
+    Hash ordering_id;
+    Signature signature;
+    /// Empty until a certificate needs the signature, so that attestations of invented blocks cost no verification.
+    mutable std::optional<bool> is_signature_valid;
+  };
+  using AttestedChain = std::map<Height, AttestedBlock>;
+
   /// Returns the height above which blocks need attestations of this epoch.
   Height get_settled_height() const { return std::max(tree_.get_final_height(), context_.chain->base_header.height); }
-  bool has_attestation(const BlockKey& key, uint32_t producer_index) const;
+  const AttestedBlock* find_attestation(uint32_t holder_index, const BlockKey& key) const;
+  bool satisfies_policy(std::span<const CustodyAttestation> attestations) const;
+  /// Returns the attestations of `key`, verified or not, by ascending producer_index.
+  std::vector<CustodyAttestation> list_attestations(const BlockKey& key) const;
+  /// Returns a certificate without a redundant signer, from the valid ones among `attestations`.
+  std::optional<CustodyCertificate> assemble_certificate(const BlockKey& key,
+                                                         std::vector<CustodyAttestation> attestations) const;
   void add_certificate(const CustodyCertificate& certificate);
-  void release_attestations(BlockKey key);
   void attest_durable_blocks();
-  void add_attestation(const BlockKey& key, const CustodyAttestation& attestation);
+  const AttestedBlock& add_attestation(uint32_t holder_index, const AttestationList::Entry& entry);
 
   const HolderContext& context_;
   const BlockTree& tree_;
   Height attested_height_max_ = UINT64_MAX;
   bool is_attesting_ = false;
-  std::map<BlockKey, Signature> own_signatures_;
-  /// Verified attestations of the blocks that have no certificate yet, sorted by producer index.
-  std::map<BlockKey, std::vector<CustodyAttestation>> attestations_;
-  /// For each holder, the number of its entries in attestations_.
-  std::vector<size_t> attestation_counts_;
+  /// For each holder, this one included, the unfinalized blocks of the chain that it attested last.
+  std::vector<AttestedChain> attested_chains_;
   std::map<BlockKey, CustodyCertificate> certificates_;
 };
 

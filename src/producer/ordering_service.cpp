@@ -163,6 +163,7 @@ void OrderingService::reset_chain() {
 }
 
 void OrderingService::handle_connect(uint32_t peer_index) {
+  custody_.forget_attestations(peer_index);
   holder_.peers.send(peer_index, Channel::ordering,
                      encode_shared<OrderingMessage>(holder_.peers.get_status(holder_.self_index)));
   resend_custody(peer_index);

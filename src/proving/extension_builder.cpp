@@ -39,20 +39,20 @@ std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockRefer
   const Height last_height = std::min({proven_height, pipeline.get_committed_height(), custody_.get_available_height(),
                                        parent.height + extension_header_count_max});
   std::vector<const Proof*> proofs;
-  size_t certified_proof_count = 0;
-  const CustodyCertificate* certificate = nullptr;
   for (Height height = parent.height; height < last_height && proofs.size() < extension_proof_count_max;) {
     proofs.push_back(&find_longest_proof(height, last_height));
     height = proofs.back()->statement.end.sealed_block.height;
-    if (const CustodyCertificate* found = custody_.find_certificate(pipeline.get_key(height))) {
-      certificate = found;
-      certified_proof_count = proofs.size();
-    }
   }
-  if (certificate == nullptr) return std::nullopt;
+  std::optional<CustodyCertificate> certificate;
+  for (; !proofs.empty(); proofs.pop_back()) {
+    certificate =
+        custody_.assemble_live_certificate(pipeline.get_key(proofs.back()->statement.end.sealed_block.height));
+    if (certificate) break;
+  }
+  if (!certificate) return std::nullopt;
 
   ChainExtension extension{.custody = *certificate};
-  for (size_t index = 0; index < certified_proof_count; ++index) extension.proofs.push_back(*proofs[index]);
+  for (const Proof* proof : proofs) extension.proofs.push_back(*proof);
   for (Height height = parent.height + 1; height <= certificate->block.height; ++height) {
     extension.headers.push_back(*pipeline.find_header(height));
   }

@@ -68,5 +68,17 @@ TEST_F(CustodyTrackerTest, RepeatedAndRelayedAttestationsDoNotCount) {
   EXPECT_EQ(tracker.find_certificate(get_key(1)), nullptr);
 }
 
+TEST_F(CustodyTrackerTest, InvalidAttestationOfAnotherHolderIsLeftOut) {
+  ASSERT_TRUE(receive_attestation(1, 1, 2));
+  tracker.start_attesting();
+  tree.mark_durable(get_key(1));
+  tracker.update();
+  ASSERT_TRUE(receive_attestation(2, 1, 2));
+  EXPECT_EQ(tracker.get_available_height(), 0U);
+  ASSERT_TRUE(receive_attestation(3, 1, 3));
+  ASSERT_EQ(tracker.get_available_height(), 1U);
+  EXPECT_TRUE(verify_custody_certificate(chain.get_context(), *tracker.find_certificate(get_key(1))));
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -18,7 +18,11 @@ class ExtensionBuilderTest : public ProvingFixture {
   }
 
   void certify_block(Height height) {
-    ASSERT_TRUE(custody.handle_certificate(chain.make_custody_certificate(pipeline.get_key(height))));
+    const CustodyCertificate certificate = chain.make_custody_certificate(pipeline.get_key(height));
+    for (const auto& [index, signature] : certificate.attestations) {
+      peers.set_status(index, {});
+      ASSERT_TRUE(custody.handle_attestations(index, {{{certificate.block, signature}}}));
+    }
   }
 
   /// Returns the number of blocks in the verified extension of the genesis, or 0 if there is none.
@@ -40,6 +44,11 @@ TEST_F(ExtensionBuilderTest, EndsAtTheLastBlockThatIsBothProvenAndCertified) {
   certify_block(3);
   EXPECT_EQ(count_extension_blocks(block_count), 3U);
   EXPECT_EQ(count_extension_blocks(2), 1U);
+}
+
+TEST_F(ExtensionBuilderTest, DoesNotUseACertificateThatAnotherHolderFormed) {
+  ASSERT_TRUE(custody.handle_certificate(chain.make_custody_certificate(pipeline.get_key(1))));
+  EXPECT_EQ(count_extension_blocks(block_count), 0U);
 }
 
 TEST_F(ExtensionBuilderTest, StopsAtTheLimitOfProofsInAProposal) {

@@ -1,0 +1,59 @@
+// Holders lose their disks after they have attested a block, and before it is proven.
+
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+class StaleAttestationTest : public LoadedClusterTest {
+ protected:
+  StaleAttestationTest() : LoadedClusterTest({.chain = {.prover_count = 1}}) {
+    prover.host.crash();
+    cluster.run_for(1s);
+    cluster.stop_load();
+    EXPECT_GT(leader.get_number("available_height"), cluster.get_finalized_height());
+  }
+
+  void expect_proofs_without_finality() {
+    const Height height = cluster.get_finalized_height();
+    prover.start_if_stopped();
+    cluster.run_for(5s);
+    EXPECT_GT(leader.get_number("proven_height"), height);
+    EXPECT_EQ(cluster.get_finalized_height(), height);
+  }
+
+  ClusterMember& leader = cluster.get_leader();
+  ClusterMember& prover = cluster.get_member(make_prover_id(0));
+  std::array<ClusterMember*, 3> followers{&get_successor(1), &get_successor(2), &get_successor(3)};
+};
+
+TEST_F(StaleAttestationTest, DisconnectedSignersDoNotCount) {
+  for (ClusterMember* follower : followers) follower->restore_disk({});
+  expect_proofs_without_finality();
+  for (ClusterMember* follower : followers) follower->start_if_stopped();
+  cluster.finish();
+}
+
+TEST_F(StaleAttestationTest, SilentSignersDoNotCount) {
+  for (const ClusterMember* follower : followers) follower->host.pause();
+  cluster.run_for(1s);
+  expect_proofs_without_finality();
+  for (const ClusterMember* follower : followers) follower->host.resume();
+  cluster.finish();
+}
+
+TEST_F(StaleAttestationTest, RestartedSignersCountOnlyAfterTheyAttestAgain) {
+  cluster.get_network().set_delay_rule(
+      [](const SentMessage& message) -> Duration { return message.channel == Channel::bulk ? 10s : 0s; });
+  for (ClusterMember* follower : followers) {
+    follower->restore_disk({});
+    follower->start_if_stopped();
+  }
+  expect_proofs_without_finality();
+  EXPECT_EQ(leader.get_number("live_holder_count"), 4);
+  cluster.get_network().set_delay_rule(nullptr);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace proofledger
