@@ -6,10 +6,12 @@ namespace proofledger {
 namespace {
 
 constexpr size_t queued_size_max_per_holder = size_t{128} << 20;
+/// For each holder. A change_membership transaction can be 500 times as large as a transfer.
+constexpr size_t pooled_change_count_max = 256;
 constexpr size_t forwarded_transaction_count = 16384;
 
-SharedBytes encode_evidence(const BatchPtr& batch) {
-  return encode_shared<BulkMessage>(InvalidBatchEvidence{batch->batch});
+SharedBytes encode_evidence(const InvalidBatch& evidence) {
+  return encode_shared<BulkMessage>(InvalidBatchEvidence{evidence.batch->batch, evidence.transaction_index});
 }
 
 std::optional<PublicKey> find_signer(const ChainContext& chain, const HashedBatch& batch) {
@@ -32,7 +34,7 @@ BatchExchange::BatchExchange(Dependencies dependencies)
 
 void BatchExchange::reset_signers() {
   signers_ = {.chain = context_.chain};
-  for (const auto& [producer_index, batch] : evidence_store_.get_evidence())
+  for (const auto& [producer_index, evidence] : evidence_store_.get_evidence())
     signers_.is_distrusted[producer_index] = true;
 }
 
@@ -52,8 +54,8 @@ void BatchExchange::publish_batch(BatchPtr batch) {
 }
 
 void BatchExchange::resend_to(uint32_t peer_index) const {
-  for (const auto& [producer_index, batch] : evidence_store_.get_evidence()) {
-    context_.peers.send(peer_index, Channel::bulk, encode_evidence(batch));
+  for (const auto& [producer_index, evidence] : evidence_store_.get_evidence()) {
+    context_.peers.send(peer_index, Channel::bulk, encode_evidence(evidence));
   }
   for (const BatchPtr& batch : pool_.get_oldest_batches(context_.self_index, pooled_transaction_count_max_)) {
     context_.peers.send(peer_index, Channel::bulk, encode_shared<BulkMessage>(LaneBatch{.batch = batch->batch}));
@@ -84,7 +86,7 @@ void BatchExchange::restore_batches(OrderedBlockPtr block) {
 
 void BatchExchange::recheck_batches(std::function<std::vector<BatchPtr>()> get_batches) {
   run_job(
-      check_queue_,
+      check_queue_.get_sender_queue(context_.self_index),
       [get_batches = std::move(get_batches), signers = signers_] {
         std::vector<CheckedBatch> results;
         for (BatchPtr& batch : get_batches()) results.push_back(check_batch(std::move(batch), signers));
@@ -101,7 +103,7 @@ void BatchExchange::recheck_batches(std::function<std::vector<BatchPtr>()> get_b
 
 void BatchExchange::report_invalid_batches(OrderedBlockPtr block, uint32_t begin, uint32_t end) {
   run_job(
-      check_queue_,
+      check_queue_.get_sender_queue(context_.self_index),
       [block = std::move(block), begin, end, signers = signers_] {
         std::vector<CheckedBatch> results;
         size_t offset = 0;
@@ -113,8 +115,8 @@ void BatchExchange::report_invalid_batches(OrderedBlockPtr block, uint32_t begin
       },
       [this](const std::vector<CheckedBatch>& results) {
         for (const CheckedBatch& checked : results) {
-          if (!*checked.has_invalid_transaction) continue;
-          context_.peers.broadcast(Channel::bulk, encode_evidence(checked.batch));
+          if (!checked.invalid_index) continue;
+          context_.peers.broadcast(Channel::bulk, encode_evidence({checked.batch, *checked.invalid_index}));
           record_evidence(checked);
         }
       });
@@ -126,7 +128,7 @@ void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message) {
   const size_t charged_size = message.size() + 1024;
   queued_sizes_[sender_index] += charged_size;
   run_job(
-      check_queue_,
+      check_queue_.get_sender_queue(sender_index),
       [this, sender_index, bytes = Bytes(message.begin(), message.end()), signers = signers_] {
         return check_message(sender_index, bytes, signers);
       },
@@ -154,6 +156,8 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     return [this, sender_index, checked, is_forwarded = lane_batch.is_forwarded] {
       // The forwarder has not seen the batch in any block, and will suspect this leader unless it is ordered again.
       if (!is_forwarded && pool_.is_recently_finalized(checked.batch->hash)) return;
+      if (checked.batch->membership_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)
+        return;
       if (pool_.get_transaction_count(sender_index) < pooled_transaction_count_max_) admit_batch(sender_index, checked);
     };
   };
@@ -171,19 +175,25 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     };
   };
   const auto check_evidence = [&](InvalidBatchEvidence& evidence) -> Continuation {
-    if (evidence.batch.transactions.size() <= batch_transaction_count_max) {
-      CheckedBatch checked = check_transactions(hash_batch(std::move(evidence.batch)), signers);
-      if (*checked.has_invalid_transaction) return [this, checked] { record_evidence(checked); };
+    const std::span<const Transaction> transactions = evidence.batch.transactions;
+    const uint32_t index = evidence.transaction_index;
+    if (index >= transactions.size() ||
+        find_invalid_signatures(transactions.subspan(index, 1), signers.chain->chain_id).empty()) {
+      return make_error("evidence_invalid", "the batch has no invalid signature at transaction_index {}", index);
     }
-    return make_error("evidence_invalid", "evidence is not a batch with an invalid transaction signature");
+    const BatchPtr batch = hash_batch(std::move(evidence.batch));
+    const CheckedBatch checked{.batch = batch, .signer = find_signer(*signers.chain, *batch), .invalid_index = index};
+    return [this, checked] { record_evidence(checked); };
   };
   return std::visit(Overloaded{check_lane_batch, check_block_response, check_evidence}, *message);
 }
 
 BatchExchange::CheckedBatch BatchExchange::check_transactions(BatchPtr batch, const Signers& signers) {
   const std::optional<PublicKey> signer = find_signer(*signers.chain, *batch);
-  const bool has_invalid = !find_invalid_signatures(batch->batch.transactions, signers.chain->chain_id).empty();
-  return {std::move(batch), signer, has_invalid};
+  const auto invalid_indexes = find_invalid_signatures(batch->batch.transactions, signers.chain->chain_id);
+  CheckedBatch checked{.batch = std::move(batch), .signer = signer, .are_transactions_checked = true};
+  if (!invalid_indexes.empty()) checked.invalid_index = invalid_indexes.front();
+  return checked;
 }
 
 BatchExchange::CheckedBatch BatchExchange::check_batch(BatchPtr batch, const Signers& signers) {
@@ -199,8 +209,8 @@ bool BatchExchange::is_signed(const CheckedBatch& checked) const {
 }
 
 void BatchExchange::admit_batch(uint32_t source_index, const CheckedBatch& checked) {
-  if (!is_signed(checked) || checked.has_invalid_transaction.value_or(false)) return;
-  if (signers_.is_distrusted[checked.batch->batch.position.producer_index] && !checked.has_invalid_transaction) {
+  if (!is_signed(checked) || checked.invalid_index) return;
+  if (signers_.is_distrusted[checked.batch->batch.position.producer_index] && !checked.are_transactions_checked) {
     // The evidence arrived while this batch was being checked.
     recheck_batches([batch = checked.batch] { return std::vector{batch}; });
     return;
@@ -218,7 +228,7 @@ void BatchExchange::record_evidence(const CheckedBatch& checked) {
       "{} signed a batch with an invalid transaction signature; its batches are verified from now on",
       format_node_id(make_producer_id(producer_index)));
   signers_.is_distrusted[producer_index] = true;
-  evidence_store_.add_evidence(checked.batch);
+  evidence_store_.add_evidence({checked.batch, checked.invalid_index.value()});
   recheck_batches([batches = pool_.remove_lane(producer_index)] { return batches; });
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "availability/evidence_store.hpp"
+#include "availability/fair_job_queue.hpp"
 #include "availability/peer_table.hpp"
 #include "ordering/batch_pool.hpp"
 
@@ -50,8 +51,9 @@ class BatchExchange {
     BatchPtr batch;
     /// The key that signed the batch, if it is that of the producer which the batch names.
     std::optional<PublicKey> signer;
-    /// Empty if the transaction signatures were not verified.
-    std::optional<bool> has_invalid_transaction;
+    bool are_transactions_checked = false;
+    /// A transaction with an invalid signature.
+    std::optional<uint32_t> invalid_index;
   };
   /// What a job knows about the producers.
   struct Signers {
@@ -75,7 +77,7 @@ class BatchExchange {
   EvidenceStore& evidence_store_;
   size_t pooled_transaction_count_max_;
   std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response_;
-  JobQueue& check_queue_;
+  FairJobQueue check_queue_;
   /// For each holder, the bytes of its messages in check_queue_.
   std::vector<size_t> queued_sizes_;
   Signers signers_;

@@ -8,18 +8,19 @@ namespace {
 /// The signature of the batch binds the chain.
 constexpr FileIdentity evidence_identity{.format = {{'P', 'L', 'E', 'V', 'I', 'D', 'E', 'N'}, 1}};
 
-/// Returns null for a corrupt file. Throws IoError for an intact one of another kind or version.
-BatchPtr read_evidence(FileSystem& file_system, const std::filesystem::path& path, const ChainContext& chain) {
+/// Returns nothing for a corrupt file. Throws IoError for an intact one of another kind or version.
+std::optional<InvalidBatch> read_evidence(FileSystem& file_system, const std::filesystem::path& path,
+                                          const ChainContext& chain) {
   auto content =
       RecordLog::open(file_system, path, OpenMode::read_only, evidence_identity).and_then([](const RecordLog& log) {
         return read_value<Batch>(log, RecordLog::first_record_offset);
       });
-  if (!content && content.error().code == "corrupt") return nullptr;
+  if (!content && content.error().code == "corrupt") return std::nullopt;
   if (!content) throw IoError(fmt::format("{} ({})", content.error().message, content.error().code));
   BatchPtr batch = hash_batch(std::move(*content));
-  const bool is_evidence =
-      verify_batch(chain, *batch) && !find_invalid_signatures(batch->batch.transactions, chain.chain_id).empty();
-  return is_evidence ? batch : nullptr;
+  const auto invalid_indexes = find_invalid_signatures(batch->batch.transactions, chain.chain_id);
+  if (!verify_batch(chain, *batch) || invalid_indexes.empty()) return std::nullopt;
+  return InvalidBatch{std::move(batch), static_cast<uint32_t>(invalid_indexes.front())};
 }
 
 }  // namespace
@@ -31,17 +32,17 @@ EvidenceStore::EvidenceStore(const Runtime& runtime, const ChainContext& chain, 
   file_system_.create_directories(directory_);
   for (uint32_t index = 0; index < chain.membership.producers.size(); ++index) {
     if (!file_system_.exists(get_path(index))) continue;
-    if (BatchPtr batch = read_evidence(file_system_, get_path(index), chain)) {
-      evidence_.emplace(batch->batch.position.producer_index, batch);
+    if (const auto evidence = read_evidence(file_system_, get_path(index), chain)) {
+      evidence_.emplace(evidence->batch->batch.position.producer_index, *evidence);
     }
   }
 }
 
-void EvidenceStore::add_evidence(const BatchPtr& batch) {
-  const uint32_t producer_index = batch->batch.position.producer_index;
-  if (!evidence_.emplace(producer_index, batch).second) return;
+void EvidenceStore::add_evidence(const InvalidBatch& evidence) {
+  const uint32_t producer_index = evidence.batch->batch.position.producer_index;
+  if (!evidence_.emplace(producer_index, evidence).second) return;
   write_queue_.submit(
-      [this, batch, producer_index] {
+      [this, batch = evidence.batch, producer_index] {
         auto log =
             RecordLog::open(file_system_, get_path(producer_index), OpenMode::read_write_create, evidence_identity);
         if (!log) throw IoError(log.error().message);
@@ -54,7 +55,7 @@ void EvidenceStore::add_evidence(const BatchPtr& batch) {
 }
 
 void EvidenceStore::start_epoch(const ChainContext& chain) {
-  std::erase_if(evidence_, [&](const auto& entry) { return !verify_batch(chain, *entry.second); });
+  std::erase_if(evidence_, [&](const auto& entry) { return !verify_batch(chain, *entry.second.batch); });
 }
 
 std::filesystem::path EvidenceStore::get_path(uint32_t producer_index) const {

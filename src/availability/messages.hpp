@@ -101,7 +101,10 @@ struct BlockResponse {
 
 /// A batch that contains a transaction with an invalid signature.
 struct InvalidBatchEvidence {
+  /// Of any size, and possibly unsigned, as a faulty leader may have ordered it.
   Batch batch;
+  /// The only transaction that the receiver verifies.
+  uint32_t transaction_index = 0;
 };
 
 using BulkMessage = std::variant<LaneBatch, BlockResponse, InvalidBatchEvidence>;

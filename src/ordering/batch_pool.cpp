@@ -11,6 +11,7 @@ void BatchPool::add_batch(uint32_t source_index, BatchPtr batch) {
   if (is_in_tail(batch->hash)) return;
   if (!locations_.emplace(batch->hash, Location{source_index, arrival_count_}).second) return;
   Queue& queue = queues_[source_index];
+  queue.change_count += batch->membership_change_count;
   queue.transaction_count += batch->batch.transactions.size();
   transaction_count_ += batch->batch.transactions.size();
   queue.batch_by_arrival.emplace(arrival_count_++, std::move(batch));
@@ -27,6 +28,7 @@ void BatchPool::remove_batch(const Hash& hash) {
   if (location.empty()) return;
   Queue& queue = queues_[location.mapped().source_index];
   const auto entry = queue.batch_by_arrival.extract(location.mapped().arrival);
+  queue.change_count -= entry.mapped()->membership_change_count;
   queue.transaction_count -= entry.mapped()->batch.transactions.size();
   transaction_count_ -= entry.mapped()->batch.transactions.size();
 }

@@ -36,6 +36,8 @@ class BatchPool {
 
   size_t get_transaction_count() const { return transaction_count_; }
   size_t get_transaction_count(uint32_t source_index) const { return queues_[source_index].transaction_count; }
+  /// Returns the number of change_membership transactions in one queue.
+  size_t get_change_count(uint32_t source_index) const { return queues_[source_index].change_count; }
   /// Returns the number of batches ever marked executed.
   uint64_t get_executed_batch_count() const { return executed_batch_count_; }
 
@@ -43,6 +45,7 @@ class BatchPool {
   struct Queue {
     std::map<uint64_t, BatchPtr> batch_by_arrival;
     size_t transaction_count = 0;
+    size_t change_count = 0;
   };
   struct Location {
     uint32_t source_index = 0;

@@ -17,7 +17,7 @@ struct ProducerSettings {
   Duration block_interval = 50ms;
   /// Interval between the empty blocks of an idle ledger, which let transactions expire.
   Duration idle_block_interval = 2000ms;
-  /// Most transactions in a segment proof; 0 derives the size from the proof profile.
+  /// Most transactions in a segment proof; 0, or a larger value, selects the limit of the proof profile.
   uint32_t segment_size = 0;
   /// Most children of a merged proof; 0 derives the number from the proof profile.
   uint32_t merge_arity = 0;

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "membership/epoch_tracker.hpp"
+#include "proof/job_size.hpp"
 #include "prover/messages.hpp"
 #include "prover/proof_system.hpp"
 
@@ -11,6 +12,8 @@ namespace proofledger {
 namespace {
 
 constexpr size_t queued_size_max_per_producer = size_t{128} << 20;
+/// While several producers wait, the home producer gets this many threads for each one of another.
+constexpr uint32_t home_share_factor = 16;
 
 /// Merges run first, because they are short and finish work that is already paid for; then the oldest segment.
 struct JobPriority {
@@ -30,6 +33,8 @@ struct ProducerQueue {
   std::map<JobPriority, QueuedJob> jobs;
   std::map<uint64_t, JobPriority> priority_by_job_id;
   size_t queued_size = 0;
+  /// Includes the jobs of earlier links.
+  uint32_t running_count = 0;
   /// Job ids are unique within one link only, so results for an earlier link are dropped.
   uint64_t link_generation = 0;
 
@@ -94,7 +99,8 @@ class Prover final : public Node {
   void on_disconnected(NodeId peer) override {
     tracker_.on_disconnected(peer);
     if (peer.role != NodeRole::producer) return;
-    queues_[peer.index] = {.link_generation = queues_[peer.index].link_generation + 1};
+    ProducerQueue& queue = queues_[peer.index];
+    queue = {.running_count = queue.running_count, .link_generation = queue.link_generation + 1};
   }
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
@@ -151,6 +157,11 @@ class Prover final : public Node {
       return {};
     }
     const auto* witness = std::get_if<SegmentWitness>(&job.input);
+    const uint32_t segment_size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
+    if (witness != nullptr && witness->transactions.size() > segment_size_max) {
+      return make_error("segment_too_large", "segment has {} transactions, expected at most {}",
+                        witness->transactions.size(), segment_size_max);
+    }
     const JobPriority priority{witness != nullptr, witness != nullptr ? witness->descriptor.height : 0, job.job_id};
     // A producer may resend a job that timed out.
     if (!queue.priority_by_job_id.emplace(job.job_id, priority).second) return {};
@@ -165,24 +176,32 @@ class Prover final : public Node {
     if (found != queue.priority_by_job_id.end()) queue.remove_job(queue.jobs.find(found->second));
   }
 
-  /// Serves producers round-robin, so that none can starve another by claiming low heights.
   void start_jobs() {
-    for (size_t skipped_count = 0; skipped_count < queues_.size();) {
-      next_producer_ = static_cast<uint32_t>((next_producer_ + 1) % queues_.size());
-      if (can_start_job(queues_[next_producer_])) {
-        skipped_count = 0;
-        start_job(next_producer_);
-      } else {
-        ++skipped_count;
-      }
+    while (const std::optional<uint32_t> producer_index = select_producer()) {
+      // A merge shares the cores with running segments, because each level of merges would otherwise wait for one.
+      const bool is_segment = queues_[*producer_index].jobs.begin()->first.is_segment;
+      if ((is_segment ? running_count_ : merging_count_) >= thread_count_) return;
+      last_served_index_ = *producer_index;
+      start_job(*producer_index);
     }
   }
 
-  /// A merge shares the cores with running segments, because each level of merges would otherwise wait for one to end.
-  bool can_start_job(const ProducerQueue& queue) const {
-    // A producer can start an epoch before its hand-over has arrived here.
-    if (queue.jobs.empty() || is_of_later_epoch(*epoch_->chain, queue.jobs.begin()->second.input)) return false;
-    return (queue.jobs.begin()->first.is_segment ? running_count_ : merging_count_) < thread_count_;
+  /// Returns the waiting producer that is farthest below its share of the threads. Ties are served round-robin. Shares
+  /// count running jobs, so long jobs and low heights gain a producer nothing.
+  std::optional<uint32_t> select_producer() const {
+    const uint32_t home_index = epoch_->chain->membership.provers[prover_index_].home_producer;
+    const auto compute_usage = [&](uint32_t index) {
+      return queues_[index].running_count * (index == home_index ? 1 : home_share_factor);
+    };
+    std::optional<uint32_t> selected;
+    for (size_t step = 1; step <= queues_.size(); ++step) {
+      const auto index = static_cast<uint32_t>((last_served_index_ + step) % queues_.size());
+      const auto& jobs = queues_[index].jobs;
+      // A producer can start an epoch before its hand-over has arrived here.
+      if (jobs.empty() || is_of_later_epoch(*epoch_->chain, jobs.begin()->second.input)) continue;
+      if (!selected || compute_usage(index) < compute_usage(*selected)) selected = index;
+    }
+    return selected;
   }
 
   void start_job(uint32_t producer_index) {
@@ -190,12 +209,14 @@ class Prover final : public Node {
     const uint64_t job_id = queue.jobs.begin()->first.job_id;
     auto input = std::make_shared<const JobInput>(queue.remove_job(queue.jobs.begin()));
     ++running_count_;
+    ++queue.running_count;
     merging_count_ += std::holds_alternative<MergeInput>(*input);
     run_job(
         workers_, [epoch = epoch_, input] { return create_proof(*epoch->proof_system, *input); },
         [this, input, producer_index, job_id, generation = queue.link_generation,
          start_time = runtime_.scheduler.get_time()](Result<Proof> proof) {
           --running_count_;
+          --queues_[producer_index].running_count;
           merging_count_ -= std::holds_alternative<MergeInput>(*input);
           start_jobs();
           count_job(*input, proof.has_value());
@@ -237,7 +258,7 @@ class Prover final : public Node {
   std::shared_ptr<const EpochState> epoch_;
   std::vector<ProducerQueue> queues_;
   bool is_draining_ = false;
-  uint32_t next_producer_ = 0;
+  uint32_t last_served_index_ = 0;
   uint32_t running_count_ = 0;
   /// The merges among the running jobs.
   uint32_t merging_count_ = 0;

@@ -3,19 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "proof/job_size.hpp"
+
 namespace proofledger {
 namespace {
 
-/// What the real checks cost, whatever the profile says.
-constexpr Duration transfer_cost_min = 50us;
-constexpr Duration merged_child_cost_min = 50us;
-/// With a backlog of shorter jobs, the producer would handle too many messages.
-constexpr Duration segment_duration_min = 24ms;
-/// A full segment costs this many merged children, which keeps merging under 5% of the proving of a backlog.
-constexpr int64_t segment_to_child_cost_ratio = 32;
 /// Halving a smaller segment would save no more time than the additional merges take.
 constexpr uint32_t segment_size_divisor_max = 4;
-constexpr int64_t segment_size_max = 4096;
 /// Network, execution and witness time that comes on top of proving.
 constexpr Duration dispatch_duration = 40ms;
 /// Bounds the leases that a producer takes with it when it fails.
@@ -29,17 +23,14 @@ constexpr Duration delay_averaging_time = 500ms;
 }  // namespace
 
 CostModel::CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_t merge_arity)
-    : transfer_cost_(std::max(Duration(profile.transfer_cpu_us), transfer_cost_min)),
-      merged_child_cost_(std::max(Duration(profile.merged_child_cpu_us), merged_child_cost_min)),
-      segment_size_(segment_size),
+    : transfer_cost_(compute_transfer_cost(profile)),
+      merged_child_cost_(compute_merged_child_cost(profile)),
+      segment_size_(std::min(segment_size == 0 ? UINT32_MAX : segment_size, compute_segment_size_max(profile))),
       merge_arity_(merge_arity) {
   if (merge_arity_ == 0) {
     merge_arity_ = static_cast<uint32_t>(
         std::clamp<int64_t>(merge_duration_target / merged_child_cost_, merge_arity_min, merge_child_count_max));
   }
-  if (segment_size_ != 0) return;
-  const Duration segment_duration = std::max(segment_duration_min, segment_to_child_cost_ratio * merged_child_cost_);
-  segment_size_ = static_cast<uint32_t>(std::clamp<int64_t>(segment_duration / transfer_cost_, 1, segment_size_max));
 }
 
 uint32_t CostModel::clamp_segment_size(uint64_t size) const {

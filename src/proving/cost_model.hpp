@@ -9,7 +9,7 @@ namespace proofledger {
 /// Sizes and expected durations of proving work under one proof profile.
 class CostModel {
  public:
-  /// A `segment_size` or `merge_arity` of 0 is derived from the profile.
+  /// A `segment_size` or `merge_arity` of 0 is derived from the profile, which also caps `segment_size`.
   CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_t merge_arity);
 
   /// Returns the most transactions in a segment. Segments are smaller if that occupies more threads.

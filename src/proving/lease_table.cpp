@@ -59,15 +59,32 @@ void LeaseTable::update() {
   }
 }
 
-void LeaseTable::remove_unexecuted_leases() {
-  std::erase_if(records_, [&](const auto& entry) {
-    if (context_.pipeline.find_block(entry.first) != nullptr) return false;
-    for (const Record& record : entry.second) {
-      producers_[record.lease.producer_index].leased_count -= record.lease.range.get_size();
+void LeaseTable::start_view() {
+  std::vector<bool> is_overcommitted(producers_.size());
+  for (uint32_t index = 0; index < producers_.size(); ++index) {
+    const uint64_t window_size_max =
+        context_.costs.get_window_size(std::max(get_thread_count(index), 1U), Duration::max());
+    is_overcommitted[index] = get_leased_count(index) > 2 * window_size_max;
+  }
+  for (auto& [block, records] : records_) {
+    record_count_ -= std::erase_if(records, [&](const Record& record) {
+      const uint32_t index = record.lease.producer_index;
+      if (!is_overcommitted[index] && context_.pipeline.find_block(block) != nullptr) return false;
+      producers_[index].leased_count -= record.lease.range.get_size();
+      return true;
+    });
+  }
+  std::erase_if(records_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [block, records] : records_) {
+    for (Record& record : records) {
+      // record.expected_duration may include the time for leases that were dropped above.
+      const uint32_t index = record.lease.producer_index;
+      const Duration remaining_duration = context_.costs.estimate_range(
+          record.lease.range.get_size(), get_leased_count(index), get_thread_count(index));
+      record.expiry_time =
+          std::min(record.expiry_time, context_.holder.get_time() + 2 * get_timeout(remaining_duration));
     }
-    record_count_ -= entry.second.size();
-    return true;
-  });
+  }
 }
 
 bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
@@ -76,7 +93,9 @@ bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
   const bool is_proven =
       block != nullptr && context_.proofs.is_range_proven(*block->ordered->block, record.lease.range);
   const bool is_dropped = block == nullptr && key.height <= context_.pipeline.get_executed_height();
-  const bool is_abandoned = !context_.holder.peers.is_live(producer_index) || context_.proofs.is_banned(producer_index);
+  const bool is_abandoned = !context_.holder.peers.is_live(producer_index) ||
+                            context_.proofs.is_banned(producer_index) ||
+                            context_.holder.get_time() >= record.expiry_time;
   if (!is_proven && !is_dropped && !is_abandoned) return false;
   if (is_proven) {
     if (!is_overdue(record)) producers_[producer_index].suspension_count = 0;

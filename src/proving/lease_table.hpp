@@ -15,6 +15,7 @@ class LeaseTable {
     Duration expected_duration{};
     /// The time in the provers' queues and on their threads, without the lessee's delay.
     Duration proving_duration{};
+    TimePoint expiry_time = TimePoint::max();
   };
 
   explicit LeaseTable(const ProvingContext& context) : context_(context), producers_(producer_count_max) {}
@@ -23,8 +24,9 @@ class LeaseTable {
   void add_lease(const BlockKey& block, const Lease& lease);
   /// Removes the leases that are proven, and those of dropped blocks and of producers that are down or banned.
   void update();
-  /// Call it at each view change, so that the leases of blocks that are never executed cannot fill the table.
-  void remove_unexecuted_leases();
+  /// Bounds what a former leader leaves behind. Drops the leases of unexecuted blocks, and those of a producer that has
+  /// more than an honest leader grants. The others expire after twice their timeout.
+  void start_view();
 
   /// In order of their grant. Valid until the table changes.
   std::span<const Record> get_records(const BlockKey& block) const;

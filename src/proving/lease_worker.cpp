@@ -20,10 +20,8 @@ void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size)});
 }
 
-void LeaseWorker::remove_unexecuted_leases() {
-  std::erase_if(tasks_, [&](const auto& entry) {
-    return entry.second.id == 0 && context_.pipeline.find_block(entry.first.block) == nullptr;
-  });
+void LeaseWorker::start_view() {
+  std::erase_if(tasks_, [](const auto& entry) { return entry.second.id == 0; });
 }
 
 bool LeaseWorker::is_on_other_fork(const BlockKey& block) const {

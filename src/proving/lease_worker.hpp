@@ -17,8 +17,8 @@ class LeaseWorker {
   void add_lease(const BlockKey& block, const Lease& lease);
   /// Starts the leases whose blocks are executed, and cancels those that are proven or whose blocks were dropped.
   void update();
-  /// Call it at each view change, so that the leases of blocks that are never executed cannot fill the task limit.
-  void remove_unexecuted_leases();
+  /// Drops the leases that have not started, so that a former leader leaves no more work than is running.
+  void start_view();
 
   /// Returns the lowest height with a lease whose witnesses are not requested yet. Committing that block first would
   /// move the state tree's cursor forward and back again.

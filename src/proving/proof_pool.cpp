@@ -56,7 +56,7 @@ Status ProofPool::handle_announcement(uint32_t sender_index, Proof proof) {
   if (source.is_banned || source.proof_count >= proof_count_max_per_source_ || !is_needed(proof.statement)) return {};
   ++source.proof_count;
   run_job(
-      verify_queue_,
+      verify_queue_.get_sender_queue(sender_index),
       [this, proof = std::move(proof)]() mutable {
         return verifier_.verify(proof).map([&] { return std::move(proof); });
       },
@@ -101,6 +101,17 @@ void ProofPool::prune_through(Height height) {
   for (; !entries_.empty() && entries_.begin()->first.height <= height; entries_.erase(entries_.begin())) {
     remove_entries(entries_.begin()->second, [](const Entry&) { return true; });
   }
+}
+
+void ProofPool::evict_fork_proofs(const std::function<bool(const BlockKey&)>& is_executed) {
+  const auto is_full = [&](const Source& source) { return source.proof_count >= proof_count_max_per_source_; };
+  if (std::ranges::none_of(sources_, is_full)) return;
+  const std::vector<Source> initial_sources = sources_;
+  for (auto& [key, entries] : entries_) {
+    if (is_executed(key)) continue;
+    remove_entries(entries, [&](const Entry& entry) { return is_full(initial_sources[entry.source_index]); });
+  }
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::span<const ProofPool::Entry> ProofPool::get_entries(const Block& block) const {

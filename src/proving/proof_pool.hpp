@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "availability/fair_job_queue.hpp"
 #include "availability/peer_table.hpp"
 #include "ledger/block.hpp"
 #include "proving/messages.hpp"
@@ -31,6 +32,9 @@ class ProofPool {
   void resend_to(uint32_t peer_index) const;
   /// Drops the proofs of the blocks up to `height`, and accepts no more of them.
   void prune_through(Height height);
+  /// Drops the proofs of unexecuted blocks from each source whose quota is full. A faulty leader can have an honest
+  /// producer prove forks that finality does not reach.
+  void evict_fork_proofs(const std::function<bool(const BlockKey&)>& is_executed);
 
   struct Piece {
     ProofRange range;
@@ -71,7 +75,7 @@ class ProofPool {
 
   const HolderContext& context_;
   const ProofVerifier& verifier_;
-  JobQueue& verify_queue_;
+  FairJobQueue verify_queue_;
   size_t proof_count_max_per_source_;
   std::map<BlockKey, std::vector<Entry>> entries_;
   std::vector<Source> sources_;

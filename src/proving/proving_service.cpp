@@ -25,8 +25,8 @@ void ProvingService::start_view(View view, uint32_t leader_index) {
   leader_index_ = leader_index;
   view_ = view;
   scheduler_.reset();
-  table_.remove_unexecuted_leases();
-  worker_.remove_unexecuted_leases();
+  table_.start_view();
+  worker_.start_view();
   note_progress();
 }
 
@@ -45,6 +45,7 @@ void ProvingService::note_progress() {
 
 void ProvingService::handle_tick() {
   provers_.handle_tick();
+  proofs_.evict_fork_proofs([this](const BlockKey& key) { return context_.pipeline.find_block(key) != nullptr; });
   const Height oldest_height = get_proven_height() + 1;
   if (!scheduler_ && context_.holder.get_time() - progress_time_ > stall_timeout_min &&
       context_.is_provable(oldest_height)) {

@@ -247,8 +247,8 @@ DiskImage run_evidence_store(const DiskImage& image, const std::function<void(Ev
 }
 
 const DiskImage& get_evidence_image() {
-  static const DiskImage image =
-      run_evidence_store({}, [](EvidenceStore& store) { store.add_evidence(make_test_batch(get_test_chain(), 1, 0)); });
+  static const DiskImage image = run_evidence_store(
+      {}, [](EvidenceStore& store) { store.add_evidence({make_test_batch(get_test_chain(), 1, 0)}); });
   return image;
 }
 

@@ -22,6 +22,16 @@ class LeaseTableTest : public ProvingFixture {
   const Duration initial_timeout = table.get_timeout(40ms);
 };
 
+TEST_F(LeaseTableTest, InheritedLeaseThatIsNeverProvenExpires) {
+  table.add_lease(append_block(1)->block->get_key(), {.range = {1, 101}, .producer_index = 0});
+  table.start_view();
+  table.update();
+  EXPECT_EQ(table.get_leased_count(0), 100);
+  simulator.run_for(3s);
+  table.update();
+  EXPECT_EQ(table.get_leased_count(0), 0);
+}
+
 TEST_F(LeaseTableTest, SlowLesseeRaisesTheTimeout) {
   prove_leased_block(0);
   EXPECT_GT(table.get_timeout(40ms), initial_timeout);

@@ -40,8 +40,8 @@ TEST_F(LeaseWorkerTest, LeasesOfUnexecutedBlocksDoNotOutlastTheirView) {
     worker.add_lease({.height = 100}, invented_lease);
     table.add_lease({.height = 100}, invented_lease);
   }
-  worker.remove_unexecuted_leases();
-  table.remove_unexecuted_leases();
+  worker.start_view();
+  table.start_view();
 
   const BlockKey block_key = append_block(1)->block->get_key();
   worker.add_lease(block_key, lease);

@@ -46,6 +46,27 @@ TEST_F(ProofPoolTest, ConfirmsOnlyABlockProofThatBeginsAtTheTrueParent) {
   EXPECT_NE(proofs.confirm_block_proof(*block, genesis_header), nullptr);
 }
 
+TEST_F(ProofPoolTest, ProofsOfForksDoNotKeepTheQuotaOfTheirSenderFull) {
+  Genesis genesis = chain.get_context().genesis;
+  genesis.proof_profile.proof_size = find_proof_profile("stark").value().proof_size;
+  HolderContext small_quota_context = context;
+  small_quota_context.chain = create_chain_context(genesis).value();
+  ProofPool pool(small_quota_context, *verifier);
+  for (uint64_t index = 0; index < 200; ++index) {
+    Checkpoint fork_end = make_middle_checkpoint(1);
+    fork_end.open_ordering_id = make_test_hash(index);
+    ASSERT_TRUE(pool.handle_announcement(1, make_proof(get_boundary(0), fork_end)));
+  }
+  const auto is_true_proof_accepted = [&] {
+    EXPECT_TRUE(pool.handle_announcement(1, make_proof(get_boundary(0), make_middle_checkpoint(1))));
+    simulator.run_for(1s);
+    return pool.is_range_proven(*block, {0, 5});
+  };
+  ASSERT_FALSE(is_true_proof_accepted());
+  pool.evict_fork_proofs([&](const BlockKey& block_key) { return block_key == block->get_key(); });
+  EXPECT_TRUE(is_true_proof_accepted());
+}
+
 TEST_F(ProofPoolTest, BansTheSenderOfAProofThatDoesNotVerify) {
   Proof proof = make_proof(get_boundary(0), get_boundary(1));
   proof.statement.end.state_root = make_test_hash(1);

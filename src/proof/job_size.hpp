@@ -1,0 +1,32 @@
+// The sizes and costs of proving jobs, on which producers and provers must agree.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+#include "chain/genesis.hpp"
+
+namespace proofledger {
+
+/// What the real checks of a transfer or a merged child cost, whatever the profile says.
+inline constexpr Duration proving_cost_min = 50us;
+
+inline Duration compute_transfer_cost(const ProofProfile& profile) {
+  return std::max(Duration(profile.transfer_cpu_us), proving_cost_min);
+}
+
+inline Duration compute_merged_child_cost(const ProofProfile& profile) {
+  return std::max(Duration(profile.merged_child_cpu_us), proving_cost_min);
+}
+
+/// Returns the most transactions in a segment. Jobs are not preempted, so a prover refuses a longer one.
+inline uint32_t compute_segment_size_max(const ProofProfile& profile) {
+  // With a backlog of shorter jobs, a producer would handle too many messages.
+  constexpr Duration duration_min = 24ms;
+  // A full segment costs this many merged children, which keeps merging under 5% of the proving of a backlog.
+  constexpr int64_t segment_to_child_cost_ratio = 32;
+  const Duration duration = std::max(duration_min, segment_to_child_cost_ratio * compute_merged_child_cost(profile));
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration / compute_transfer_cost(profile), 1, 4096));
+}
+
+}  // namespace proofledger
