@@ -62,6 +62,7 @@ class EpochFault final : public ForwardingTransport {
         *chain,
         context_.self,
         context_.key_seed};
+    context.recorded_messages = context_.recorded_messages;
     if (edit_context_) edit_context_(context);
     instance.fault = fault_.create_transport(context);
     if (node_ != nullptr) start_instance(instance);

@@ -29,6 +29,11 @@ std::span<const Fault> get_faults() {
       Fault{"forge-results", NodeRole::producer, create_results_forger},
       Fault{"guess-custody", NodeRole::producer, create_custody_guesser},
       Fault{"forge-handover", NodeRole::producer, create_handover_forger},
+      Fault{"order-private-forks", NodeRole::producer, create_private_forker},
+      Fault{"order-oversized-batch", NodeRole::producer, create_oversized_batch_orderer},
+      Fault{"flood-leases", NodeRole::producer, create_lease_flooder},
+      Fault{"flood-jobs", NodeRole::producer, create_job_flooder},
+      Fault{"send-oversized-jobs", NodeRole::producer, create_oversized_job_sender},
       Fault{"corrupt-votes", NodeRole::validator, create_vote_corrupter},
       Fault{"inflate-aggregates", NodeRole::validator, create_aggregate_inflater},
       Fault{"stall-relay", NodeRole::validator, create_stalling_relay},
@@ -36,6 +41,7 @@ std::span<const Fault> get_faults() {
       Fault{"duplicate-traffic", NodeRole::validator, create_traffic_duplicator},
       Fault{"flood-challenges", NodeRole::validator, create_challenge_flooder},
       Fault{"vote-unconditionally", NodeRole::validator, create_unconditional_voter},
+      Fault{"replay-earlier-epoch", NodeRole::validator, create_epoch_replayer},
   };
   return faults;
 }

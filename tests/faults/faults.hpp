@@ -3,6 +3,9 @@
 // Byzantine behaviors. Each is a Transport decorator around an unmodified node, and has only that node's own key and
 // those of former members.
 
+#include <map>
+
+#include "chain/certificate.hpp"
 #include "overlay/topology.hpp"
 #include "runtime/runtime.hpp"
 
@@ -14,6 +17,8 @@ struct RetiredKey {
   KeySeed key_seed;
 };
 
+using MessageByRank = std::map<Rank, SharedBytes>;
+
 struct FaultContext {
   /// Its transport is the one to decorate.
   Runtime runtime;
@@ -23,6 +28,8 @@ struct FaultContext {
   /// The groups of the epoch of `chain`; null in epoch 0.
   const GroupLayout* layout = nullptr;
   std::vector<RetiredKey> retired_keys;
+  /// Shared by the instances of a fault in all epochs.
+  std::shared_ptr<MessageByRank> recorded_messages = std::make_shared<MessageByRank>();
 
   Topology make_topology() const {
     return layout != nullptr ? Topology(chain, *layout, false) : Topology(chain, false);
@@ -70,6 +77,16 @@ std::unique_ptr<Transport> create_challenge_delayer(const FaultContext& context)
 std::unique_ptr<Transport> create_head_splitter(const FaultContext& context);
 /// As leader, announces a different chain to the next producer only, so the true one still gets custody.
 std::unique_ptr<Transport> create_holder_misleader(const FaultContext& context);
+/// As leader, has holders attest long forks of empty blocks that no other holder sees. Then it sends nothing more.
+std::unique_ptr<Transport> create_private_forker(const FaultContext& context);
+/// As leader, orders a batch above the size limit whose last signature is invalid. Then it sends nothing more.
+std::unique_ptr<Transport> create_oversized_batch_orderer(const FaultContext& context);
+/// Proves nothing and, as leader, grants every producer thousands of leases that end beyond their block.
+std::unique_ptr<Transport> create_lease_flooder(const FaultContext& context);
+/// Keeps valid segments of the maximum size, from an invented state, queued at every prover.
+std::unique_ptr<Transport> create_job_flooder(const FaultContext& context);
+/// Like create_job_flooder(), with segments far above the maximum size.
+std::unique_ptr<Transport> create_oversized_job_sender(const FaultContext& context);
 /// Has honest provers prove its leases from states with a wrong balance, and announces only those proofs.
 std::unique_ptr<Transport> create_state_inventor(const FaultContext& context);
 /// Advertises its provers, but never works on a lease.
@@ -102,5 +119,7 @@ std::unique_ptr<Transport> create_vote_dropper(const FaultContext& context);
 std::unique_ptr<Transport> create_traffic_duplicator(const FaultContext& context);
 /// A validator that signs every proposal and Join that it receives, without any check.
 std::unique_ptr<Transport> create_unconditional_voter(const FaultContext& context);
+/// A validator that replays the proposals and heartbeats that an earlier epoch had for the current ranks and views.
+std::unique_ptr<Transport> create_epoch_replayer(const FaultContext& context);
 
 }  // namespace proofledger

@@ -1,0 +1,84 @@
+// One member tries to fill a table or a queue of the others, or replays a signed message in another epoch.
+
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+class FaultyMemberTest : public LoadedClusterTest {
+ protected:
+  explicit FaultyMemberTest(const TestChainOptions& chain = {.governance_key_count = 1})
+      : LoadedClusterTest({.chain = chain}) {}
+
+  /// The faulty leader crashes after its view, so only what it has left in the other nodes can stop the chain.
+  void run_view_of_faulty_leader(std::string_view fault_name) {
+    const ClusterMember& leader = install_faulty_leader(fault_name);
+    const View view = cluster.get_view();
+    cluster.wait_until("the faulty leader is replaced", [&] { return cluster.get_view() > view; });
+    leader.host.crash();
+  }
+};
+
+TEST_F(FaultyMemberTest, ProposalOfAnEarlierEpochIsNoEquivocation) {
+  get_validator(3).restart("replay-earlier-epoch");
+  cluster.run_for(5s);
+  apply_change({.validators = {{4, cluster.get_plan().create_validator()}}});
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_view(), 1);
+  for (const uint32_t index : cluster.get_chain().leader_candidates) {
+    EXPECT_EQ(cluster.get_member(make_producer_id(index)).get_number("equivocations_total"), 0);
+  }
+  cluster.finish();
+}
+
+TEST_F(FaultyMemberTest, HeartbeatSignatureBindsItsEpoch) {
+  apply_change({.validators = {{4, cluster.get_plan().create_validator()}}});
+  const Heartbeat heartbeat{.view = 1, .sequence = 1};
+  EXPECT_NE(hash_heartbeat(cluster.get_chain(), heartbeat),
+            hash_heartbeat(cluster.get_plan().get_last_chain(), heartbeat));
+}
+
+TEST_F(FaultyMemberTest, NextLeaderDropsABlockWithAnOversizedInvalidBatch) {
+  run_view_of_faulty_leader("order-oversized-batch");
+  const View view = cluster.get_view();
+  wait_for_progress(3s);
+  EXPECT_GT(cluster.get_leader().get_number("dropped_blocks_total"), 0);
+  EXPECT_EQ(cluster.get_view(), view);
+  cluster.finish();
+}
+
+TEST_F(FaultyMemberTest, LeasesOfAFormerLeaderDoNotBlockTheNext) {
+  run_view_of_faulty_leader("flood-leases");
+  wait_for_progress(3s);
+  cluster.finish();
+}
+
+class PrivateForkTest : public FaultyMemberTest {
+ protected:
+  PrivateForkTest() : FaultyMemberTest({.producer_count = 7}) {}
+};
+
+TEST_F(PrivateForkTest, AttestationsOfAbandonedForksDoNotBlockCustody) {
+  cluster.stop_load();
+  run_view_of_faulty_leader("order-private-forks");
+  wait_for_progress();
+  cluster.finish();
+}
+
+class ProverFloodTest : public FaultyMemberTest, public testing::WithParamInterface<const char*> {
+ protected:
+  ProverFloodTest() : FaultyMemberTest({.prover_count = 2, .proof_profile = find_proof_profile("reference").value()}) {}
+};
+
+TEST_P(ProverFloodTest, TransfersStayFinalWithinASecond) {
+  cluster.get_member(make_producer_id(3)).restart(GetParam());
+  cluster.run_for(3s);
+  for (int count = 0; count < 10; ++count) wait_for_progress(1s);
+  EXPECT_EQ(cluster.get_view(), 1);
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ProverFloodTest, testing::Values("send-oversized-jobs", "flood-jobs"));
+
+}  // namespace
+}  // namespace proofledger
