@@ -5,7 +5,7 @@
 namespace proofledger {
 
 void write_evidence_file(FileSystem& file_system, const std::filesystem::path& path, ByteSpan evidence) {
-  constexpr uint32_t format_version = 1;
+  constexpr uint32_t format_version = 2;
   if (file_system.exists(path)) return;
   file_system.create_directories(path.parent_path());
   const std::filesystem::path temporary_path = path.string() + ".tmp";

@@ -146,7 +146,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (view <= equivocation_view_) return;
     equivocation_view_ = view;
     ++equivocation_count_;
-    save_evidence(context_.chain.get_leader(view), encode(std::array{first, second}));
+    save_evidence(context_.chain.get_leader(view),
+                  encode(EquivocationEvidence{context_.chain.membership.epoch, first, second}));
     if (view == pacemaker_.get_view()) pacemaker_.suspect_leader("the leader signed conflicting proposals", true);
     schedule_update(0ms);
   }

@@ -148,7 +148,8 @@ TEST_F(ViewChangeTest, EquivocationIsKeptAsEvidence) {
 
   const DiskImage disk = cluster.get_producer_host(1).get_file_system().copy_durable_image();
   Reader reader(disk.files.at("/data/consensus/equivocation-producer-0.evidence"));
-  EXPECT_EQ(reader.read<uint32_t>(), 1);
+  EXPECT_EQ(reader.read<uint32_t>(), 2);
+  EXPECT_EQ(reader.read<Epoch>(), 0);
   const std::array proposals{reader.read<SignedProposal>(), reader.read<SignedProposal>()};
   EXPECT_TRUE(reader.finish());
   EXPECT_EQ(proposals[0].proposal.rank, proposals[1].proposal.rank);

@@ -1,3 +1,4 @@
+#include "consensus/evidence_file.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
 namespace proofledger {
@@ -23,7 +24,8 @@ class ByzantineTest : public LoadedClusterTest {
     for (const ClusterMember& member : cluster.get_members()) {
       for (const auto& [path, contents] : member.host.get_file_system().copy_durable_image("/data/consensus").files) {
         if (path.extension() != ".evidence") continue;
-        const auto proposals = decode<std::array<SignedProposal, 2>>(ByteSpan(contents).subspan(4)).value();
+        const auto evidence = decode<EquivocationEvidence>(ByteSpan(contents).subspan(4)).value();
+        const std::array proposals{evidence.first, evidence.second};
         EXPECT_EQ(proposals[0].proposal.rank, proposals[1].proposal.rank);
         EXPECT_NE(make_vote(chain, proposals[0].proposal), make_vote(chain, proposals[1].proposal));
         for (const auto& [proposal, signature] : proposals) {
