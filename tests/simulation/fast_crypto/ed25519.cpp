@@ -27,6 +27,11 @@ Signature SigningKey::sign(ByteSpan message) const {
   return compute_signature(public_key_, message);
 }
 
+// This scheme has only one valid signature for a message.
+Signature SigningKey::sign_randomized(ByteSpan message) const {
+  return sign(message);
+}
+
 bool is_valid_public_key(const PublicKey& public_key) {
   return public_key != PublicKey();
 }
