@@ -84,6 +84,8 @@ struct StatementQuery {
   std::optional<RangeBound> to;
   std::optional<StatementCursor> cursor;
   uint32_t entry_count_max = 100;
+  /// Lists the newest entry first.
+  bool is_descending = false;
 };
 
 struct StatementEntry {

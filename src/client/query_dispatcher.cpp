@@ -74,8 +74,9 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
           },
           [&](const BulkLookupQuery&, const BulkLookupAnswer& result) { return verify_all_receipts(result.receipts); },
           [](const StatementQuery& statement, const StatementAnswer& result) {
-            const OutcomePosition first = statement.cursor.value_or(StatementCursor()).position;
-            return expect_subject(!result.next_cursor || result.next_cursor->position > first, "cursor");
+            if (!result.next_cursor || (statement.is_descending && !statement.cursor)) return Status();
+            const auto order = result.next_cursor->position <=> statement.cursor.value_or(StatementCursor()).position;
+            return expect_subject(statement.is_descending ? std::is_lt(order) : std::is_gt(order), "cursor");
           },
           [&](const OutcomesQuery& outcomes, const OutcomesAnswer& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(verify_all_receipts(result.receipts));

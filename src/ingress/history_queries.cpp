@@ -1,5 +1,8 @@
 #include "ingress/history_queries.hpp"
 
+#include <ranges>
+
+#include "history/last_chunks.hpp"
 #include "ingress/lookup_job.hpp"
 
 namespace proofledger {
@@ -19,6 +22,8 @@ struct PageRange {
   std::shared_ptr<const LedgerTimes> times;
 
   ChunkLocation get_first_chunk() const { return {first.height, first.index / chunk_record_count}; }
+  /// The first chunk may have only skipped entries, and the last one only shows where the next page begins.
+  size_t get_chunk_count_max() const { return std::min<size_t>(entry_count_max, page_chunk_count_max) + 2; }
 };
 
 struct Page {
@@ -29,6 +34,10 @@ struct Page {
   /// The account's changes in the first chunk before the first position.
   BalanceChange skipped_change = 0;
   size_t membership_change_size = 0;
+
+  bool is_full(const PageRange& range) const {
+    return entries.size() == range.entry_count_max || membership_change_size >= page_change_size_max;
+  }
 };
 
 Status check_page_request(const OutcomePosition& position, uint32_t entry_count_max) {
@@ -70,7 +79,7 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
     if (!change) continue;
     if (position < range.first) {
       page.skipped_change += *change;
-    } else if (page.entries.size() == range.entry_count_max || page.membership_change_size >= page_change_size_max) {
+    } else if (page.is_full(range)) {
       page.next_position = position;
     } else {
       if (find_membership_change(transaction) != nullptr) page.membership_change_size += encode(transaction).size();
@@ -83,8 +92,7 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
 }
 
 Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, AccountId account_id) {
-  // The first chunk may have only earlier entries, and the last one only shows where the next page begins.
-  const size_t count_max = std::min<size_t>(range.entry_count_max, page_chunk_count_max) + 2;
+  const size_t count_max = range.get_chunk_count_max();
   const auto chunks =
       reader.get_index().list_chunks({account_id, range.get_first_chunk(), range.last_height}, count_max);
   Page page;
@@ -94,6 +102,32 @@ Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, Ac
     } else {
       PROOFLEDGER_RETURN_IF_ERROR(add_chunk(reader, chunks[index], range, account_id, page));
     }
+  }
+  return page;
+}
+
+/// Reads from `range.first` back to the block at `first_height`. `skipped_change` is that after the first position.
+Result<Page> read_descending_page(HistoryReader& reader, const PageRange& range, Height first_height,
+                                  AccountId account_id) {
+  const size_t count_max = range.get_chunk_count_max();
+  const auto chunks = list_last_chunks(reader.get_index(), {account_id, {first_height, 0}, range.first.height},
+                                       range.get_first_chunk().chunk_index, count_max);
+  const PageRange chunk_range{.entry_count_max = chunk_record_count, .times = range.times};
+  Page page;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    Page chunk_page;
+    PROOFLEDGER_RETURN_IF_ERROR(add_chunk(reader, chunks[index], chunk_range, account_id, chunk_page));
+    for (StatementEntry& entry : std::views::reverse(chunk_page.entries)) {
+      if (entry.entry.position > range.first) {
+        page.skipped_change += static_cast<BalanceChange>(entry.change);
+      } else if (page.is_full(range) || index + 1 == count_max) {
+        page.next_position = entry.entry.position;
+        return page;
+      } else {
+        page.entries.push_back(std::move(entry));
+      }
+    }
+    page.membership_change_size += chunk_page.membership_change_size;
   }
   return page;
 }
@@ -224,15 +258,17 @@ Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& ti
   auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);
   const OutcomePosition start{answer->first_height, 0};
-  const PageRange range{query.cursor ? query.cursor->position : start, answer->last_height, query.entry_count_max,
+  const OutcomePosition origin = query.is_descending ? OutcomePosition{answer->last_height, UINT32_MAX} : start;
+  const PageRange range{query.cursor ? query.cursor->position : origin, answer->last_height, query.entry_count_max,
                         *times};
-  PROOFLEDGER_RETURN_IF_ERROR(check_page_request(range.first, range.entry_count_max));
+  PROOFLEDGER_RETURN_IF_ERROR(check_page_request(query.cursor ? range.first : start, range.entry_count_max));
   if (query.cursor && (range.first < start || range.first.height > range.last_height)) {
     return make_error("invalid_query", "the cursor has height {}, outside the range of heights {} to {}",
                       range.first.height, start.height, range.last_height);
   }
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(start.height, finalized_height));
-  auto page = read_account_page(reader, range, query.account_id);
+  auto page = query.is_descending ? read_descending_page(reader, range, start.height, query.account_id)
+                                  : read_account_page(reader, range, query.account_id);
   PROOFLEDGER_RETURN_IF_ERROR(page);
 
   const auto get_balance_before = [&](const ChunkLocation& location) {
@@ -241,9 +277,17 @@ Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& ti
   answer->currency = account.currency;
   answer->opening_balance = get_balance_before({start.height, 0});
   answer->closing_balance = get_balance_before({range.last_height + 1, 0});
-  Amount balance = query.cursor ? get_balance_before(range.get_first_chunk()) : answer->opening_balance;
-  balance += page->skipped_change;
-  for (StatementEntry& entry : page->entries) entry.balance = balance += static_cast<BalanceChange>(entry.change);
+  if (query.is_descending) {
+    const ChunkLocation next_chunk{range.first.height, range.get_first_chunk().chunk_index + 1};
+    Amount balance = (query.cursor ? get_balance_before(next_chunk) : answer->closing_balance) - page->skipped_change;
+    for (StatementEntry& entry : page->entries) {
+      entry.balance = std::exchange(balance, balance - static_cast<BalanceChange>(entry.change));
+    }
+  } else {
+    Amount balance = query.cursor ? get_balance_before(range.get_first_chunk()) : answer->opening_balance;
+    balance += page->skipped_change;
+    for (StatementEntry& entry : page->entries) entry.balance = balance += static_cast<BalanceChange>(entry.change);
+  }
   answer->entries = std::move(page->entries);
   if (page->next_position) answer->next_cursor = {*page->next_position, range.last_height};
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(start.height, finalized_height));

@@ -43,6 +43,12 @@ bool HttpParameters::take_boolean(const std::string& name) {
   return text == "true";
 }
 
+bool HttpParameters::take_is_descending() {
+  const std::string text = take_text("order").value_or("ascending");
+  if (text != "ascending" && text != "descending") reject_value("order", text, "ascending or descending");
+  return text == "descending";
+}
+
 uint32_t HttpParameters::take_limit() {
   return static_cast<uint32_t>(take_number("limit", 1, page_entry_count_max).value_or(default_limit));
 }

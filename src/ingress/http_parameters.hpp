@@ -25,6 +25,8 @@ class HttpParameters {
   std::optional<uint32_t> take_uint32(const std::string& name) { return take_number(name, 0, UINT32_MAX); }
   /// Reads "true" or "false", which is the default.
   bool take_boolean(const std::string& name);
+  /// Reads "order", and returns true if it is "descending".
+  bool take_is_descending();
   uint32_t take_limit();
   Duration take_timeout(Duration default_timeout);
   /// Reads `prefix`_height or `prefix`_time.

@@ -112,7 +112,8 @@ Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters
                              .from = parameters.take_range_bound("from"),
                              .to = parameters.take_range_bound("to"),
                              .cursor = parameters.take_statement_cursor(),
-                             .entry_count_max = parameters.take_limit()};
+                             .entry_count_max = parameters.take_limit(),
+                             .is_descending = parameters.take_is_descending()};
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   respond_to_query<StatementAnswer>(*exchange, query, std::bind_front(make_statement_response, query.account_id));
   return {};
