@@ -1,27 +1,29 @@
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 
-import { formatAddress } from "../../src/index.js";
-import { Cluster, runProgram, testTimeoutMs, waitUntil } from "../support/cluster.js";
+import { createSigner, formatAddress } from "../../src/index.js";
+import { launchBrowser, openCheckedPage, saveScreenshot, submitForm, waitForResult } from "../support/browser.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
 
 const markup = "<img src=x>";
+const signer = createSigner(Buffer.alloc(32, 1));
+const phone = { viewport: { width: 360, height: 640 }, isMobile: true };
 
-async function saveScreenshot(page: Page, name: string) {
-  const directory = process.env.PROOFLEDGER_SCREENSHOT_DIRECTORY;
-  if (directory !== undefined) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+function readColumn(page: Page, title: string) {
+  return page.locator(`#result td[data-title="${title}"]`).allTextContents();
 }
 
-async function submitForm(page: Page, formName: string, ...values: string[]) {
-  const form = page.locator(`form[name=${formName}]`);
-  for (const [index, value] of values.entries()) await form.locator("input").nth(index).fill(value);
-  await form.getByRole("button").click();
-}
-
-async function waitForResult(page: Page, expectedText: string | RegExp) {
-  await page.locator("#result[aria-busy=false]", { hasText: expectedText }).waitFor();
+async function assertFitsPhoneWidth(page: Page, selector: string) {
+  const elements = await page.locator(selector).all();
+  assert.ok(elements.length > 0);
+  for (const element of elements) {
+    const { x, width } = (await element.boundingBox()) ?? assert.fail();
+    assert.ok(x >= 0 && x + width <= phone.viewport.width, `${selector} spans ${x} to ${x + width}`);
+  }
 }
 
 void describe("the explorer", () => {
@@ -30,41 +32,28 @@ void describe("the explorer", () => {
   let paymentHeight: number;
 
   before(async () => {
-    const executablePath =
-      process.env.CHROMIUM ?? (await runProgram("sh", ["-c", "command -v chromium"])).stdout.trim();
-    [browser] = await Promise.all([chromium.launch({ executablePath }), cluster.start()]);
+    await cluster.start("--currencies", "USD:2,JPY:0");
+    browser = await launchBrowser(cluster);
     const wallet = await cluster.createWallet(7);
     paymentHeight = (await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1234.05", reference: markup }))
       .height;
   });
   after(() => Promise.all([cluster.stop(), browser.close()]));
 
-  /** The test fails if the page throws, violates its policy or requests another origin. */
-  async function openPage(context: TestContext, url: string, options: BrowserContextOptions = {}) {
-    const page = await browser.newPage({ viewport: { width: 1200, height: 700 }, ...options });
-    const problems: string[] = [];
-    page.setDefaultTimeout(testTimeoutMs);
-    page.on("pageerror", (error) => problems.push(error.message));
-    page.on(
-      "console",
-      (message) => /Content Security Policy|Trusted/.test(message.text()) && problems.push(message.text()),
-    );
-    page.on(
-      "request",
-      (request) => new URL(request.url()).origin !== new URL(url).origin && problems.push(request.url()),
-    );
-    context.after(async () => {
-      await page.close();
-      assert.deepEqual(problems, []);
-    });
-    const response = await page.goto(url);
-    assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'; script-src 'self';/);
-    return page;
+  const openPage = (context: TestContext, url: string, options?: BrowserContextOptions) =>
+    openCheckedPage(browser, context, url, options);
+  const waitForBlock = (height: number) =>
+    waitUntil(async () => (await fetch(`${cluster.listUrls()[0]}/v1/blocks/${height}/outcomes`)).ok);
+
+  async function openUnusedAccount(currency: string) {
+    const registrar = await cluster.createWallet(0);
+    const opening = await registrar.openAccount({ idempotencyKey: currency, ownerKey: signer.publicKey, currency });
+    return opening.openedAccount ?? assert.fail();
   }
 
   test("looks up a transfer, its block and its sender, and shows a reference as text", async (context) => {
     const page = await openPage(context, cluster.listUrls()[0]);
-    await waitUntil(async () => (await fetch(`${cluster.listUrls()[0]}/v1/blocks/${paymentHeight}/outcomes`)).ok);
+    await waitForBlock(paymentHeight);
     await submitForm(page, "transfer", formatAddress(7), "0");
     await waitForResult(page, /Final.*Applied.*1,234\.05 USD.*<img src=x>/);
     assert.equal(await page.locator("#result img").count(), 0);
@@ -73,12 +62,81 @@ void describe("the explorer", () => {
       .locator("#result")
       .getByRole("link", { name: String(paymentHeight), exact: true })
       .click();
-    await waitForResult(page, new RegExp(`Block ${paymentHeight}.*${formatAddress(8)}`));
+    await waitForResult(page, new RegExp(`Block ${paymentHeight}.*${formatAddress(8)}.*1,234.05 USD`));
     await page.getByRole("link", { name: formatAddress(7) }).click();
-    await waitForResult(page, /Final balance998,765\.95 USD.*−1,234\.05 USD/);
+    await waitForResult(page, /Final balance998,765\.95 USD.*−1,234\.05 USD/s);
     await saveScreenshot(page, "account");
     await page.goBack();
     await waitForResult(page, `Block ${paymentHeight}`);
+  });
+
+  test("shows an amount in its sender's currency", async (context) => {
+    const account = await openUnusedAccount("JPY");
+    const wallet = cluster.createClient().createWallet({ account, signer, store: cluster.store });
+    const { height } = await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1250" });
+    await waitForBlock(height);
+    for (const route of [`transfer/${account}/0`, `block/${height}`]) {
+      await waitForResult(await openPage(context, `${cluster.listUrls()[0]}/#/${route}`), "1,250 JPY");
+    }
+  });
+
+  test("pages and filters a payout's statement, whose log entry has no amount", async (context) => {
+    const path = join(cluster.rootDirectory, "payout.csv");
+    const rows = Array.from({ length: 25 }, (_, index) => `${100 + index},1.00,Gebühr ${index}\n`);
+    writeFileSync(path, `recipient,amount,reference\n${rows.join("")}`);
+    await cluster.runCommand("payout", path, "--from", "20");
+    const wallet = await cluster.createWallet(20);
+    await waitForBlock(
+      (await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1", reference: "last" })).height,
+    );
+    const page = await openPage(context, `${cluster.listUrls()[0]}/#/account/20`);
+    await waitForResult(page, /after this page999,974\.00 USD.*before this page999,994\.00 USD/);
+    assert.equal((await readColumn(page, "Reference"))[0], "last");
+    const date =
+      /^(\d{4}-\d\d-\d\d) [\d:]{8} UTC$/.exec((await readColumn(page, "Time"))[0] ?? "")?.[1] ?? assert.fail();
+    await page.getByRole("link", { name: "Older entries" }).click();
+    await waitForResult(page, /after this page999,994\.00 USD.*before this page1,000,000\.00 USD/);
+    await saveScreenshot(page, "statement");
+
+    const phonePage = await openPage(context, page.url(), phone);
+    await waitForResult(phonePage, "Payout log entry");
+    await assertFitsPhoneWidth(phonePage, "#result :is(td, input, button):visible");
+    await saveScreenshot(phonePage, "statement-phone");
+    await phonePage.locator("tr", { hasText: "Payout log entry" }).first().getByRole("link").click();
+    await waitForResult(phonePage, /OutcomeRecorded.*OperationPayout log entry/);
+    assert.doesNotMatch(await phonePage.locator("#result").innerText(), /USD|Recipient|Reference/);
+    await phonePage.locator("#result a[href*=block]").click();
+    await waitForResult(phonePage, /State root.*Payout log entry/);
+    assert.doesNotMatch(await phonePage.locator("tr", { hasText: "Payout log entry" }).first().innerText(), /USD/);
+
+    const filters: [string, string, string, string[]][] = [
+      [
+        "Reference or counterparty",
+        "GEBÜHR 2",
+        "6 of",
+        ["2", "20", "21", "22", "23", "24"].map((row) => `Gebühr ${row}`),
+      ],
+      ["Reference or counterparty", formatAddress(107), "1 of", ["Gebühr 7"]],
+      ["Reference or counterparty", "last", "last", ["last"]],
+      ["Through", "2001-01-01", "0 of 0", []],
+      ["Through", date, "1 of", ["last"]],
+    ];
+    for (const [label, value, expectedText, expectedReferences] of filters) {
+      await page.getByLabel(label).fill(value);
+      await page.getByRole("button", { name: "Filter" }).click();
+      await waitForResult(page, expectedText);
+      assert.deepEqual((await readColumn(page, "Reference")).sort(), expectedReferences);
+    }
+  });
+
+  test("is served over HTTPS only to a browser that trusts ca.pem", async (context) => {
+    const url = `${cluster.listUrls()[0].replace("http:", "https:")}/#/account/7`;
+    for (const host of ["127.0.0.1", "localhost"]) {
+      await waitForResult(await openPage(context, url.replace("127.0.0.1", host)), "Final balance");
+    }
+    const otherBrowser = await launchBrowser();
+    context.after(() => otherBrowser.close());
+    await assert.rejects((await otherBrowser.newPage()).goto(url), /ERR_CERT_AUTHORITY_INVALID/);
   });
 
   test("explains bad input from forms and from the URL", async (context) => {
@@ -125,16 +183,58 @@ void describe("the explorer", () => {
   test("asks for a token where the producer requires one, and keeps it out of URLs", async (context) => {
     // The producer exempts only requests that name a loopback host.
     const url = cluster.listUrls()[0].replace("http://127.0.0.1", "https://explorer.localhost");
-    const page = await openPage(context, `${url}/#/account/7`, { ignoreHTTPSErrors: true, colorScheme: "dark" });
+    const page = await openPage(context, `${url}/#/account/7`, {
+      ...phone,
+      ignoreHTTPSErrors: true,
+      colorScheme: "dark",
+    });
     const token = await cluster.issueToken("7");
     const requestedUrls: string[] = [];
     page.on("request", (request) => requestedUrls.push(request.url()));
     await waitForResult(page, "Unauthorized");
+    const { y, height } = (await page.getByLabel("API token").boundingBox()) ?? assert.fail();
+    assert.ok(y >= 0 && y + height <= phone.viewport.height);
+    await assertFitsPhoneWidth(page, "#token :is(input, button)");
     await saveScreenshot(page, "token");
     await page.getByLabel("API token").fill(token);
     await page.getByRole("button", { name: "Use token" }).click();
     await waitForResult(page, "Final balance");
     assert.ok(![page.url(), ...requestedUrls].some((requestedUrl) => requestedUrl.includes(token)));
+  });
+
+  test("names the cause of a stall, also at a restarted leader, and updates a pending transfer", async (context) => {
+    const { leader } = await cluster.runCommand("cluster", "status");
+    const producers = cluster.listNodes("producer");
+    const leaderNode = producers.find(({ name }) => name === leader) ?? assert.fail();
+    const { url } = producers.find(({ name }) => name !== leader) ?? assert.fail();
+    const account = await openUnusedAccount("USD");
+    const validators = cluster.listNodes("validator").slice(2);
+    for (const { pid } of validators) process.kill(pid, "SIGKILL");
+    const wallet = cluster.createClient().createWallet({ account, signer, store: cluster.store });
+    const rotation = wallet.rotateKey({ idempotencyKey: "a", newKey: createSigner(Buffer.alloc(32, 2)).publicKey });
+    const page = await openPage(context, `${url}/#/transfer/${account}/0`);
+    await waitForResult(page, "Pending");
+    assert.doesNotMatch(await page.locator("#result").innerText(), /Applied/);
+    const hasText = /no quorum.*50\.0% of the stake.*validator-2 \(25%\), validator-3 \(25%\)/;
+    await page.locator("#diagnosis", { hasText }).waitFor();
+    await page.locator("#metrics", { hasText: "Stake online50%" }).waitFor();
+    await saveScreenshot(page, "stalled");
+
+    await cluster.runCommand("cluster", "restart", leaderNode.name);
+    await waitUntil(() =>
+      fetch(leaderNode.url).then(
+        ({ ok }) => ok,
+        () => false,
+      ),
+    );
+    for (const stalledPage of [page, await openPage(context, leaderNode.url)]) {
+      const health = stalledPage.locator("#health", { hasNotText: /Connecting|unreachable/ });
+      assert.equal(await health.textContent(), "Finality stalled");
+    }
+    for (const { name } of validators) await cluster.runCommand("cluster", "restart", name);
+    await rotation;
+    await waitForResult(page, /Final.*Applied/);
+    await page.getByText("Live", { exact: true }).waitFor();
   });
 
   test("reports an unreachable producer, and recovers", async (context) => {

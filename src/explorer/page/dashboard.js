@@ -1,16 +1,17 @@
 // The live part of the page: pipeline, metrics and latest blocks.
 
 import { fetchJson } from "./api.js";
-import { createCode, createElement, createLink, createTable, getElement } from "./dom.js";
+import { createCode, createElement, createLink, createTable, getElement, replaceChangedContent } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 
 /** @typedef {any} Status The response of /v1/status. */
+/** @typedef {{state: string, summary: string, findings: {message: string}[]}} Diagnosis */
 
 const pollIntervalMs = 1000;
 const sampleCountMax = 60;
 const latestBlockCount = 5;
 /** An idle ledger finalizes a block every 2 s. */
-const stallAgeMs = 10000;
+const delayAgeMs = 4000;
 
 const stages = [
   { title: "Executed", field: "executed_height", meaning: "Balances applied" },
@@ -42,7 +43,10 @@ const metrics = [
   {
     title: "Stake online",
     getValue: (status) => status.stake_online / status.stake_total,
-    describe: (value) => [`${Math.floor(1000 * value) / 10}%`, "Answered recent ballots"],
+    describe: (value, status) => {
+      if (status.ballots_total === 0) return ["–", "No ballot yet"];
+      return [`${Math.floor(1000 * value) / 10}%`, "Answered recent ballots"];
+    },
   },
 ];
 
@@ -55,11 +59,13 @@ export async function runDashboard() {
 }
 
 async function updateDashboard() {
-  const status = await fetchJson("v1/status").catch(() => undefined);
-  const [className, health] = describeHealth(status);
+  const [status, diagnosis] = await Promise.all(
+    ["v1/status", "v1/diagnosis"].map((path) => fetchJson(path).catch(() => undefined)),
+  );
+  const [className, health] = describeHealth(status, diagnosis);
   getElement("health").className = className;
-  // A screen reader announces every assignment.
-  if (getElement("health").textContent !== health) getElement("health").textContent = health;
+  replaceChangedContent(getElement("health"), new Text(health));
+  showDiagnosis(diagnosis, className);
   getElement("dashboard").classList.toggle("stale", status === undefined);
   if (status === undefined) return;
 
@@ -71,11 +77,32 @@ async function updateDashboard() {
   if (status.ready && !getElement("blocks").hidden) await updateLatestBlocks(status.finalized_height);
 }
 
-/** @param {Status | undefined} status */
-function describeHealth(status) {
+/**
+ * @param {Status | undefined} status
+ * @param {Diagnosis | undefined} diagnosis
+ */
+function describeHealth(status, diagnosis) {
   if (status === undefined) return ["error", "Producer unreachable"];
-  if (!status.ready) return ["warning", "Catching up"];
-  return status.finality_age_ms > stallAgeMs ? ["error", "Finality stalled"] : ["good", "Live"];
+  if (diagnosis?.state === "stalled") return ["error", "Finality stalled"];
+  if (!status.ready || diagnosis === undefined) return ["warning", "Producer not ready"];
+  if (diagnosis.state !== "healthy") return ["warning", "Degraded"];
+  return status.finalized_height_age_ms > delayAgeMs ? ["warning", "Finality delayed"] : ["good", "Live"];
+}
+
+/**
+ * @param {Diagnosis | undefined} diagnosis
+ * @param {string} className
+ */
+function showDiagnosis(diagnosis, className) {
+  const { summary = "", findings = [] } = diagnosis ?? {};
+  const items = findings.map(({ message }) => createElement("li", "", message));
+  const section = getElement("diagnosis");
+  section.hidden = findings.length === 0;
+  section.className = `card ${className}`;
+  replaceChangedContent(
+    section,
+    createElement("div", "", createElement("h2", "", summary), createElement("ul", "", ...items)),
+  );
 }
 
 /**

@@ -3,6 +3,11 @@
 /** @typedef {Node | string} Content */
 
 /**
+ * @template Row
+ * @typedef {{title: string, isNumber?: boolean, render: (row: Row) => Content}} Column
+ */
+
+/**
  * @param {string} tagName
  * @param {string} className
  * @param {Content[]} children
@@ -17,6 +22,16 @@ export function createElement(tagName, className, ...children) {
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * A screen reader announces every replacement, and a selection is lost by it.
+ *
+ * @param {HTMLElement} element
+ * @param {Node} content
+ */
+export function replaceChangedContent(element, content) {
+  if (element.textContent !== content.textContent) element.replaceChildren(content);
 }
 
 /** @param {(string | number)[]} segments */
@@ -50,16 +65,19 @@ export function createFieldList(fields) {
 /**
  * @template Row
  * @param {Row[]} rows
- * @param {{title: string, isNumber?: boolean, render: (row: Row) => Content}[]} columns
+ * @param {Column<Row>[]} columns
  */
 export function createTable(rows, columns) {
-  /** @type {(tagName: string, render: (column: (typeof columns)[number]) => Content) => HTMLElement} */
-  const createRow = (tagName, render) =>
-    createElement(
-      "tr",
-      "",
-      ...columns.map((column) => createElement(tagName, column.isNumber ? "number" : "", render(column))),
-    );
+  /** @type {(tagName: string, render: (column: Column<Row>) => Content) => HTMLElement} */
+  const createRow = (tagName, render) => {
+    const cells = columns.map((column) => {
+      const cell = createElement(tagName, column.isNumber ? "number" : "", render(column));
+      // A narrow screen stacks the cells, and shows this beside each.
+      cell.dataset.title = column.title;
+      return cell;
+    });
+    return createElement("tr", "", ...cells);
+  };
   const head = createElement(
     "thead",
     "",

@@ -10,30 +10,40 @@ export function formatDuration(durationMs) {
 
 /** @param {number} timeMs A leader chooses it, so it may be outside the range of Date. */
 export function formatTime(timeMs) {
-  return new Date(timeMs).toJSON()?.replace("T", " ").replace("Z", " UTC") ?? `${timeMs} ms`;
+  return (
+    new Date(timeMs)
+      .toJSON()
+      ?.replace("T", " ")
+      .replace(/\.\d+Z/, " UTC") ?? `${timeMs} ms`
+  );
 }
 
 /**
  * @param {string} minorUnits
- * @param {Record<string, number>} decimalCounts By currency code.
- * @param {string} [currency] If it is unknown, and the chain has several, the result is in minor units.
+ * @param {string} currency
+ * @param {number} decimalCount
  */
-export function formatAmount(minorUnits, decimalCounts, currency) {
-  const codes = currency === undefined ? Object.keys(decimalCounts) : [currency];
-  if (codes.length !== 1) return `${formatCount(BigInt(minorUnits))} minor units`;
-  const decimalCount = decimalCounts[codes[0]];
+export function formatAmount(minorUnits, currency, decimalCount) {
   const digits = minorUnits.replace("-", "").padStart(decimalCount + 1, "0");
   const whole = formatCount(BigInt(digits.slice(0, digits.length - decimalCount)));
   const fraction = decimalCount === 0 ? "" : `.${digits.slice(-decimalCount)}`;
-  return `${minorUnits.startsWith("-") ? "−" : ""}${whole}${fraction} ${codes[0]}`;
+  return `${minorUnits.startsWith("-") ? "−" : ""}${whole}${fraction} ${currency}`;
 }
 
-/** @param {string} reference 16 bytes in hexadecimal. Returns their text if they are zero-padded printable ASCII. */
+/** @param {string} reference 16 bytes in hexadecimal. Returns their text if they are zero-padded printable UTF-8. */
 export function formatReference(reference) {
-  const bytes = (reference.match(/../g) ?? []).map((digits) => parseInt(digits, 16));
-  const text = String.fromCharCode(...bytes).replace(/\0+$/, "");
-  if (text === "") return "None";
-  return /^[ -~]+$/.test(text) ? text : reference;
+  const bytes = Uint8Array.from(reference.match(/../g) ?? [], (digits) => parseInt(digits, 16));
+  try {
+    const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes).replace(/\0+$/, "");
+    return /\p{Cc}/u.test(text) ? reference : text;
+  } catch {
+    return reference;
+  }
+}
+
+/** @param {string} name In snake case. */
+export function formatName(name) {
+  return name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
 }
 
 /** @param {number} accountId */

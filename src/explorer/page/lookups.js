@@ -2,53 +2,33 @@
 
 import { fetchJson, fetchPaymentData } from "./api.js";
 import { createCode, createElement, createFieldList, createLink, createTable } from "./dom.js";
+import { createAccountLink, createBlockLink, createOutcome, describeEntry } from "./entries.js";
 import {
   formatAddress,
   formatAmount,
   formatCount,
-  formatReference,
+  formatName,
   formatTime,
   parseAccountId,
   parseUint64,
 } from "./format.js";
+import { renderStatement } from "./statement.js";
 
 const pageSize = "20";
 
-/** @returns {Promise<Record<string, number>>} */
-function fetchDecimalCounts() {
-  return fetchJson("explorer/decimal-counts.json");
+/** A look-up yields this if its result can still change. */
+export const refreshRequest = Symbol("refresh");
+
+/** @param {string} currency */
+async function createMoneyFormatter(currency) {
+  const decimalCounts = await fetchJson("explorer/decimal-counts.json");
+  return (/** @type {string} */ minorUnits) => formatAmount(minorUnits, currency, decimalCounts[currency]);
 }
 
-/** @param {number | undefined} accountId */
-function createAccountLink(accountId) {
-  return accountId === undefined ? undefined : createLink(formatAddress(accountId), "account", accountId);
+/** @param {number} sender A transfer is in the currency of its sender's account. */
+async function fetchMoneyFormatter(sender) {
+  return createMoneyFormatter((await fetchPaymentData(`v1/accounts/${sender}`)).final.currency);
 }
-
-/** @param {number} height */
-function createBlockLink(height) {
-  return createLink(formatCount(height), "block", height);
-}
-
-/** @param {string} name */
-function formatName(name) {
-  return name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
-}
-
-/** @param {string} outcome */
-function createOutcome(outcome) {
-  return createElement("span", outcome === "applied" ? "good" : "error", formatName(outcome));
-}
-
-/** @type {Parameters<typeof createTable<any>>[1]} */
-const outcomeColumns = [
-  { title: "Sender", render: (entry) => createAccountLink(entry.sender) ?? "" },
-  { title: "Nonce", render: (entry) => createLink(entry.nonce, "transfer", entry.sender, entry.nonce) },
-  {
-    title: "Recipient",
-    render: ({ operation }) => createAccountLink(operation.recipient) ?? formatName(operation.kind),
-  },
-  { title: "Outcome", render: (entry) => createOutcome(entry.outcome) },
-];
 
 export async function* lookUpBlock(heightText = "", offsetText = "0") {
   const height = parseUint64(heightText, "block height");
@@ -68,26 +48,29 @@ export async function* lookUpBlock(heightText = "", offsetText = "0") {
 
   const offset = String(parseUint64(offsetText, "row offset"));
   const page = await fetchPaymentData(`v1/blocks/${height}/outcomes`, { offset, limit: pageSize });
-  const decimalCounts = await fetchDecimalCounts();
-  yield createTable(page.outcomes, [
-    { title: "Index", render: (entry) => formatCount(entry.index) },
-    ...outcomeColumns,
-    {
-      title: "Amount",
-      isNumber: true,
-      render: ({ operation }) => (operation.kind === "transfer" ? formatAmount(operation.amount, decimalCounts) : ""),
-    },
+  /** @type {any[]} */
+  const rows = page.outcomes.map(describeEntry);
+  const senders = new Set(rows.filter((row) => row.amount).map((row) => row.sender));
+  const formatters = Object.fromEntries(
+    await Promise.all([...senders].map(async (sender) => [sender, await fetchMoneyFormatter(sender)])),
+  );
+  yield createTable(rows, [
+    { title: "Index", render: (row) => formatCount(row.index) },
+    { title: "Sender", render: (row) => createAccountLink(row.sender) ?? "" },
+    { title: "Nonce", render: (row) => createLink(row.nonce, "transfer", row.sender, row.nonce) },
+    { title: "Recipient", render: (row) => createAccountLink(row.recipient) ?? formatName(row.kind) },
+    { title: "Outcome", render: (row) => createOutcome(row.outcome) },
+    { title: "Amount", isNumber: true, render: (row) => (row.amount ? formatters[row.sender](row.amount) : "") },
   ]);
   if (page.next_offset !== undefined)
     yield createElement("nav", "", createLink("Next page", "block", block.height, page.next_offset));
 }
 
-export async function* lookUpAccount(accountText = "", cursor = "") {
+export async function* lookUpAccount(accountText = "", fromDate = "", toDate = "", text = "", cursor = "") {
   const accountId = parseAccountId(accountText);
   yield createElement("h2", "", `Account ${formatAddress(accountId)}`);
   const { final, pending } = await fetchPaymentData(`v1/accounts/${accountId}`);
-  const decimalCounts = await fetchDecimalCounts();
-  const formatMoney = (/** @type {string} */ minorUnits) => formatAmount(minorUnits, decimalCounts, final.currency);
+  const formatMoney = await createMoneyFormatter(final.currency);
   yield createFieldList({
     "Final balance": `${formatMoney(final.balance)} at height ${formatCount(final.height)}`,
     "Pending balance": `${formatMoney(pending.balance)} at height ${formatCount(pending.height)}`,
@@ -95,38 +78,13 @@ export async function* lookUpAccount(accountText = "", cursor = "") {
     Registrar: final.is_registrar ? "Yes" : "No",
     "Public key": createCode(final.key),
   });
-
-  const statement = await fetchPaymentData(`v1/accounts/${accountId}/statement`, {
-    limit: pageSize,
-    ...(cursor && { cursor }),
-  });
-  yield createElement(
-    "h3",
-    "",
-    `Statement, oldest first, from an opening balance of ${formatMoney(statement.opening_balance)}`,
-  );
-  if (statement.entries.length === 0) {
-    yield createElement("p", "note", "No entries.");
-    return;
-  }
-  yield createTable(
-    statement.entries.map((/** @type {any} */ row) => ({ ...row.entry, ...row })),
-    [
-      { title: "Block", render: (row) => createBlockLink(row.height) },
-      ...outcomeColumns,
-      { title: "Change", isNumber: true, render: (row) => formatMoney(row.change) },
-      { title: "Balance", isNumber: true, render: (row) => formatMoney(row.balance) },
-    ],
-  );
-  if (statement.next_cursor !== undefined)
-    yield createElement("nav", "", createLink("Next page", "account", accountId, statement.next_cursor));
+  yield* renderStatement(accountId, { fromDate, toDate, text }, cursor, formatMoney);
 }
 
-/** @type {Record<string, string[]>} */
+/** @type {Record<string, string>} */
 const statusDescriptions = {
-  final: ["good", "Final"],
-  pending: ["warning", "Pending: executed, but the block may still be dropped"],
-  unknown: ["warning", "Unknown at this producer. That does not show non-payment."],
+  pending: "Pending: executed, but the block may still be dropped",
+  unknown: "Unknown at this producer. That does not show non-payment.",
 };
 
 export async function* lookUpTransfer(senderText = "", nonceText = "") {
@@ -134,22 +92,29 @@ export async function* lookUpTransfer(senderText = "", nonceText = "") {
   const nonce = parseUint64(nonceText, "nonce");
   yield createElement("h2", "", `Nonce ${nonce} of ${formatAddress(sender)}`);
   const result = await fetchPaymentData(`v1/transactions/${sender}/${nonce}`);
-  const operation = result.receipt?.transaction.operation ?? {};
-  const record = result.receipt?.proof.records[0];
-  const [className, description] = statusDescriptions[result.status];
-  const isOpening = operation.kind === "open_account" && result.outcome === "applied";
+  if (result.status !== "final") {
+    yield createFieldList({
+      Status: createElement("span", "warning", statusDescriptions[result.status]),
+      Sender: createAccountLink(sender),
+      "Valid at height": formatCount(result.finalized_height),
+    });
+    yield refreshRequest;
+    return;
+  }
+  const entry = describeEntry({ ...result.receipt.transaction, outcome: result.outcome });
+  const [record] = result.receipt.proof.records;
+  const isOpening = entry.kind === "open_account" && entry.outcome === "applied";
   yield createFieldList({
-    Status: createElement("span", className, description),
-    Outcome: result.outcome && createOutcome(result.outcome),
-    Block: result.height && createBlockLink(result.height),
-    Operation: operation.kind && formatName(operation.kind),
+    Status: createElement("span", "good", "Final"),
+    Outcome: createOutcome(entry.outcome),
+    Block: createBlockLink(result.height),
+    Operation: formatName(entry.kind),
     Sender: createAccountLink(sender),
-    Recipient: createAccountLink(operation.recipient),
-    Amount: operation.amount && formatAmount(operation.amount, await fetchDecimalCounts()),
-    Reference: operation.reference && createCode(formatReference(operation.reference)),
+    Recipient: createAccountLink(entry.recipient),
+    Amount: entry.amount && (await fetchMoneyFormatter(sender))(entry.amount),
+    Reference: entry.reference ? createCode(entry.reference) : undefined,
     "Opened account": isOpening ? createAccountLink(record.opened_account) : undefined,
-    "Cancelled nonces": operation.last_nonce && `${record.first_nonce} to ${record.last_nonce}`,
-    "Transaction hash": record && createCode(record.transaction_hash),
-    "Valid at height": formatCount(result.finalized_height),
+    "Cancelled nonces": entry.operation.last_nonce && `${record.first_nonce} to ${record.last_nonce}`,
+    "Transaction hash": createCode(record.transaction_hash),
   });
 }

@@ -2,14 +2,11 @@
 
 import { ApiError, setToken } from "./api.js";
 import { runDashboard } from "./dashboard.js";
-import { createElement, formatRoute, getElement } from "./dom.js";
-import { lookUpAccount, lookUpBlock, lookUpTransfer } from "./lookups.js";
+import { createElement, formatRoute, getElement, replaceChangedContent } from "./dom.js";
+import { lookUpAccount, lookUpBlock, lookUpTransfer, refreshRequest } from "./lookups.js";
 
-const lookups = new Map([
-  ["block", lookUpBlock],
-  ["account", lookUpAccount],
-  ["transfer", lookUpTransfer],
-]);
+const refreshIntervalMs = 1000;
+const lookups = new Map(Object.entries({ block: lookUpBlock, account: lookUpAccount, transfer: lookUpTransfer }));
 const tokenForm = /** @type {HTMLFormElement} */ (getElement("token"));
 
 /** @param {unknown} error */
@@ -17,40 +14,75 @@ function createErrorMessage(error) {
   return createElement("p", "error", error instanceof Error ? error.message : String(error));
 }
 
-async function renderRoute() {
-  const [kind = "", ...segments] = location.hash.split("/").slice(1);
-  // A look-up that is still running keeps the replaced element, so its late results never appear.
-  const result = /** @type {HTMLElement} */ (getElement("result").cloneNode());
-  getElement("result").replaceWith(result);
-  result.hidden = kind === "";
-  getElement("blocks").hidden = kind !== "";
-  tokenForm.hidden = true;
-  if (kind === "") return;
-
-  result.ariaBusy = "true";
+/**
+ * @param {string[]} route
+ * @param {ParentNode} parent Receives the look-up's content, and its error.
+ */
+async function runLookup([kind, ...segments], parent) {
+  let needsRefresh = false;
   try {
     const lookUp = lookups.get(kind);
     if (lookUp === undefined) throw new Error("This address names no block, account or transfer.");
-    for await (const part of lookUp(...segments.map(decodeURIComponent))) result.append(part);
+    for await (const part of lookUp(...segments.map(decodeURIComponent))) {
+      if (part === refreshRequest) needsRefresh = true;
+      else parent.append(/** @type {Node} */ (part));
+    }
+    return needsRefresh ? "provisional" : "complete";
   } catch (error) {
-    result.append(createErrorMessage(error));
-    if (result.isConnected && error instanceof ApiError && [401, 403].includes(error.status)) tokenForm.hidden = false;
+    parent.append(createErrorMessage(error));
+    return error instanceof ApiError && [401, 403].includes(error.status) ? "unauthorized" : "failed";
   }
+}
+
+async function renderRoute() {
+  const route = location.hash.split("/").slice(1);
+  // A look-up that is still running keeps the replaced element, so its late results never appear.
+  const result = /** @type {HTMLElement} */ (getElement("result").cloneNode());
+  getElement("result").replaceWith(result);
+  result.hidden = !route[0];
+  getElement("blocks").hidden = !result.hidden;
+  tokenForm.hidden = true;
+  if (result.hidden) return;
+
+  result.ariaBusy = "true";
+  let state = await runLookup(route, result);
   result.ariaBusy = "false";
   if (result.isConnected) result.scrollIntoView({ block: "nearest" });
+  if (state === "provisional") state = await refreshUntilComplete(route, result);
+  if (state === "unauthorized" && result.isConnected) {
+    tokenForm.hidden = false;
+    tokenForm.scrollIntoView({ block: "nearest" });
+    tokenForm.token.focus();
+  }
 }
 
-for (const form of getElement("search").querySelectorAll("form")) {
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    const route = formatRoute([form.name, ...[...new FormData(form).values()].map((value) => String(value).trim())]);
-    if (route === location.hash) void renderRoute();
-    else location.hash = route;
-  });
+/**
+ * @param {string[]} route
+ * @param {HTMLElement} result
+ */
+async function refreshUntilComplete(route, result) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+    if (!result.isConnected) return "failed";
+    if (document.hidden) continue;
+    const content = document.createDocumentFragment();
+    const state = await runLookup(route, content);
+    replaceChangedContent(result, content);
+    if (state === "complete" || state === "unauthorized") return state;
+  }
 }
 
-tokenForm.addEventListener("submit", (event) => {
+// A form's name and values are its route.
+document.addEventListener("submit", (event) => {
   event.preventDefault();
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  if (!lookups.has(form.name)) return;
+  const route = formatRoute([form.name, ...[...new FormData(form).values()].map((value) => String(value).trim())]);
+  if (route === location.hash) void renderRoute();
+  else location.hash = route;
+});
+
+tokenForm.addEventListener("submit", () => {
   try {
     setToken(String(new FormData(tokenForm).get("token")).trim());
     tokenForm.reset();

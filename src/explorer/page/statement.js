@@ -1,0 +1,118 @@
+// An account's statement, newest first. The producer selects the dates, and the page matches the text.
+
+import { fetchPaymentData } from "./api.js";
+import { createCode, createElement, createFieldList, createLink, createTable, getElement } from "./dom.js";
+import { createAccountLink, createOutcome, describeEntry } from "./entries.js";
+import { formatAddress, formatCount, formatName, formatTime } from "./format.js";
+
+/** @typedef {{fromDate: string, toDate: string, text: string}} Filter Both dates are inclusive, in UTC. */
+
+const pageSize = 20;
+const searchPageSize = 200;
+const searchedEntryCountMax = 5000;
+const referenceSize = 16;
+const dayMs = 86_400_000;
+
+/**
+ * @param {number} accountId
+ * @param {Filter} filter
+ * @param {string} cursor
+ * @param {(minorUnits: string) => string} formatMoney
+ */
+export async function* renderStatement(accountId, filter, cursor, formatMoney) {
+  yield createElement("h2", "", "Statement, newest first");
+  yield createFilterForm(accountId, filter);
+  const { rows, searchedCount, nextCursor } = await fetchRows(accountId, filter, cursor);
+  if (filter.text !== "") {
+    const scope = nextCursor === undefined ? "" : " Older entries have not been searched.";
+    yield createElement("p", "note", `${rows.length} of ${formatCount(searchedCount)} entries match.${scope}`);
+    if (rows.length === 0 && new TextEncoder().encode(filter.text).length > referenceSize) {
+      const note = `The ledger has only the hash of a reference of over ${referenceSize} bytes, so its text cannot match.`;
+      yield createElement("p", "warning", note);
+    }
+  } else if (rows.length === 0) {
+    yield createElement("p", "note", "No entries.");
+  } else {
+    const oldest = rows[rows.length - 1];
+    yield createFieldList({
+      "Balance after this page": formatMoney(rows[0].balance),
+      "Balance before this page": formatMoney(String(BigInt(oldest.balance) - BigInt(oldest.change))),
+    });
+  }
+  if (rows.length > 0) {
+    yield createTable(rows, [
+      { title: "Time", render: (row) => createLink(formatTime(row.time_ms), "transfer", row.sender, row.nonce) },
+      { title: "Counterparty", render: (row) => createAccountLink(row.counterparty) ?? formatName(row.kind) },
+      { title: "Reference", render: (row) => (row.reference ? createCode(row.reference) : "") },
+      { title: "Outcome", render: (row) => createOutcome(row.outcome) },
+      { title: "Change", isNumber: true, render: (row) => (row.change === "0" ? "" : formatMoney(row.change)) },
+      { title: "Balance", isNumber: true, render: (row) => formatMoney(row.balance) },
+    ]);
+  }
+  const route = ["account", accountId, filter.fromDate, filter.toDate, filter.text];
+  const newest = cursor === "" ? [] : [createLink("Newest entries", ...route)];
+  const older = nextCursor === undefined ? [] : [createLink("Older entries", ...route, nextCursor)];
+  yield createElement("nav", "", ...newest, ...older);
+}
+
+/**
+ * @param {number} account
+ * @param {Filter} filter
+ */
+function createFilterForm(account, filter) {
+  const template = /** @type {HTMLTemplateElement} */ (getElement("filter"));
+  const form = /** @type {HTMLFormElement} */ (template.content.children[0].cloneNode(true));
+  for (const [name, value] of Object.entries({ account, ...filter })) form[name].value = value;
+  return form;
+}
+
+/**
+ * @param {number} accountId
+ * @param {Filter} filter
+ * @param {string} cursor
+ */
+async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
+  const query = {
+    order: "descending",
+    limit: String(text === "" ? pageSize : searchPageSize),
+    ...(fromDate && { from_time: addDays(fromDate, 0) }),
+    ...(toDate && { to_time: addDays(toDate, 1) }),
+  };
+  const rows = [];
+  let searchedCount = 0;
+  /** @type {string | undefined} */
+  let nextCursor = cursor;
+  while (nextCursor !== undefined && rows.length < pageSize && searchedCount < searchedEntryCountMax) {
+    const path = `v1/accounts/${accountId}/statement`;
+    const page = await fetchPaymentData(path, { ...query, ...(nextCursor && { cursor: nextCursor }) });
+    for (const { entry, change, balance } of page.entries) {
+      const row = { ...describeEntry(entry), change, balance };
+      if (row.kind === "transfer") row.counterparty = row.sender === accountId ? row.recipient : row.sender;
+      if (matchesText(row, text.toLowerCase())) rows.push(row);
+    }
+    searchedCount += page.entries.length;
+    nextCursor = page.next_cursor;
+  }
+  return { rows, searchedCount, nextCursor };
+}
+
+/**
+ * @param {{counterparty?: number, reference?: string}} row
+ * @param {string} text In lower case.
+ */
+function matchesText({ counterparty, reference = "" }, text) {
+  const names = counterparty === undefined ? [] : [String(counterparty), formatAddress(counterparty)];
+  const isUuid = /^[0-9a-f-]{36}$/.test(text);
+  return names.includes(text) || reference.toLowerCase().includes(isUuid ? text.replaceAll("-", "") : text);
+}
+
+/**
+ * @param {string} date
+ * @param {number} dayCount
+ */
+function addDays(date, dayCount) {
+  const formatDate = (/** @type {number} */ timeMs) => new Date(timeMs).toJSON()?.slice(0, 10);
+  const timeMs = Date.parse(date);
+  if (formatDate(timeMs) !== date) throw new Error(`“${date.slice(0, 60)}” is not a date: expected YYYY-MM-DD.`);
+  return formatDate(timeMs + dayCount * dayMs);
+}
