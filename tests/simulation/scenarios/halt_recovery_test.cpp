@@ -8,7 +8,7 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// Three of its seven validators block a quorum. All but the last two reach the producers only through those relays.
+/// Three of its seven validators block a quorum. The last two are relays.
 class HaltRecoveryTest : public LoadedClusterTest {
  protected:
   HaltRecoveryTest()
@@ -124,6 +124,17 @@ TEST_F(HaltRecoveryTest, ReplayedRecoveryDoesNotApplyToLaterProcesses) {
   EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "recovery_outdated");
   apply_change({.validators = {{7, cluster.get_plan().create_validator()}}});
   EXPECT_EQ(get_error_code(governance.apply_draft(second)), "recovery_outdated");
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, ValidatorsThatRestartAfterTheDraftNeedAnother) {
+  erase_validators(3);
+  const RecoveryDraft first = governance.create_draft();
+  for (uint32_t index = 0; index < 3; ++index) get_validator(index).restart();
+  const RecoveryDraft second = governance.create_draft();
+  EXPECT_EQ(get_error_code(governance.apply_draft(first)), "ok");
+  expect_finality_halt();
+  resume_chain(second);
   cluster.finish();
 }
 
