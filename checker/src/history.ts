@@ -82,7 +82,35 @@ export interface ExpectedBalance {
   balance: number;
 }
 
-export type HistoryEvent = ExpectedBalance | Exchange | Signing | Fault | Restart | Assertion;
+/** The blocks that appeared on, or disappeared from, each holder's disk since the previous scan. */
+export interface DiskScan {
+  kind: "disk_scan";
+  time_ms: number;
+  changes: { node: string; added: string[]; removed: string[] }[];
+}
+
+export function formatBlockKey(height: number | bigint, orderingId: Hex): string {
+  return `${height}/${orderingId.slice(0, 16)}`;
+}
+
+/** A holder's disk was damaged at `start_ms`. It reported ready, or had repaired silent corruption, at `end_ms`. */
+export interface DataLoss {
+  kind: "data_loss";
+  node: string;
+  start_ms: number;
+  end_ms?: number;
+}
+
+/** The longest finality gap according to `bench`, whose schedule covered the interval. */
+export interface ReportedGap {
+  kind: "reported_gap";
+  start_ms: number;
+  end_ms: number;
+  gap_ms: number;
+}
+
+export type HistoryEvent =
+  ExpectedBalance | Exchange | Signing | Fault | Restart | Assertion | DiskScan | DataLoss | ReportedGap;
 export type WriteEvent = (event: HistoryEvent) => void;
 
 /** The fields of the events that people write: "type" if required, and "type?" if optional. */
@@ -98,6 +126,8 @@ const FIELD_TYPES: Record<string, Record<string, string> | undefined> = {
   },
   expected_balance: { account_id: "number", balance: "number" },
   restart: { node: "string", time_ms: "number" },
+  data_loss: { node: "string", start_ms: "number", end_ms: "number?" },
+  reported_gap: { start_ms: "number", end_ms: "number", gap_ms: "number" },
   assertion: { check: "string", is_satisfied: "boolean", description: "string" },
 };
 
@@ -113,7 +143,7 @@ export function createHistoryFile(path: string): WriteEvent {
 /** A misspelled field would otherwise disable a check without notice. */
 function isValidEvent({ kind, ...fields }: Record<string, unknown>): boolean {
   const types = FIELD_TYPES[String(kind)];
-  if (!types) return kind === "exchange" || kind === "signing";
+  if (!types) return kind === "exchange" || kind === "signing" || kind === "disk_scan";
   return Object.keys({ ...types, ...fields }).every((name) =>
     name in fields ? types[name]?.startsWith(typeof fields[name]) : types[name]?.endsWith("?"),
   );

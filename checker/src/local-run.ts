@@ -3,7 +3,8 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { ChangeInjector } from "./faults/change-injector.js";
 import { FaultInjector } from "./faults/injector.js";
-import { LocalCluster } from "./faults/local-cluster.js";
+import { createToolAssertion, LocalCluster } from "./faults/local-cluster.js";
+import { NodeController } from "./faults/node-controller.js";
 import { PayoutRunner } from "./faults/payouts.js";
 import { generateEpisodes, type PlannedFault } from "./faults/schedule.js";
 import { readChain } from "./format/chain.js";
@@ -39,6 +40,28 @@ async function injectFaults(injector: FaultInjector, settings: LocalRunSettings)
     if (!settings.fixedEpisodes && getTimeMs() > deadlineMs) return;
     if (!(await injector.runEpisode(episode, `${settings.seed}/episode/${index++}`))) return;
   }
+}
+
+async function runBench(
+  { cluster, writeEvent }: NodeController,
+  { benchRate, seconds, seed }: LocalRunSettings,
+  walletCount: number,
+  signal: AbortSignal,
+): Promise<void> {
+  const command = [
+    "bench",
+    `--rate=${benchRate}`,
+    `--seconds=${seconds}`,
+    `--seed=${seed}`,
+    `--wallets=${walletCount}`,
+  ];
+  const startMs = getTimeMs();
+  const result = await cluster.runCommand(command, signal);
+  writeEvent(createToolAssertion(command, result));
+  // The schedule lies within the command's run time, so it certainly covers this interval.
+  const [start_ms, end_ms] = [getTimeMs() - 1000 * seconds, startMs + 1000 * seconds];
+  const gap_ms = result.output.finality_gap_ms_max;
+  if (typeof gap_ms === "number" && start_ms < end_ms) writeEvent({ kind: "reported_gap", start_ms, end_ms, gap_ms });
 }
 
 async function createRecorderSettings(
@@ -87,24 +110,17 @@ async function recordWithFaults(
     settings.timeoutMs,
   );
   const changeInjector = new ChangeInjector(cluster, governor, changeSender, writeEvent);
-  const injector = new FaultInjector(cluster, governor.client, changeInjector, writeEvent, settings.timeoutMs);
-  const benchOptions = {
-    rate: settings.benchRate,
-    seconds: settings.seconds,
-    seed: settings.seed,
-    wallets: benchWalletCount,
-  };
-  await runWorkload(async () => {
+  const controller = new NodeController(cluster, writeEvent);
+  const injector = new FaultInjector(controller, governor.client, changeInjector, settings.timeoutMs);
+  const runFaults = async () => {
     let haveFaultsEnded = false;
-    const bench = cluster.runTool(
-      ["bench", ...Object.entries(benchOptions).map(([name, value]) => `--${name}=${value}`)],
-      signal,
-    );
-    const load = Promise.all([bench.then(writeEvent), payouts.run(() => haveFaultsEnded, writeEvent, signal)]);
+    const bench = runBench(controller, settings, benchWalletCount, signal);
+    const load = Promise.all([bench, payouts.run(() => haveFaultsEnded, writeEvent, signal)]);
     await injectFaults(injector, settings);
     haveFaultsEnded = true;
     await injector.superviseDuring(load);
-  });
+  };
+  await controller.scanDisksDuring(runWorkload(runFaults));
   await injector.superviseDuring(sweep.run([payoutSender, ...payoutRecipients]));
   writeEvent(await injector.superviseDuring(cluster.runTool(["audit"], signal)));
 }

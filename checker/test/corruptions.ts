@@ -12,6 +12,7 @@ export type Corruption = () => TestHistory;
 export type CorruptionTable = Record<CheckName, [string, RegExp, Corruption][]>;
 /** The checks that only a FullHistory exercises. */
 export type FullHistoryCheck = "membership" | "statuses" | "statements" | "stream" | "access" | "retention" | "payouts";
+export type RealTimeCheck = "staleness" | "permanent-answers" | "copies" | "readiness" | "dates" | "reported-gap";
 
 export function runChecker(history: TestHistory, clockSkewMs = 0) {
   return checkHistory(chain, history.events, { clockSkewMs, threadCount: 1 });

@@ -7,17 +7,9 @@ import { applyDelta, createDelta, hashMembership } from "../src/format/membershi
 import { hashTransaction } from "../src/format/transaction.js";
 import { type Corruption, type CorruptionTable, type FullHistoryCheck, getElement } from "./corruptions.js";
 import { OTHER_HASH, runChecker, testCorruptions, testPermittedChanges } from "./corruptions.js";
-import { FullHistory, membership, signChange, signDelta, stakeDelta } from "./full-history.js";
+import { corrupt, FullHistory, membership, signChange, signDelta, stakeDelta } from "./full-history.js";
 import { signVote } from "./test-chain.js";
 import { expiredPayment, payment } from "./test-history.js";
-
-function corrupt(change: (history: FullHistory) => unknown): Corruption {
-  return () => {
-    const history = new FullHistory();
-    change(history);
-    return history;
-  };
-}
 
 function applyChange(change: MembershipChange, delta?: Delta): Corruption {
   return () => new FullHistory(change, delta);

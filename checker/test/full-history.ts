@@ -3,8 +3,8 @@ import type { Delta, Handover, MembershipChange, OutcomeEntry, OutcomePage, Stat
 import type { BatchResponse, Transaction } from "../src/format/api.js";
 import { applyDelta, computeGovernanceMessage, createDelta, hashMembership } from "../src/format/membership.js";
 import { hashTransaction, signMessage } from "../src/format/transaction.js";
-import type { Exchange, Request } from "../src/history.js";
-import { getElement } from "./corruptions.js";
+import { type Exchange, formatBlockKey, type Request } from "../src/history.js";
+import { type Corruption, getElement } from "./corruptions.js";
 import { ARCHIVE_ADDRESS, chain, GOVERNANCE_KEYS } from "./test-chain.js";
 import { conflictingPayment, expiredPayment, forgedPayment, payment, sign, TestHistory } from "./test-history.js";
 
@@ -120,6 +120,18 @@ export class FullHistory extends TestHistory {
     this.addProbe(false, 403, { code: "forbidden" });
     this.addProbe(true, 200, { outcomes: this.listEntries(2) });
     this.addAnswer({ type: "header", height: 1 }, { code: "pruned", detail: `ask ${ARCHIVE_ADDRESS}` }, 410);
+
+    const added = [1, 2, 3, 4, 5].map((height) => this.getBlockKey(height));
+    const changes = [0, 1, 2].map((index) => ({ node: `producer-${index}`, added, removed: [] }));
+    this.events.push(
+      { kind: "data_loss", node: "producer-2", start_ms: 2300, end_ms: 2900 },
+      { kind: "disk_scan", time_ms: 6000, changes },
+      { kind: "reported_gap", start_ms: 0, end_ms: 6000, gap_ms: 1000 },
+    );
+  }
+
+  getBlockKey(height: number): string {
+    return formatBlockKey(height, this.getBlock(height).header.ordering_id);
   }
 
   addAnswer(request: Request, body: unknown, status = 200, node = "producer-1"): Exchange {
@@ -138,4 +150,12 @@ export class FullHistory extends TestHistory {
       return { ...position, sender, nonce, operation, outcome, opened_account: openedAccount };
     });
   }
+}
+
+export function corrupt(change: (history: FullHistory) => unknown): Corruption {
+  return () => {
+    const history = new FullHistory();
+    change(history);
+    return history;
+  };
 }

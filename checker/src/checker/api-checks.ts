@@ -1,5 +1,6 @@
 // Checks of statuses, pruned answers and tokens, from docs/openapi.yaml, docs/retention.md and docs/access-control.md.
 import type { OutcomePage, TransactionResponse } from "../format/api.js";
+import { STATE_REFUSALS } from "../format/api.js";
 import { parseNodeIndex } from "../format/membership.js";
 import { SCOPED_ACCOUNT_ID } from "../history.js";
 import { isOnStatement } from "./listing-checks.js";
@@ -13,7 +14,15 @@ const RESUBMIT_BY_STATUS = new Map([
   ["expired", true],
   ["conflict", false],
 ]);
-const RETRYABLE_REFUSALS = ["overloaded", "not_ready", "nonce_ranges_full", "quota_exceeded", "pruned"];
+const RETRYABLE_REFUSALS = [
+  "overloaded",
+  "not_ready",
+  "nonce_ranges_full",
+  "quota_exceeded",
+  "pruned",
+  "awaiting_finality",
+  ...STATE_REFUSALS,
+];
 
 export function checkStatuses(observations: Observations, verdict: Verdict): void {
   const counts = new Map<string, number>();

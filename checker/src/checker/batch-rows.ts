@@ -1,13 +1,14 @@
 // Splits the response of a batch into the responses that each row would have had alone, so that the same checks apply.
 import type { BatchResponse, RowResult, Transaction, TransactionResponse } from "../format/api.js";
+import { STATE_REFUSALS } from "../format/api.js";
 import type { Exchange, Request } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { requireEqual } from "./proofs.js";
 
-function getSubmissionStatus({ status, resubmit }: RowResult): number {
+function getSubmissionStatus({ status, resubmit, code = "" }: RowResult): number {
   if (status === "final") return 200;
   if (status === "conflict") return 409;
-  if (status === "refused") return resubmit ? 429 : 422;
+  if (status === "refused") return resubmit && !STATE_REFUSALS.includes(code) ? 429 : 422;
   return 202;
 }
 

@@ -9,7 +9,7 @@ import type { Observations } from "./observations.js";
 import { createHeightFloor } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
-const HOLDER_COUNT_MIN = 3;
+export const COPY_COUNT_MIN = 3;
 
 /** A header also states its parent's hash, which links reports of different heights. */
 export function checkAgreement(observations: Observations, verdict: Verdict): void {
@@ -62,7 +62,7 @@ export function checkAvailability(observations: Observations, verdict: Verdict):
       else verdict.expect(false, () => `${describeExchange(read)} gave data that matches no reported header`);
     }
     verdict.expect(
-      domains.size >= HOLDER_COUNT_MIN,
+      domains.size >= COPY_COUNT_MIN,
       () => `block ${height} is served in ${domains.size} failure domains`,
     );
   }

@@ -1,7 +1,9 @@
 import type { Chain } from "../format/chain.js";
 import type { HistoryEvent } from "../history.js";
+import { checkPermanentAnswers, checkStaleness } from "./answer-checks.js";
 import { checkAccess, checkRetention, checkStatuses } from "./api-checks.js";
 import { checkAgreement, checkAssertions, checkAvailability, checkFreshness, checkRecovery } from "./chain-checks.js";
+import { checkCopies, checkReadiness } from "./disk-checks.js";
 import { checkHalt, lacksCustody, lacksProof, lacksQuorum } from "./halt-checks.js";
 import { checkStatements, checkStream } from "./listing-checks.js";
 import { checkMembership } from "./membership-checks.js";
@@ -10,6 +12,7 @@ import { Observations } from "./observations.js";
 import { checkNegativeAnswers, checkPendingResults, checkRefusalReasons } from "./outcome-checks.js";
 import { checkResolution, checkSingleOutcome, checkValidity } from "./outcome-checks.js";
 import { findInvalidCertificates } from "./signatures.js";
+import { checkDates, checkReportedGaps } from "./time-checks.js";
 import { type FinalityGap, measureFinalityGaps } from "./timeline.js";
 import { describeExchange, Verdict } from "./verdict.js";
 
@@ -41,7 +44,9 @@ function runChecks(observations: Observations) {
     "single-outcome": runCheck(checkSingleOutcome),
     "negative-answers": runCheck(checkNegativeAnswers),
     "refusal-reasons": runCheck(checkRefusalReasons),
+    "permanent-answers": runCheck(checkPermanentAnswers),
     freshness: runCheck(checkFreshness),
+    staleness: runCheck(checkStaleness),
     replay: runCheck(checkReplay),
     conservation: runCheck(checkConservation),
     agreement: runCheck(checkAgreement),
@@ -50,6 +55,7 @@ function runChecks(observations: Observations) {
     statuses: runCheck(checkStatuses),
     statements: runCheck(checkStatements),
     stream: runCheck(checkStream),
+    dates: runCheck(checkDates),
     access: runCheck(checkAccess),
     retention: runCheck(checkRetention),
     payouts: runCheck(checkPayouts),
@@ -59,7 +65,10 @@ function runChecks(observations: Observations) {
     "pending-results": runCheck(checkPendingResults),
     resolution: runCheck(checkResolution),
     availability: runCheck(checkAvailability),
+    copies: runCheck(checkCopies),
+    readiness: runCheck(checkReadiness),
     recovery: runCheck(checkRecovery),
+    "reported-gap": runCheck(checkReportedGaps),
     tools: runCheck(checkAssertions, "tools"),
   };
 }

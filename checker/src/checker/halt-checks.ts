@@ -3,8 +3,7 @@ import type { Member, Membership } from "../format/api.js";
 import { hasCustody, hasQuorum, isOccupied } from "../format/membership.js";
 import type { Fault } from "../history.js";
 import type { Observations } from "./observations.js";
-import { describeOutcome } from "./outcome-checks.js";
-import { HeightTimeline } from "./timeline.js";
+import { createOrderingTimeBound, HeightTimeline } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 type IsReachable = (node: string) => boolean;
@@ -50,7 +49,8 @@ function createReachability(membership: Membership, faults: Fault[], observer: s
  * own epoch lacked what it needs.
  */
 export function checkHalt(observations: Observations, verdict: Verdict, isHalted: HaltCondition): void {
-  const { epochs, clockSkewMs, headersByHeight } = observations;
+  const { epochs, clockSkewMs } = observations;
+  const getOrderingTimeMin = createOrderingTimeBound(observations);
   const observers = [...new Set(observations.claims.map((claim) => claim.exchange.node))];
   const timeline = new HeightTimeline(observations.claims);
   for (const faults of listFaultSets(observations.selectEvents("fault"))) {
@@ -64,21 +64,15 @@ export function checkHalt(observations: Observations, verdict: Verdict, isHalted
     };
     const startMs = Math.max(...faults.map((fault) => fault.start_ms)) + clockSkewMs;
     const endMs = Math.min(...faults.map((fault) => fault.end_ms)) - clockSkewMs;
-    const newOutcome = observations.outcomes
-      .filter(({ record }) => (observations.transactions.get(record.transaction_hash)?.time_ms ?? 0) > startMs)
-      .sort((a, b) => a.height - b.height)[0];
     const violation = observations.claims.find(
       ({ height, exchange }) =>
-        exchange.end_ms < endMs &&
-        (height >= (newOutcome?.height ?? Infinity) || Number(headersByHeight.get(height)?.timestamp_ms) > startMs) &&
-        isHaltedAt(height, exchange.node),
+        exchange.end_ms < endMs && getOrderingTimeMin(height) > startMs && isHaltedAt(height, exchange.node),
     );
     const nextHeight = timeline.getHeightBefore(endMs) + 1;
     if (!violation && !observers.some((node) => isHaltedAt(nextHeight, node))) continue;
     verdict.expect(violation === undefined, () => {
       const report = violation ? `${describeExchange(violation.exchange)} reported height ${violation.height}` : "";
-      const evidence = newOutcome ? `; the first later outcome is ${describeOutcome(newOutcome)}` : "";
-      return `during ${faults.map((fault) => fault.name).join(" + ")}, ${report}${evidence}`;
+      return `during ${faults.map((fault) => fault.name).join(" + ")}, ${report}`;
     });
   }
 }

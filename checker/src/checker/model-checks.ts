@@ -40,6 +40,7 @@ function applyTransaction(wallets: Map<number, ModelWallet>, { transaction, reco
     if (sender) return "not_registrar";
     wallets.set(record.opened_account, { key: operation.owner_key, balance: 0n, usedRanges: [] });
   }
+  if (operation.kind === "rotate_key" && sender) sender.key = operation.new_key;
   if (operation.kind === "transfer") {
     const recipient = wallets.get(operation.recipient);
     const amount = BigInt(operation.amount);

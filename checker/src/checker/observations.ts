@@ -164,7 +164,7 @@ export class Observations {
   private addStatus(exchange: Exchange, status: NodeStatus): void {
     if (status.state !== "awaiting_admission") requireEqual(status.node, exchange.node, "node");
     requireEqual(status.chain_id, this.chain.chainId, "chain_id");
-    if (!status.ready) return;
+    if (!status.ready && !status.serving) return;
     this.claims.push({ height: requireValue(status.finalized_height, "finalized_height"), isLatest: true, exchange });
   }
 
@@ -228,6 +228,8 @@ export class Observations {
         exchange,
       });
     }
+    if (request.type === "submit" && response.finalized_height !== undefined)
+      this.claims.push({ height: response.finalized_height, isLatest: false, exchange });
     if (!isFinal) return false;
     const receipt = requireValue(response.receipt, "receipt");
     const outcome = {

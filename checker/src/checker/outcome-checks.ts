@@ -22,17 +22,44 @@ export function findWalletOpenings(observations: Observations): Map<number, Obse
   return new Map(openings.map((opening) => [opening.record.opened_account, opening]));
 }
 
-/** Returns a function that gives the reason why a transaction may never execute, as the code of its refusal. */
-function createValidator(observations: Observations): (signed: SignedTransaction) => string | undefined {
-  const openings = findWalletOpenings(observations);
-  return (signed) => {
-    const {
-      transaction: { sender, public_key, operation },
-      isSignatureValid,
-    } = signed;
-    const opening = openings.get(sender)?.transaction.operation;
-    if (!isSignatureValid) return "signature_invalid";
-    if (opening?.kind === "open_account" && opening.owner_key !== public_key) return "wrong_key";
+/** The blocks in which a key was an account's key, for at least one transaction. */
+interface KeyPeriod {
+  key: Hex;
+  firstHeight: number;
+  lastHeight: number;
+}
+
+/** Returns the keys of the recorders' wallets, by account id and in ledger order. */
+export function listKeyPeriods(observations: Observations): Map<number, KeyPeriod[]> {
+  const periodsById = new Map<number, KeyPeriod[]>();
+  const outcomes = [...observations.outcomesByNonce.values()].sort((a, b) => a.height - b.height || a.index - b.index);
+  for (const { transaction, record, height } of outcomes.filter((each) => each.record.outcome === "applied")) {
+    const beginPeriod = (id: number, key: Hex) => {
+      const periods = periodsById.get(id) ?? [];
+      for (const period of periods.slice(-1)) period.lastHeight = height;
+      periodsById.set(id, [...periods, { key, firstHeight: height, lastHeight: Infinity }]);
+    };
+    const { operation } = transaction;
+    if (operation.kind === "open_account") beginPeriod(record.opened_account, operation.owner_key);
+    if (operation.kind === "rotate_key") beginPeriod(record.sender, operation.new_key);
+  }
+  return periodsById;
+}
+
+/**
+ * Returns a function that gives the reason why a transaction may not execute at a height, or at any if none is given, as
+ * the code of its refusal.
+ */
+function createValidator(
+  observations: Observations,
+): (signed: SignedTransaction, height?: number) => string | undefined {
+  const keyPeriods = listKeyPeriods(observations);
+  return (signed, height) => {
+    const { sender, public_key, operation } = signed.transaction;
+    const coversTransaction = ({ key, firstHeight, lastHeight }: KeyPeriod) =>
+      key === public_key && (height === undefined || (firstHeight <= height && height <= lastHeight));
+    if (!signed.isSignatureValid) return "signature_invalid";
+    if (keyPeriods.get(sender)?.some(coversTransaction) === false) return "wrong_key";
     if (operation.kind === "change_membership") {
       const defect = findChangeDefect(observations, operation.change);
       return defect ?? (isSuperseded(observations, signed, operation.change) ? "not_authorized" : undefined);
@@ -41,7 +68,7 @@ function createValidator(observations: Observations): (signed: SignedTransaction
   };
 }
 
-function listSubmissions(observations: Observations) {
+export function listSubmissions(observations: Observations) {
   return observations.exchanges.flatMap((exchange) => {
     if (exchange.request.type !== "submit") return [];
     const signed = observations.getSubmittedTransaction(exchange.request.transaction_hash);
@@ -87,6 +114,10 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
   }
   for (const { exchange, signed, outcome, response } of listSubmissions(observations)) {
     const isRefused = exchange.status === 422 || response.code === "nonce_ranges_full" || response.status === "expired";
+    const statesUnusedNonce =
+      response.status === "pending" || response.status === "unknown" || response.status === "expired";
+    if (statesUnusedNonce && response.finalized_height !== undefined)
+      expectAbove(exchange, outcome, response.finalized_height);
     if (!signed.isSignatureValid || !(isRefused || response.status === "pending")) continue;
     const contradicted = response.code === "unknown_sender" ? openings.get(signed.transaction.sender) : outcome;
     expectAbove(exchange, contradicted, getHeightFloor(exchange));
@@ -97,18 +128,20 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
 export function checkRefusalReasons(observations: Observations, verdict: Verdict): void {
   const findDefect = createValidator(observations);
   const finalHeight = observations.claims.reduce((highest, claim) => Math.max(highest, claim.height), 0);
-  // A refusal may rest on a tail that is dropped later, and docs/protocol.md limits a tail to 8,192 blocks.
-  const executedHeightMax = finalHeight + 8192;
+  const keyPeriods = listKeyPeriods(observations);
   for (const { exchange, signed, response } of listSubmissions(observations)) {
     if (exchange.status !== 422 && exchange.status !== 400) continue;
-    const { operation, expiry_height } = signed.transaction;
+    const { sender, public_key, operation, expiry_height } = signed.transaction;
     const isJustified =
       response.code === findDefect(signed) ||
+      // `staleness` checks when these two were true, and `permanent-answers` that they permit a retry.
       response.code === "unknown_sender" ||
+      (response.code === "wrong_key" &&
+        (keyPeriods.get(sender)?.findIndex(({ key }) => key === public_key) ?? 0) > 0) ||
       (response.code === "not_authorized" &&
         operation.kind === "change_membership" &&
         isSuperseded(observations, signed, operation.change)) ||
-      (response.code === "expired" && Number(expiry_height) <= executedHeightMax) ||
+      (response.code === "expired" && Number(expiry_height) <= finalHeight) ||
       (response.code === "invalid_fields" && operation.kind === "cancel_nonces");
     verdict.expect(isJustified, () => `${describeExchange(exchange)} was refused with ${response.code ?? "no code"}`);
   }
@@ -119,7 +152,7 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
   const expectValid = (exchange: Exchange, hash: Hex, height: number) => {
     const signed = observations.transactions.get(hash);
     const isExpired = height > Number(signed?.transaction.expiry_height);
-    const defect = signed ? (findDefect(signed) ?? (isExpired ? "expired" : undefined)) : "no client signed it";
+    const defect = signed ? (findDefect(signed, height) ?? (isExpired ? "expired" : undefined)) : "no client signed it";
     verdict.expect(!defect, () => `${describeExchange(exchange)}: ${hash} executed at ${height}, but: ${defect ?? ""}`);
   };
   for (const { exchange, record, height } of observations.outcomes)
@@ -127,12 +160,17 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
   for (const { exchange, signed, response } of listSubmissions(observations)) {
     // A change that loses its epoch to another may have been pending in a block that was dropped.
     const { operation } = signed.transaction;
-    const mayBeDropped = operation.kind === "change_membership" && !findChangeDefect(observations, operation.change);
+    const mayBeDropped =
+      operation.kind === "change_membership" &&
+      !findChangeDefect(observations, operation.change) &&
+      response.height !== undefined &&
+      response.height > (observations.epochs.all[Number(operation.change.delta.epoch)]?.baseHeight ?? 0) &&
+      observations.findOutcome(signed.transaction.sender, signed.transaction.nonce) === undefined;
     // Without an outcome, the pending transaction is another one with the same nonce.
     if (response.status === "pending" && response.outcome && !mayBeDropped)
       expectValid(exchange, signed.hash, response.height ?? 0);
   }
-  verdict.note = `${[...observations.transactions.values()].filter(findDefect).length} invalid transactions sent`;
+  verdict.note = `${[...observations.transactions.values()].filter((signed) => findDefect(signed)).length} invalid transactions sent`;
 }
 
 export function checkPendingResults(observations: Observations, verdict: Verdict): void {

@@ -1,4 +1,4 @@
-import { groupBy } from "../support/collections.js";
+import { findPartitionPoint, groupBy } from "../support/collections.js";
 import type { HeightClaim, Observations } from "./observations.js";
 import type { Exchange } from "../history.js";
 
@@ -14,8 +14,39 @@ export class HeightTimeline {
   }
 
   getHeightBefore(timeMs: number): number {
-    return this.increases.findLast((increase) => increase.timeMs < timeMs)?.height ?? 0;
+    return this.increases[findPartitionPoint(this.increases, (increase) => increase.timeMs < timeMs) - 1]?.height ?? 0;
   }
+
+  /** Returns Infinity if no node has reported `height` or a higher one. */
+  getFirstReportMs(height: number): number {
+    return (
+      this.increases[findPartitionPoint(this.increases, (increase) => increase.height < height)]?.timeMs ?? Infinity
+    );
+  }
+}
+
+/** A block's date may differ this much from the real time. */
+export const DATE_ERROR_MAX_MS = 60_000;
+
+/**
+ * Returns a function that gives a time before which the final block at a height was not ordered: the latest signing of
+ * a transaction up to that block, or its timestamp unless that is from a wrong clock.
+ */
+export function createOrderingTimeBound(observations: Observations): (height: number) => number {
+  const timeline = new HeightTimeline(observations.claims);
+  let latestMs = 0;
+  const signings = [...observations.outcomes]
+    .sort((a, b) => a.height - b.height)
+    .map(({ height, record }) => {
+      latestMs = Math.max(latestMs, observations.transactions.get(record.transaction_hash)?.time_ms ?? 0);
+      return { height, latestMs };
+    });
+  return (height) => {
+    const signingMs = signings[findPartitionPoint(signings, (signing) => signing.height <= height) - 1]?.latestMs ?? 0;
+    const timestampMs = Number(observations.headersByHeight.get(height)?.timestamp_ms ?? 0);
+    const isPlausible = timestampMs <= timeline.getFirstReportMs(height) + DATE_ERROR_MAX_MS;
+    return Math.max(signingMs, isPlausible ? timestampMs : 0);
+  };
 }
 
 /** A holder stores a final header before it has executed the block, so its state may lag behind its headers. */
@@ -56,11 +87,16 @@ export interface FinalityGap {
 /** A gap that begins this long after a fault has ended still counts for it, since healing restarts nodes. */
 const HEALING_MS = 1000;
 
-/** Returns, for each fault, the longest overlapping interval in which no node reported a new final height. */
-export function measureFinalityGaps(observations: Observations): FinalityGap[] {
+/** Returns the intervals in which no node reported a new final height. */
+export function listFinalityGaps(observations: Observations): { startMs: number; endMs: number }[] {
   const times = new HeightTimeline(observations.claims).increases.map((increase) => increase.timeMs);
   const endMs = observations.selectEvents("exchange").reduce((latest, { end_ms }) => Math.max(latest, end_ms), 0);
-  const gaps = times.map((startMs, index) => ({ startMs, endMs: times[index + 1] ?? endMs }));
+  return times.map((startMs, index) => ({ startMs, endMs: times[index + 1] ?? endMs }));
+}
+
+/** Returns the longest gap that overlaps each fault. */
+export function measureFinalityGaps(observations: Observations): FinalityGap[] {
+  const gaps = listFinalityGaps(observations);
   return observations
     .selectEvents("fault")
     .sort((a, b) => a.start_ms - b.start_ms)

@@ -17,7 +17,11 @@ export class Verdict {
   }
 }
 
+export function formatTime(timeMs: number): string {
+  return `${timeMs} (${new Date(timeMs).toISOString().slice(11, 23)})`;
+}
+
 /** The start time identifies the exchange in the history file. */
 export function describeExchange({ node, request, start_ms }: Exchange): string {
-  return `${node} at ${start_ms} (${new Date(start_ms).toISOString().slice(11, 23)}) on ${JSON.stringify(request)}`;
+  return `${node} at ${formatTime(start_ms)} on ${JSON.stringify(request)}`;
 }

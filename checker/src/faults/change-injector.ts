@@ -19,7 +19,12 @@ export class ChangeInjector {
   ) {}
 
   /** The returned function gives the nodes that it has stopped for a new key. The caller starts them. */
-  startChange(action: MembershipAction, names: string[], name: string): () => Promise<string[]> {
+  startChange(
+    action: MembershipAction,
+    names: string[],
+    name: string,
+    beginDataLoss: (names: string[]) => void,
+  ): () => Promise<string[]> {
     const {
       alternatives,
       followUp,
@@ -54,19 +59,29 @@ export class ChangeInjector {
       });
       if (!isComplete) return [];
       await this.cluster.signalNodes([...newSeeds.keys()], "SIGKILL");
+      beginDataLoss([...newSeeds.keys()]);
       for (const [node, seed] of newSeeds) this.cluster.replaceKey(node, seed);
       return [...newSeeds.keys()];
     };
   }
 
-  /** Adds a running node with `cluster add`, and removes it again with `cluster remove`. */
-  async startJoin(role: string, name: string): Promise<() => Promise<void>> {
-    const knownNames = new Set(this.cluster.listNodes().map((node) => node.name));
-    const keyOptions = this.governor.listCurrentKeys().map(({ publicKey, seed }) => {
+  async recoverFromHalt(): Promise<void> {
+    this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...this.writeGovernanceKeys()]));
+  }
+
+  /** Writes the current keys to files, and returns the options that name them. */
+  private writeGovernanceKeys(): string[] {
+    return this.governor.listCurrentKeys().map(({ publicKey, seed }) => {
       const file = join(this.cluster.directory, `governance-${publicKey}.key`);
       writeFileSync(file, Buffer.from(seed).toString("hex"), { mode: 0o600 });
       return `--governance-key-file=${file}`;
     });
+  }
+
+  /** Adds a running node with `cluster add`, and removes it again with `cluster remove`. */
+  async startJoin(role: string, name: string): Promise<() => Promise<void>> {
+    const knownNames = new Set(this.cluster.listNodes().map((node) => node.name));
+    const keyOptions = this.writeGovernanceKeys();
     const runChange = async (command: string[]) => {
       this.writeEvent(await this.cluster.runTool(["cluster", ...command, `--from=${this.senderId}`, ...keyOptions]));
     };

@@ -4,15 +4,19 @@ import type { Fault, WriteEvent } from "../history.js";
 import { BlockClient } from "../recorder/block-client.js";
 import type { RecordingClient } from "../recorder/recording-client.js";
 import { retryFailures } from "../recorder/sweep.js";
-import { createRange } from "../support/collections.js";
+import { createRange, requireValue } from "../support/collections.js";
 import { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import type { ChangeInjector } from "./change-injector.js";
-import { damageDirectory, DISK_DAMAGES, type DiskDamage, replaceDirectory } from "./disk-damage.js";
+import { damageDirectory, DISK_DAMAGES, type DiskDamage } from "./disk-damage.js";
 import type { LocalCluster } from "./local-cluster.js";
 import { MEMBERSHIP_ACTIONS, type MembershipAction } from "./membership-faults.js";
-import { type Action, type Episode, formatFault, MISBEHAVIORS, type PlannedFault } from "./schedule.js";
+import type { NodeController } from "./node-controller.js";
+import type { Action, Episode, PlannedFault, Target } from "./schedule.js";
+import { formatFault, MISBEHAVIORS, needsGovernanceRecovery } from "./schedule.js";
+import { isSequence, SEQUENCES } from "./sequences.js";
 import { selectNodes } from "./targets.js";
+import { createClockEnvironment, isClockAction } from "./wrong-clock.js";
 
 const EPISODE_INTERVAL_MS = 1500;
 /** About the time from the submission of a change to the first block of the next epoch. */
@@ -44,14 +48,17 @@ function describeFault(fault: TargetedFault): string {
 /** Injects faults into the processes of a local cluster, heals them, and writes both to the history. */
 export class FaultInjector {
   private finalizedHeight = 0;
+  private readonly cluster: LocalCluster;
+  private readonly writeEvent: WriteEvent;
 
   constructor(
-    private readonly cluster: LocalCluster,
+    private readonly controller: NodeController,
     private readonly client: RecordingClient,
     private readonly changeInjector: ChangeInjector,
-    private readonly writeEvent: WriteEvent,
     private readonly recoveryTimeoutMs: number,
-  ) {}
+  ) {
+    ({ cluster: this.cluster, writeEvent: this.writeEvent } = controller);
+  }
 
   /** Returns whether the cluster recovered. If not, a further fault could exceed the system's fault assumptions. */
   async runEpisode(episode: Episode, seed: string): Promise<boolean> {
@@ -59,12 +66,40 @@ export class FaultInjector {
     await this.superviseDuring(sleep(EPISODE_INTERVAL_MS));
     const leader = (await this.cluster.findLeader()) ?? "producer-0";
     const nodes = this.cluster.listNodes();
-    const faults = episode.faults.map((fault) => ({
-      ...fault,
-      names: selectNodes(fault.target, this.client.membership, nodes, leader, random),
-    }));
+    const selectTarget = (target: Target) => selectNodes(target, this.client.membership, nodes, leader, random);
+    const faults = episode.faults.map((fault) => ({ ...fault, names: selectTarget(fault.target) }));
     const description = faults.map(describeFault).join(" + ");
     logProgress(`${description} for ${episode.durationMs} ms`);
+    const { action, names } = requireValue(faults[0], "the first fault");
+    if (isSequence(action)) {
+      const { controller, recoveryTimeoutMs: timeoutMs } = this;
+      const { durationMs } = episode;
+      await SEQUENCES[action]({
+        controller,
+        name: description,
+        names,
+        selectNodes: selectTarget,
+        durationMs,
+        timeoutMs,
+      });
+    } else {
+      await this.runConcurrentFaults(faults, episode.durationMs, leader, seed, random);
+    }
+    if (faults.some(needsGovernanceRecovery)) await this.changeInjector.recoverFromHalt();
+    const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));
+    this.assertRecovery(problem === undefined, `after ${description}, ${problem ?? "the cluster recovered"}`);
+    if (problem === undefined) for (const node of nodes) this.controller.endDataLoss(node.name);
+    return problem === undefined;
+  }
+
+  /** Injects `faults` together, and heals them after `durationMs`. */
+  private async runConcurrentFaults(
+    faults: TargetedFault[],
+    durationMs: number,
+    leader: string,
+    seed: string,
+    random: Random,
+  ): Promise<void> {
     const preparationMs = getTimeMs();
     for (const fault of faults) await this.prepareFault(fault, random);
     const completions = faults.flatMap((fault) =>
@@ -73,12 +108,9 @@ export class FaultInjector {
     if (completions.length > 0) await sleep(random.drawInteger(0, BOUNDARY_DELAY_MAX_MS));
     const otherFaults = faults.filter((fault) => !isMembershipAction(fault.action));
     const heals = await Promise.all(otherFaults.map((fault) => this.injectFault(fault, leader, preparationMs, seed)));
-    await sleep(episode.durationMs);
+    await sleep(durationMs);
     for (const heal of random.drawSample(heals, heals.length)) await heal();
     for (const complete of completions) await complete();
-    const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));
-    this.assertRecovery(problem === undefined, `after ${description}, ${problem ?? "the cluster recovered"}`);
-    return problem === undefined;
   }
 
   /** Restarts nodes that exit until `task` ends. No fault may be in effect meanwhile. */
@@ -92,7 +124,7 @@ export class FaultInjector {
   private async restartExitedNodes(): Promise<void> {
     for (const node of this.cluster.listNodes().filter((each) => !this.cluster.isRunning(each))) {
       this.assertRecovery(false, `${node.name} exited unexpectedly before ${new Date().toISOString()}`);
-      await this.startNodes([node.name]);
+      await this.controller.startNodes([node.name]);
       await sleep(1000);
     }
   }
@@ -102,31 +134,15 @@ export class FaultInjector {
     this.writeEvent({ kind: "assertion", check: "recovery", is_satisfied: isSatisfied, description });
   }
 
-  private getOldCopyDirectory(name: string): string {
-    return join(this.cluster.directory, "..", "old-copies", name);
-  }
-
   private getBackupDirectory(name: string): string {
     return join(this.cluster.directory, "..", `backup-${name}`);
-  }
-
-  private async startNodes(names: string[], options: string[] = []): Promise<void> {
-    for (const node of names) {
-      this.writeEvent({ kind: "restart", node, time_ms: getTimeMs() });
-      const { isSuccess, output } = await this.cluster.runCommand(["cluster", "restart", node, ...options]);
-      if (!isSuccess) logProgress(`${node} did not start: ${JSON.stringify(output)}`);
-    }
-  }
-
-  private async restartNodes(names: string[], options: string[] = []): Promise<void> {
-    await this.cluster.signalNodes(names, "SIGKILL");
-    await this.startNodes(names, options);
   }
 
   /** Runs the steps that need a working cluster. */
   private async prepareFault({ action, target, names }: TargetedFault, random: Random): Promise<void> {
     if (target === "next-leader") {
-      await this.restartNodes(names, ["--fault", action]);
+      if (isClockAction(action)) await this.controller.restartNodes(names, [], createClockEnvironment(action));
+      else await this.controller.restartNodes(names, ["--fault", action]);
       await this.waitForRecovery();
     }
     if (action === "restore-backup") {
@@ -140,11 +156,8 @@ export class FaultInjector {
     }
     if (action !== "restore-old-copy") return;
     for (const name of names) {
-      const keepsEarlierCopy = random.drawBoolean(50) && existsSync(this.getOldCopyDirectory(name));
-      if (keepsEarlierCopy) continue;
-      await this.cluster.signalNodes([name], "SIGSTOP");
-      await replaceDirectory(this.cluster.getNode(name).data_directory, this.getOldCopyDirectory(name));
-      await this.cluster.signalNodes([name], "SIGCONT");
+      const keepsEarlierCopy = random.drawBoolean(50) && existsSync(this.controller.getOldCopyDirectory(name));
+      if (!keepsEarlierCopy) await this.controller.saveOldCopies([name]);
     }
     await sleep(2000);
   }
@@ -153,24 +166,28 @@ export class FaultInjector {
   private async injectFault(fault: TargetedFault, leader: string, preparationMs: number, seed: string) {
     const { action, target, names } = fault;
     const writeFault = (start_ms: number, fields: Partial<Fault>) => {
-      this.writeEvent({ kind: "fault", name: describeFault(fault), start_ms, end_ms: getTimeMs(), ...fields });
+      this.controller.writeFault(describeFault(fault), start_ms, fields);
     };
     if (action === "join") return this.changeInjector.startJoin(target.replace("new-", ""), describeFault(fault));
-    if (isMisbehavior(action)) {
+    if (isMisbehavior(action) || isClockAction(action)) {
       // A restart ends a leader's view, so the only way to a faulty leader is to restart its predecessor.
-      await (target === "next-leader" ? this.restartNodes([leader]) : this.restartNodes(names, ["--fault", action]));
+      await (target === "next-leader"
+        ? this.controller.restartNodes([leader])
+        : this.controller.restartNodes(names, ["--fault", action]));
       const startMs = getTimeMs();
       return async () => {
         if (action === "forge-proof" && target === "all-producers") writeFault(startMs, { prevents_finality: true });
         await this.cluster.signalNodes(names, "SIGKILL");
-        writeFault(preparationMs, { faulty_nodes: names });
-        await this.startNodes(names);
+        writeFault(preparationMs, isMisbehavior(action) ? { faulty_nodes: names } : {});
+        await this.controller.startNodes(names);
       };
     }
     await this.cluster.signalNodes(names, STOP_SIGNALS[action] ?? "SIGKILL");
     const startMs = getTimeMs();
     const random = new Random(`${seed}/${target}`);
     const secondKillDelayMs = action !== "pause" && random.drawBoolean(35) ? random.drawInteger(0, 600) : undefined;
+    if (isDiskDamage(action) || action === "restore-backup")
+      this.controller.beginDataLoss(names, action !== "truncate" && action !== "flip-bits");
     if (isDiskDamage(action)) await this.damageDisks(names, action, random);
     for (const name of action === "restore-backup" ? names : []) {
       rmSync(this.cluster.getNode(name).data_directory, { recursive: true });
@@ -178,27 +195,30 @@ export class FaultInjector {
     }
     return async () => {
       writeFault(startMs, { stopped_nodes: names });
-      await (action === "pause" ? this.cluster.signalNodes(names, "SIGCONT") : this.startNodes(names));
+      await (action === "pause" ? this.cluster.signalNodes(names, "SIGCONT") : this.controller.startNodes(names));
       if (secondKillDelayMs === undefined) return;
       await sleep(secondKillDelayMs);
       logProgress(`  killing ${target} again after ${secondKillDelayMs} ms`);
-      await this.restartNodes(names);
+      await this.controller.restartNodes(names);
     };
   }
 
   private startChange(fault: TargetedFault, action: MembershipAction): () => Promise<void> {
-    const complete = this.changeInjector.startChange(action, fault.names, describeFault(fault));
+    const complete = this.changeInjector.startChange(action, fault.names, describeFault(fault), (names) => {
+      this.controller.beginDataLoss(names);
+    });
     return async () => {
       const replacedNames = await complete();
-      for (const name of replacedNames) rmSync(this.getOldCopyDirectory(name), { recursive: true, force: true });
-      await this.startNodes(replacedNames);
+      for (const name of replacedNames)
+        rmSync(this.controller.getOldCopyDirectory(name), { recursive: true, force: true });
+      await this.controller.startNodes(replacedNames);
     };
   }
 
   private async damageDisks(names: string[], damage: DiskDamage, random: Random): Promise<void> {
     for (const name of names) {
       const directory = this.cluster.getNode(name).data_directory;
-      const changes = await damageDirectory(directory, this.getOldCopyDirectory(name), damage, random);
+      const changes = await damageDirectory(directory, this.controller.getOldCopyDirectory(name), damage, random);
       for (const change of changes) logProgress(`  ${change}`);
     }
   }

@@ -22,6 +22,16 @@ export interface CommandResult {
   output: Record<string, unknown>;
 }
 
+export function createToolAssertion(commandArguments: string[], { isSuccess, output }: CommandResult): Assertion {
+  const description = `proofledger ${commandArguments.join(" ")}: ${JSON.stringify(output)}`;
+  logProgress(description);
+  return { kind: "assertion", check: "tools", is_satisfied: isSuccess, description };
+}
+
+function getPlainUrl(node: ClusterNode): string {
+  return node.url.replace(/^https:/, "http:");
+}
+
 function readProcessFile(pid: number | null, name: string): string {
   try {
     return readFileSync(`/proc/${pid ?? "none"}/${name}`, "utf8");
@@ -38,22 +48,28 @@ export class LocalCluster {
   ) {}
 
   /** Runs `proofledger` on this cluster. Aborting `signal` terminates it. */
-  runCommand(commandArguments: string[], signal?: AbortSignal): Promise<CommandResult> {
+  runCommand(
+    commandArguments: string[],
+    signal?: AbortSignal,
+    environment: NodeJS.ProcessEnv = {},
+  ): Promise<CommandResult> {
     const allArguments = [...commandArguments, "--cluster", this.directory, "--json"];
     return new Promise((resolve) => {
-      execFile(this.program, allArguments, { signal, maxBuffer: 1 << 28 }, (error, stdout) => {
-        const output: unknown = stdout.trimEnd().endsWith("}") ? JSON.parse(stdout) : { error: error?.message };
-        resolve({ isSuccess: error === null, output: output as Record<string, unknown> });
-      });
+      execFile(
+        this.program,
+        allArguments,
+        { signal, env: { ...process.env, ...environment }, maxBuffer: 1 << 28 },
+        (error, stdout) => {
+          const output: unknown = stdout.trimEnd().endsWith("}") ? JSON.parse(stdout) : { error: error?.message };
+          resolve({ isSuccess: error === null, output: output as Record<string, unknown> });
+        },
+      );
     });
   }
 
   /** Runs a command that must succeed, and returns the event that says whether it did. */
   async runTool(commandArguments: string[], signal?: AbortSignal): Promise<Assertion> {
-    const { isSuccess, output } = await this.runCommand(commandArguments, signal);
-    const description = `proofledger ${commandArguments.join(" ")}: ${JSON.stringify(output)}`;
-    logProgress(description);
-    return { kind: "assertion", check: "tools", is_satisfied: isSuccess, description };
+    return createToolAssertion(commandArguments, await this.runCommand(commandArguments, signal));
   }
 
   /** Creates the cluster with `genesis`, so that it needs tokens, and starts it. */
@@ -113,8 +129,18 @@ export class LocalCluster {
   }
 
   async fetchStatus(node: ClusterNode): Promise<NodeStatus | undefined> {
-    const { status, body } = await sendHttpRequest(`${node.url.replace(/^https:/, "http:")}/v1/status`, 2000);
+    const { status, body } = await sendHttpRequest(`${getPlainUrl(node)}/v1/status`, 2000);
     return status === 200 ? (body as NodeStatus) : undefined;
+  }
+
+  async fetchReadiness(node: ClusterNode): Promise<boolean> {
+    try {
+      const response = await fetch(`${getPlainUrl(node)}/readyz`, { signal: AbortSignal.timeout(2000) });
+      await response.text();
+      return response.ok;
+    } catch {
+      return false;
+    }
   }
 
   /** Returns the leader of the highest view that a producer reports. */

@@ -2,6 +2,8 @@ import { UsageError } from "../options.js";
 import type { Random } from "../support/random.js";
 import { DISK_DAMAGES } from "./disk-damage.js";
 import type { MembershipAction } from "./membership-faults.js";
+import { isSequence, type SequenceAction } from "./sequences.js";
+import type { ClockAction } from "./wrong-clock.js";
 
 export const MISBEHAVIORS = ["forge-proof", "withhold-data", "equivocate", "vote-unconditionally"] as const;
 
@@ -12,6 +14,8 @@ export type Action =
   | "join"
   | "restore-backup"
   | MembershipAction
+  | SequenceAction
+  | ClockAction
   | (typeof DISK_DAMAGES)[number]
   | (typeof MISBEHAVIORS)[number];
 
@@ -22,6 +26,8 @@ export type Target =
   | "follower"
   | "holder-majority"
   | "all-producers"
+  | "all-followers"
+  | "all-holders"
   | "prover"
   | "all-provers"
   | "governance"
@@ -53,14 +59,24 @@ const PRODUCER_FAULTS = [
   ...combine(["terminate"], ["leader", "all-producers"]),
   ...combine(STOPS, ["leader", "follower", "holder-majority", "all-producers"]),
   ...combine([...DISK_DAMAGES, "restore-backup"], ["leader", "follower"]),
-  ...combine(["forge-proof", "withhold-data", "equivocate"], ["next-leader"]),
+  ...combine(["forge-proof", "withhold-data", "equivocate", "advance-clock", "rewind-clock"], ["next-leader"]),
   ...combine(["forge-proof", "equivocate"], ["all-producers"]),
 ];
 const VALIDATOR_FAULTS = [
   ...combine(STOPS, ["relays", "validator-minority", "validator-third", "all-validators"]),
   ...combine([...DISK_DAMAGES, "restore-backup", "vote-unconditionally"], ["validator-minority"]),
 ];
+/** They destroy the voting records of a third of the stake or more. Finality may halt until governance recovers it. */
+const HALTING_FAULTS = [
+  ...combine(["erase", "restore-old-copy", "restore-backup"], ["validator-third", "all-validators"]),
+  ...combine(["roll-back"], ["all-nodes"]),
+];
 const OTHER_FAULTS = [
+  ...HALTING_FAULTS,
+  ...combine(["terminate-in-turn", "erase-in-turn"], ["all-holders", "all-validators"]),
+  ...combine(["isolate"], ["leader", "follower"]),
+  ...combine(["drop-tail"], ["leader"]),
+  ...combine(["erase-signers"], ["all-followers"]),
   ...combine(STOPS, ["prover", "all-provers", "all-nodes"]),
   ...combine(["join"], ["new-validator", "new-producer", "new-archive", "new-prover"]),
 ];
@@ -80,6 +96,10 @@ export function formatFault({ action, target }: PlannedFault): string {
   return `${action}:${target}`;
 }
 
+export function needsGovernanceRecovery(fault: PlannedFault): boolean {
+  return HALTING_FAULTS.map(formatFault).includes(formatFault(fault));
+}
+
 function parseFault(name: string): PlannedFault {
   const fault = ALL_FAULTS.find((candidate) => formatFault(candidate) === name);
   if (!fault) throw new UsageError(`unknown fault ${name}; expected one of ${ALL_FAULTS.map(formatFault).join(", ")}`);
@@ -88,7 +108,12 @@ function parseFault(name: string): PlannedFault {
 
 /** Parses episodes that are separated by commas. `+` joins the faults of one episode. */
 export function parseEpisodes(text: string): PlannedFault[][] {
-  return text.split(",").map((episode) => episode.split("+").map(parseFault));
+  return text.split(",").map((episode) => {
+    const faults = episode.split("+").map(parseFault);
+    if (faults.length > 1 && faults.some(({ action }) => isSequence(action)))
+      throw new UsageError(`${episode} has a fault of several steps, which must be alone in its episode`);
+    return faults;
+  });
 }
 
 /** Every fault occurs once, and some also get a simultaneous fault of the other role. */

@@ -32,6 +32,10 @@ export function selectNodes(
       return [random.drawElement(holders.filter((name) => name !== leader))];
     case "holder-majority":
       return random.drawSample(holders, holders.length - membership.custody_policy.signer_count_min + 1);
+    case "all-followers":
+      return holders.filter((name) => name !== leader);
+    case "all-holders":
+      return holders;
     case "all-producers":
       return producers;
     case "prover":

@@ -122,10 +122,14 @@ export interface AccountReport {
   };
 }
 
+/** Refusals that hold for the final state at the time, and that a later block can change. */
+export const STATE_REFUSALS = ["unknown_sender", "wrong_key"];
+
 /** The response to a submission or a look-up, or a problem. */
 export interface TransactionResponse {
   status?: "unknown" | "pending" | "final" | "expired" | "conflict" | "refused" | number;
   resubmit?: boolean;
+  retryable?: boolean;
   /** In a batch: the row's record in the proof. */
   record_index?: number;
   outcome?: Outcome;
@@ -188,6 +192,8 @@ export interface NodeStatus {
   node: string;
   chain_id: Hex;
   ready: boolean;
+  /** A holder serves clients before it has its history, and is ready only afterwards. */
+  serving?: boolean;
   finalized_height?: number;
   view?: number;
   leader?: string;

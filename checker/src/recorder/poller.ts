@@ -32,7 +32,7 @@ export async function pollNode(
         ]);
       }
     }
-    wasReady = status?.ready === true;
+    wasReady = status?.ready === true || status?.serving === true;
     await sleep(wasReady ? intervalMs : intervalMs / 4);
   }
 }

@@ -9,7 +9,7 @@ import { pollNode } from "./poller.js";
 import { followStream } from "./readers.js";
 import { type Endpoint, RecordingClient } from "./recording-client.js";
 import { Sweep, type SweepSettings } from "./sweep.js";
-import { openWallets } from "./wallets.js";
+import { openFundedWallets, Registrar } from "./wallets.js";
 import { Workload } from "./workload.js";
 
 export interface RecorderSettings extends SweepSettings {
@@ -35,7 +35,8 @@ export interface Recording {
 export async function startRecording(settings: RecorderSettings, writeEvent: WriteEvent): Promise<Recording> {
   const client = new RecordingClient(settings.chain, settings.nodes, writeEvent);
   const random = new Random(`${settings.seed}/recorder`);
-  const wallets = await openWallets(client, settings.walletSeed, random, settings.timeoutMs);
+  const registrar = new Registrar(client, settings.walletSeed);
+  const wallets = await openFundedWallets(client, registrar, random, settings.timeoutMs);
   logProgress(`recording with the wallets ${wallets.map((wallet) => wallet.id).join(", ")}`);
   await Promise.all(client.holders.map((holder) => client.fetchStatus(holder)));
   const firstWallet = requireValue(wallets[0], "the first wallet");
@@ -46,7 +47,7 @@ export async function startRecording(settings: RecorderSettings, writeEvent: Wri
   const runWorkload = async (runFaults: () => Promise<unknown>) => {
     const controller = new AbortController();
     await Promise.all([
-      new Workload(client, wallets, governor, random).run(settings.scenariosPerSecond, controller.signal),
+      new Workload(client, wallets, registrar, governor, random).run(settings.scenariosPerSecond, controller.signal),
       followStream(client, firstWallet.id, firstHeight, random, controller.signal),
       ...settings.nodes.map((node) => pollNode(client, node, settings.pollIntervalMs, random, controller.signal)),
       runFaults().finally(() => {
@@ -54,5 +55,5 @@ export async function startRecording(settings: RecorderSettings, writeEvent: Wri
       }),
     ]);
   };
-  return { governor, runWorkload, sweep: new Sweep(client, wallets, random, settings) };
+  return { governor, runWorkload, sweep: new Sweep(client, random, settings) };
 }

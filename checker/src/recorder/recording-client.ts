@@ -78,9 +78,14 @@ export class RecordingClient {
     return receipts.find(Boolean);
   }
 
-  async submit(node: Endpoint, transaction: Transaction, wait: "pending" | "final"): Promise<HttpResponse> {
+  async submit(
+    node: Endpoint,
+    transaction: Transaction,
+    wait: "pending" | "final",
+    timeoutMs = SUBMIT_WAIT_MS,
+  ): Promise<HttpResponse> {
     const request: Request = { type: "submit", transaction_hash: hashTransaction(transaction), wait };
-    const path = `transactions?wait=${wait}&timeout_ms=${SUBMIT_WAIT_MS}`;
+    const path = `transactions?wait=${wait}&timeout_ms=${timeoutMs}`;
     return this.rememberReceipt(await this.send(node, request, path, transaction));
   }
 

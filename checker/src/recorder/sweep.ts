@@ -9,7 +9,6 @@ import type { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import { BlockClient } from "./block-client.js";
 import type { Endpoint, RecordingClient } from "./recording-client.js";
-import type { Wallet } from "./wallets.js";
 
 export interface SweepSettings {
   /** For each step of the sweep, failed requests are retried for this long. */
@@ -48,7 +47,6 @@ export class Sweep {
 
   constructor(
     private readonly client: RecordingClient,
-    private readonly wallets: Wallet[],
     private readonly random: Random,
     private readonly settings: SweepSettings,
   ) {}
@@ -121,7 +119,10 @@ export class Sweep {
     const { client } = this;
     const byNonce = new Map(client.transactions.map((each) => [formatNonceKey(each.sender, each.nonce), each]));
     await this.requestAll([...byNonce.values()], (transaction) => client.lookUp(holder, transaction));
-    await this.requestAll(this.wallets, (wallet) => client.fetchAccount(holder, wallet.id));
+    const walletIds = [...client.receipts.values()]
+      .filter(({ transaction }) => transaction.operation.kind === "open_account")
+      .flatMap(({ proof }) => proof.records.map((record) => record.opened_account));
+    await this.requestAll(walletIds, (id) => client.fetchAccount(holder, id));
   }
 
   private async readBlocks(holder: Endpoint, heights: number[]): Promise<void> {

@@ -1,5 +1,5 @@
 import { randomBytes, randomInt } from "node:crypto";
-import type { Hex, Operation, OutcomeRecord } from "../format/api.js";
+import type { Hex, Operation, OutcomeRecord, Transaction } from "../format/api.js";
 import { createKeyPair, deriveDevelopmentKey, type KeyPair } from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
@@ -21,33 +21,51 @@ export function createTransfer(recipient: number, amount: string, random: Random
   return { kind: "transfer", recipient, amount, reference: random.drawBytes(16).toString("hex") };
 }
 
-/** Opens and funds accounts that nothing but this recorder uses. */
-export async function openWallets(
+/** Opens accounts that nothing but this recorder uses. */
+export class Registrar {
+  private readonly key: KeyPair;
+  /** A random range of nonces collides neither with other recorders nor with the load generator. */
+  private nextNonce = randomInt(2 ** 40, 2 ** 47);
+
+  constructor(
+    private readonly client: RecordingClient,
+    walletSeed: Hex,
+  ) {
+    this.key = deriveDevelopmentKey(walletSeed, REGISTRAR_ID);
+  }
+
+  signOperation(operation: Operation): Transaction {
+    const nonce = String(this.nextNonce++);
+    return this.client.sign(this.key, { sender: REGISTRAR_ID, nonce, expiry_height: DISTANT_EXPIRY_HEIGHT, operation });
+  }
+
+  signOpening({ publicKey }: KeyPair): Transaction {
+    const currency = requireValue(this.client.chain.genesis.currencies[0], "the first currency").code;
+    return this.signOperation({ kind: "open_account", owner_key: publicKey, currency });
+  }
+}
+
+export async function openFundedWallets(
   client: RecordingClient,
-  walletSeed: Hex,
+  registrar: Registrar,
   random: Random,
   timeoutMs: number,
 ): Promise<Wallet[]> {
-  const registrarKey = deriveDevelopmentKey(walletSeed, REGISTRAR_ID);
-  const currency = requireValue(client.chain.genesis.currencies[0], "the first currency").code;
-  // A random range of nonces collides neither with other recorders nor with the load generator.
-  let nonce = randomInt(2 ** 40, 2 ** 47);
-  const execute = async (operation: Operation): Promise<OutcomeRecord> => {
-    const fields = { sender: REGISTRAR_ID, nonce: String(nonce++), expiry_height: DISTANT_EXPIRY_HEIGHT, operation };
-    const transaction = client.sign(registrarKey, fields);
+  const execute = async (transaction: Transaction): Promise<OutcomeRecord> => {
     let response: unknown;
     await waitUntil(async () => {
       response = await client.submit(random.drawElement(client.holders), transaction, "final");
       return client.findReceipt(transaction) !== undefined;
     }, timeoutMs);
     const record = client.findReceipt(transaction)?.proof.records[0];
-    if (record?.outcome !== "applied") throw new Error(`${operation.kind} failed: ${JSON.stringify(response)}`);
+    if (record?.outcome !== "applied")
+      throw new Error(`${transaction.operation.kind} failed: ${JSON.stringify(response)}`);
     return record;
   };
   const openWallet = async (): Promise<Wallet> => {
     const key = createKeyPair(randomBytes(32));
-    const id = (await execute({ kind: "open_account", owner_key: key.publicKey, currency })).opened_account;
-    await execute(createTransfer(id, OPENING_BALANCE, random));
+    const id = (await execute(registrar.signOpening(key))).opened_account;
+    await execute(registrar.signOperation(createTransfer(id, OPENING_BALANCE, random)));
     return { id, key, nextNonce: 0 };
   };
   return Promise.all(createRange(WALLET_COUNT).map(openWallet));

@@ -1,17 +1,18 @@
+import { randomBytes } from "node:crypto";
 import type { Operation, Transaction } from "../format/api.js";
-import { signTransaction, type UnsignedTransaction } from "../format/transaction.js";
+import { createKeyPair, signTransaction, type UnsignedTransaction } from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
 import { getTimeMs, sleep } from "../support/time.js";
 import type { Governor } from "./governor.js";
 import { probeAccess, readStatement, sampleStream } from "./readers.js";
 import type { Endpoint, RecordingClient } from "./recording-client.js";
-import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Wallet } from "./wallets.js";
+import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Registrar, type Wallet } from "./wallets.js";
 
 const SCENARIO_COUNT_MAX = 300;
 const ATTEMPT_COUNT_MAX = 12;
 const HOT_NONCE_WINDOW = 32;
-const NONCE_GAP_SIZE_MAX = 100;
+const SHORT_TIMEOUT_MAX_MS = 300;
 const UNKNOWN_RECIPIENT = 4_000_000_000;
 
 /** Starts random client scenarios at a fixed rate. */
@@ -24,6 +25,7 @@ export class Workload {
   constructor(
     private readonly client: RecordingClient,
     private readonly wallets: Wallet[],
+    private readonly registrar: Registrar,
     private readonly governor: Governor,
     private readonly random: Random,
   ) {
@@ -34,9 +36,11 @@ export class Workload {
   /** Returns once `signal` is aborted and all scenarios have ended. */
   async run(scenariosPerSecond: number, signal: AbortSignal): Promise<void> {
     const weightedScenarios: [number, () => Promise<unknown>][] = [
-      [18, () => this.pay(this.signHotTransfer(), signal)],
+      [12, () => this.pay(this.signHotTransfer(), signal)],
+      [4, () => this.payWithShortTimeouts(signal)],
+      [2, () => this.openWalletAndRotateKey(signal)],
       [12, () => this.pay(this.signTransfer(this.drawWallet()), signal)],
-      [5, () => this.submitToAllHolders(signal)],
+      [5, () => this.payAtAllHolders(this.signTransfer(this.drawWallet()), signal)],
       [6, () => this.payWithConflict(signal)],
       [4, () => this.payWithCancellation(signal)],
       [6, () => this.payWithShortExpiry(signal)],
@@ -148,8 +152,36 @@ export class Workload {
     await this.pay(this.signTransfer(wallet, nonce), signal);
   }
 
-  private submitToAllHolders(signal: AbortSignal): Promise<unknown> {
-    const transaction = this.signTransfer(this.drawWallet());
+  /** Some timeouts expire just as the block becomes final. */
+  private async payWithShortTimeouts(signal: AbortSignal): Promise<void> {
+    const [holder, transaction] = [this.drawHolder(), this.signHotTransfer()];
+    const submit = () =>
+      this.client.submit(holder, transaction, "final", this.random.drawInteger(1, SHORT_TIMEOUT_MAX_MS));
+    await Promise.all(createRange(16).map(submit));
+    await this.pay(transaction, signal);
+  }
+
+  /** Directly after each receipt, every holder gets requests that are valid only in the new state. */
+  private async openWalletAndRotateKey(signal: AbortSignal): Promise<void> {
+    const { client } = this;
+    const [firstKey, secondKey] = [createKeyPair(randomBytes(32)), createKeyPair(randomBytes(32))];
+    const opening = this.registrar.signOpening(firstKey);
+    await this.pay(opening, signal);
+    const id = client.findReceipt(opening)?.proof.records[0]?.opened_account;
+    if (id === undefined) return;
+    const wallet = { id, key: secondKey, nextNonce: 1 };
+    const operation: Operation = { kind: "rotate_key", new_key: secondKey.publicKey };
+    const rotation = client.sign(firstKey, { ...this.drawTransfer(wallet, 0), operation });
+    const payments = client.holders.map((holder) => this.pay(rotation, signal, holder));
+    const reads = client.holders.map((holder) => client.fetchAccount(holder, id));
+    // The next id usually does not exist yet.
+    reads.push(client.fetchAccount(this.drawHolder(), id + 1));
+    await Promise.race(payments);
+    if (client.findReceipt(rotation)) await this.payAtAllHolders(this.signTransfer(wallet), signal);
+    await Promise.all([...payments, ...reads]);
+  }
+
+  private payAtAllHolders(transaction: Transaction, signal: AbortSignal): Promise<unknown> {
     return Promise.all(this.client.holders.map((holder) => this.pay(transaction, signal, holder)));
   }
 

@@ -9,6 +9,17 @@ export function groupBy<K, V>(values: Iterable<V>, getKey: (value: V) => K): Map
   return groups;
 }
 
+/** Returns the index of the first value that is not `isBefore`. All such values must follow all others. */
+export function findPartitionPoint<T>(values: readonly T[], isBefore: (value: T) => boolean): number {
+  let [low, high] = [0, values.length];
+  while (low < high) {
+    const middle = (low + high) >>> 1;
+    if (isBefore(values[middle] as T)) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
 export function createRange(count: number): number[] {
   return Array.from({ length: count }, (_, index) => index);
 }

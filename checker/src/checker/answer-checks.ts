@@ -1,0 +1,98 @@
+// Checks of answers against what was final in real time, and against everything that happened later.
+import type { TransactionResponse } from "../format/api.js";
+import { isOccupied } from "../format/membership.js";
+import type { Exchange } from "../history.js";
+import { groupBy } from "../support/collections.js";
+import type { Observations } from "./observations.js";
+import { describeOutcome, findWalletOpenings, listKeyPeriods, listSubmissions } from "./outcome-checks.js";
+import { createOrderingTimeBound, HeightTimeline } from "./timeline.js";
+import { describeExchange, type Verdict } from "./verdict.js";
+
+/** A holder stops serving 2 s after its last confirmation. The rest allows for that confirmation's own delay. */
+const STATUS_AGE_MAX_MS = 4000;
+
+/** Returns a function that gives the height which over half of the holders had reported from their state before a time. */
+function createMajorityFloor({ claims, epochs, clockSkewMs }: Observations): (timeMs: number) => number {
+  const stateClaims = claims.filter(
+    ({ exchange: { node, request } }) => node.startsWith("producer-") && request.type !== "header",
+  );
+  const claimsByNode = groupBy(stateClaims, (claim) => claim.exchange.node);
+  const timelines = [...claimsByNode.values()].map((group) => new HeightTimeline(group));
+  const holderCount = Math.max(...epochs.all.map(({ membership }) => membership.producers.filter(isOccupied).length));
+  return (timeMs) =>
+    timelines.map((timeline) => timeline.getHeightBefore(timeMs - clockSkewMs)).sort((a, b) => b - a)[
+      Math.floor(holderCount / 2)
+    ] ?? 0;
+}
+
+/** Returns each answer about the current state, with the highest height at which it is true. */
+function listStateAnswers(observations: Observations): { exchange: Exchange; height: number }[] {
+  const openings = findWalletOpenings(observations);
+  const keyPeriods = listKeyPeriods(observations);
+  const getHeightBeforeOpening = (id: number) => (openings.get(id)?.height ?? Infinity) - 1;
+  const refusals = listSubmissions(observations).flatMap(({ exchange, signed: { transaction }, response }) => {
+    if (response.code === "unknown_sender") return [{ exchange, height: getHeightBeforeOpening(transaction.sender) }];
+    const period = keyPeriods.get(transaction.sender)?.find(({ key }) => key === transaction.public_key);
+    const isCurrentKeyRefused = response.code === "wrong_key" && period?.lastHeight === Infinity;
+    return isCurrentKeyRefused ? [{ exchange, height: period.firstHeight - 1 }] : [];
+  });
+  const unknownAccounts = observations.exchanges.flatMap((exchange) =>
+    exchange.request.type === "account" && exchange.status === 404
+      ? [{ exchange, height: getHeightBeforeOpening(exchange.request.account_id) }]
+      : [],
+  );
+  // A receipt is true at any later time.
+  const claims = observations.claims.filter(
+    ({ isLatest, exchange }) =>
+      isLatest && exchange.node.startsWith("producer-") && !(exchange.body as TransactionResponse).receipt,
+  );
+  return [...claims, ...refusals, ...unknownAccounts];
+}
+
+/** A paused, isolated or lagging holder must not present its own state as the current one. */
+export function checkStaleness(observations: Observations, verdict: Verdict): void {
+  const getMajorityFloor = createMajorityFloor(observations);
+  const timeline = new HeightTimeline(observations.claims);
+  let highestAgeMs = 0;
+  for (const { exchange, height } of listStateAnswers(observations)) {
+    const isStatus = exchange.request.type === "status";
+    const floor = getMajorityFloor(exchange.start_ms - (isStatus ? STATUS_AGE_MAX_MS : 0));
+    const ageMs = Math.round(exchange.start_ms - timeline.getFirstReportMs(height + 1));
+    if (!isStatus) highestAgeMs = Math.max(highestAgeMs, ageMs);
+    const { code = "an answer" } = exchange.body as TransactionResponse;
+    verdict.expect(
+      height >= floor,
+      () =>
+        `${describeExchange(exchange)} gave ${code} of height ${height}, below ${floor} and outdated for ${ageMs} ms`,
+    );
+  }
+  verdict.note = `reads were at most ${highestAgeMs} ms behind any node`;
+}
+
+/** No later block or rollback may change an answer that forbids a retry. */
+export function checkPermanentAnswers(observations: Observations, verdict: Verdict): void {
+  const outcomesByHash = new Map(observations.outcomes.map((outcome) => [outcome.record.transaction_hash, outcome]));
+  const getOrderingTimeMin = createOrderingTimeBound(observations);
+  for (const { exchange, signed, response } of listSubmissions(observations)) {
+    const isRefused = exchange.status === 422 || exchange.status === 400;
+    if (!isRefused || (response.retryable ?? response.resubmit)) continue;
+    const describeRefusal = () => `${describeExchange(exchange)} was refused permanently as ${response.code ?? ""}`;
+    const outcome = outcomesByHash.get(signed.hash);
+    verdict.expect(!outcome, () => `${describeRefusal()}, but has ${outcome ? describeOutcome(outcome) : ""}`);
+    if (response.code !== "expired") continue;
+    const expiryHeight = Number(signed.transaction.expiry_height);
+    verdict.expect(
+      getOrderingTimeMin(expiryHeight) <= exchange.end_ms + observations.clockSkewMs,
+      () => `${describeRefusal()}, but the final block ${expiryHeight} was ordered later`,
+    );
+  }
+  const openings = findWalletOpenings(observations);
+  for (const exchange of observations.exchanges) {
+    const { request, status, body } = exchange;
+    if (request.type !== "account" || status !== 404 || (body as TransactionResponse).retryable) continue;
+    verdict.expect(
+      !openings.has(request.account_id),
+      () => `${describeExchange(exchange)} gave a permanent 404 for an account that was opened`,
+    );
+  }
+}

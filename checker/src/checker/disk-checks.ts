@@ -1,0 +1,83 @@
+// Checks of the copies that were on the holders' disks during the run.
+import { formatBlockKey } from "../history.js";
+import { COPY_COUNT_MIN } from "./chain-checks.js";
+import type { Observations } from "./observations.js";
+import { HeightTimeline } from "./timeline.js";
+import { formatTime, type Verdict } from "./verdict.js";
+
+/** After this time the leader knows that a holder's process has ended, and must not use its attestations. */
+const LOSS_DETECTION_MS = 3000;
+
+interface StoredBlock {
+  height: number;
+  firstReportMs: number;
+  holders: Set<string>;
+}
+
+/** Yields each scan's time, with the blocks that were reported final before it and whose headers are known. */
+function* replayScans(observations: Observations): Generator<{ timeMs: number; blocks: StoredBlock[] }> {
+  const timeline = new HeightTimeline(observations.claims);
+  const blocksByKey = new Map<string, StoredBlock>();
+  for (const [height, { ordering_id }] of observations.headersByHeight) {
+    const block = { height, firstReportMs: timeline.getFirstReportMs(height), holders: new Set<string>() };
+    if (height > 0) blocksByKey.set(formatBlockKey(height, ordering_id), block);
+  }
+  const blocks = [...blocksByKey.values()].sort((a, b) => a.height - b.height);
+  for (const { time_ms: timeMs, changes } of observations.selectEvents("disk_scan")) {
+    for (const { node, added, removed } of changes) {
+      for (const key of added) blocksByKey.get(key)?.holders.add(node);
+      for (const key of removed) blocksByKey.get(key)?.holders.delete(node);
+    }
+    yield { timeMs, blocks: blocks.filter((block) => block.firstReportMs < timeMs) };
+  }
+}
+
+/**
+ * A block has three copies, unless so many of its signers are under repair that the custody policy leaves fewer. Of the
+ * holders that were lost well before the block became final, one at most counts as its signer.
+ */
+export function checkCopies(observations: Observations, verdict: Verdict): void {
+  const losses = observations.selectEvents("data_loss");
+  const violations = new Map<number, string | undefined>();
+  let lowestCount = Infinity;
+  for (const { timeMs, blocks } of replayScans(observations)) {
+    const openLosses = losses.filter(({ start_ms, end_ms = Infinity }) => start_ms <= timeMs && timeMs < end_ms);
+    for (const { height, firstReportMs, holders } of blocks) {
+      lowestCount = Math.min(lowestCount, holders.size);
+      if (!violations.has(height)) violations.set(height, undefined);
+      if (holders.size >= COPY_COUNT_MIN || violations.get(height)) continue;
+      const knownLossCount = openLosses.filter((loss) => loss.start_ms + LOSS_DETECTION_MS < firstReportMs).length;
+      const lostSignerCount = openLosses.length - Math.max(0, knownLossCount - 1);
+      const { signer_count_min } = observations.epochs.findByHeight(height).membership.custody_policy;
+      const expected = Math.min(COPY_COUNT_MIN, signer_count_min - lostSignerCount);
+      if (holders.size >= expected) continue;
+      violations.set(
+        height,
+        `block ${height} is on ${holders.size} disks at ${formatTime(timeMs)}, expected ${expected}`,
+      );
+    }
+  }
+  for (const violation of violations.values()) verdict.expect(!violation, () => violation ?? "");
+  if (violations.size > 0) verdict.note = `the lowest count was ${lowestCount}`;
+}
+
+/** Once a holder reports ready after a loss, the next disk may be replaced. It has each earlier block, or four others do. */
+export function checkReadiness(observations: Observations, verdict: Verdict): void {
+  const uncheckedLosses = new Set(observations.selectEvents("data_loss"));
+  for (const { timeMs, blocks } of replayScans(observations)) {
+    for (const loss of uncheckedLosses) {
+      const { node, start_ms, end_ms = Infinity } = loss;
+      if (timeMs < end_ms) continue;
+      uncheckedLosses.delete(loss);
+      const missing = blocks.filter(
+        ({ firstReportMs, holders }) =>
+          firstReportMs < start_ms && !holders.has(node) && holders.size <= COPY_COUNT_MIN,
+      );
+      verdict.expect(
+        missing.length === 0,
+        () =>
+          `${node} was ready at ${formatTime(end_ms)} without ${missing.length} blocks, from ${missing[0]?.height ?? 0}`,
+      );
+    }
+  }
+}

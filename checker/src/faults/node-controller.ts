@@ -1,0 +1,106 @@
+import { rm } from "node:fs/promises";
+import { join } from "node:path";
+import type { Fault, WriteEvent } from "../history.js";
+import { DiskScanner } from "../recorder/disk-scanner.js";
+import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
+import { replaceDirectory } from "./disk-damage.js";
+import type { ClusterNode, LocalCluster } from "./local-cluster.js";
+
+const SCAN_INTERVAL_MS = 100;
+
+function isHolder({ role }: ClusterNode): boolean {
+  return role === "producer" || role === "archive";
+}
+
+/** Starts nodes and watches their disks, and writes the restarts, the scans and the data losses to the history. */
+export class NodeController {
+  private readonly scanner: DiskScanner;
+  /** By holder. */
+  private readonly openLosses = new Map<string, { startMs: number; endsAtReadiness: boolean }>();
+
+  constructor(
+    readonly cluster: LocalCluster,
+    readonly writeEvent: WriteEvent,
+  ) {
+    this.scanner = new DiskScanner(writeEvent);
+  }
+
+  /** Scans the disks and polls the readiness of the holders under repair until `task` ends. */
+  async scanDisksDuring(task: Promise<void>): Promise<void> {
+    const hasEnded = task.then(() => true);
+    while (!(await Promise.race([hasEnded, sleep(SCAN_INTERVAL_MS, false)]))) {
+      this.scanDisks();
+      await Promise.all([...this.openLosses.keys()].map((name) => this.pollReadiness(name)));
+    }
+    for (const [node, { startMs }] of this.openLosses) this.writeEvent({ kind: "data_loss", node, start_ms: startMs });
+  }
+
+  /** Call it after the kill and before the damage. A holder cannot know of silent corruption when it reports ready. */
+  beginDataLoss(names: string[], endsAtReadiness = true): void {
+    for (const name of names.filter((each) => isHolder(this.cluster.getNode(each)))) {
+      this.openLosses.set(name, { startMs: this.openLosses.get(name)?.startMs ?? getTimeMs(), endsAtReadiness });
+    }
+  }
+
+  endDataLoss(node: string): void {
+    const loss = this.openLosses.get(node);
+    if (!loss) return;
+    this.openLosses.delete(node);
+    this.writeEvent({ kind: "data_loss", node, start_ms: loss.startMs, end_ms: getTimeMs() });
+    this.scanDisks();
+  }
+
+  /** Returns whether `/readyz` succeeded within `timeoutMs`. */
+  waitUntilReady(name: string, timeoutMs: number): Promise<boolean> {
+    return waitUntil(() => this.pollReadiness(name), timeoutMs);
+  }
+
+  async startNodes(names: string[], options: string[] = [], environment: NodeJS.ProcessEnv = {}): Promise<void> {
+    for (const node of names) {
+      this.writeEvent({ kind: "restart", node, time_ms: getTimeMs() });
+      const command = ["cluster", "restart", node, ...options];
+      const { isSuccess, output } = await this.cluster.runCommand(command, undefined, environment);
+      if (!isSuccess) logProgress(`${node} did not start: ${JSON.stringify(output)}`);
+    }
+  }
+
+  async restartNodes(names: string[], options: string[] = [], environment: NodeJS.ProcessEnv = {}): Promise<void> {
+    await this.cluster.signalNodes(names, "SIGKILL");
+    await this.startNodes(names, options, environment);
+  }
+
+  async eraseNodes(names: string[]): Promise<void> {
+    await this.cluster.signalNodes(names, "SIGKILL");
+    this.beginDataLoss(names);
+    for (const name of names) await rm(this.cluster.getNode(name).data_directory, { recursive: true });
+  }
+
+  getOldCopyDirectory(name: string): string {
+    return join(this.cluster.directory, "..", "old-copies", name);
+  }
+
+  /** Copies the disks of running nodes as of one moment. */
+  async saveOldCopies(names: string[]): Promise<void> {
+    await this.cluster.signalNodes(names, "SIGSTOP");
+    await Promise.all(
+      names.map((name) => replaceDirectory(this.cluster.getNode(name).data_directory, this.getOldCopyDirectory(name))),
+    );
+    await this.cluster.signalNodes(names, "SIGCONT");
+  }
+
+  /** Writes a fault that ends now. */
+  writeFault(name: string, start_ms: number, fields: Partial<Fault> = {}): void {
+    this.writeEvent({ kind: "fault", name, start_ms, end_ms: getTimeMs(), ...fields });
+  }
+
+  private async pollReadiness(name: string): Promise<boolean> {
+    const loss = this.openLosses.get(name);
+    const isReady = await this.cluster.fetchReadiness(this.cluster.getNode(name));
+    if (isReady && loss?.endsAtReadiness && loss === this.openLosses.get(name)) this.endDataLoss(name);
+    return isReady;
+  }
+
+  private scanDisks(): void {
+    this.scanner.scanDisks(this.cluster.listNodes().filter(isHolder));
+  }
+}

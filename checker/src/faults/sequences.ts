@@ -1,0 +1,126 @@
+// Faults of several steps, in which a later step does not wait for the repair of an earlier one.
+import { rename, rm } from "node:fs/promises";
+import { getTimeMs, sleep } from "../support/time.js";
+import { replaceDirectory } from "./disk-damage.js";
+import type { NodeController } from "./node-controller.js";
+import type { Target } from "./schedule.js";
+
+/** Exceeds the times within which the checker expects a node to notice the loss of its peers. */
+const OUTAGE_MS = 5000;
+/** Until its links close, a paused node's sockets buffer the blocks that it misses. */
+const IDLE_LINK_TIMEOUT_MS = 6000;
+
+export interface SequenceContext {
+  controller: NodeController;
+  /** The name of the fault in the history. */
+  name: string;
+  /** The nodes of the fault's target. */
+  names: string[];
+  selectNodes: (target: Target) => string[];
+  durationMs: number;
+  timeoutMs: number;
+}
+
+function excludeNames(names: string[], excludedNames: string[]): string[] {
+  return names.filter((name) => !excludedNames.includes(name));
+}
+
+/** Stops and starts one node after the other, and waits for nothing but its `/readyz`, as an orchestrator does. */
+async function restartInTurn(context: SequenceContext, stopNode: (name: string) => Promise<void>): Promise<void> {
+  const { controller, names, timeoutMs } = context;
+  const startMs = getTimeMs();
+  for (const name of names) {
+    await stopNode(name);
+    await controller.startNodes([name]);
+    if (!(await controller.waitUntilReady(name, timeoutMs))) break;
+  }
+  controller.writeFault(context.name, startMs);
+}
+
+/** The targets miss blocks during a pause, and then run while every other node is paused. */
+async function isolateNodes({ controller, name, names, selectNodes, durationMs }: SequenceContext): Promise<void> {
+  const { cluster } = controller;
+  const others = excludeNames(selectNodes("all-nodes"), names);
+  await cluster.signalNodes(names, "SIGSTOP");
+  await sleep(IDLE_LINK_TIMEOUT_MS + durationMs);
+  await cluster.signalNodes(others, "SIGSTOP");
+  const startMs = getTimeMs();
+  await cluster.signalNodes(names, "SIGCONT");
+  await sleep(OUTAGE_MS);
+  controller.writeFault(name, startMs, { stopped_nodes: others });
+  await cluster.signalNodes(others, "SIGCONT");
+}
+
+/** The leader executes blocks that no other holder gets. The others then continue without it. */
+async function dropTail({ controller, name, names, selectNodes, durationMs }: SequenceContext): Promise<void> {
+  const followers = selectNodes("all-followers");
+  await controller.cluster.signalNodes(followers, "SIGSTOP");
+  const startMs = getTimeMs();
+  await sleep(durationMs);
+  await controller.cluster.signalNodes([...names, ...followers], "SIGKILL");
+  controller.writeFault(name, startMs, { stopped_nodes: followers });
+  await controller.startNodes(followers);
+  await sleep(durationMs);
+  await controller.startNodes(names);
+}
+
+/** The targets attest blocks, and lose their disks before those are proven. */
+async function eraseSigners({ controller, name, names, selectNodes, durationMs }: SequenceContext): Promise<void> {
+  const provers = selectNodes("all-provers");
+  await controller.cluster.signalNodes(provers, "SIGKILL");
+  await sleep(durationMs);
+  await controller.eraseNodes(names);
+  const startMs = getTimeMs();
+  await sleep(OUTAGE_MS);
+  await controller.startNodes(provers);
+  await sleep(OUTAGE_MS);
+  controller.writeFault(name, startMs, { stopped_nodes: names });
+  await controller.startNodes(names);
+}
+
+/**
+ * Only nodes that know nothing of the last final blocks run: a minority of the validators that was offline, and all
+ * other nodes from file copies. Afterwards the holders get their newest disks back, and the validators do not.
+ */
+async function rollBackCluster(context: SequenceContext): Promise<void> {
+  const { controller, name, selectNodes, durationMs } = context;
+  const { cluster } = controller;
+  const getDirectory = (node: string) => cluster.getNode(node).data_directory;
+  const getNewestDirectory = (node: string) => `${controller.getOldCopyDirectory(node)}-newest`;
+  const holders = selectNodes("all-holders");
+  const offline = selectNodes("validator-minority");
+  const restored = [...holders, ...excludeNames(selectNodes("all-validators"), offline)];
+  await cluster.signalNodes(offline, "SIGKILL");
+  await controller.saveOldCopies(restored);
+  await sleep(durationMs);
+  await cluster.signalNodes(restored, "SIGKILL");
+  const startMs = getTimeMs();
+  controller.beginDataLoss(holders);
+  for (const node of holders) await rename(getDirectory(node), getNewestDirectory(node));
+  for (const node of restored) await replaceDirectory(controller.getOldCopyDirectory(node), getDirectory(node));
+  await controller.startNodes([...restored, ...offline]);
+  await sleep(OUTAGE_MS);
+  await cluster.signalNodes(holders, "SIGKILL");
+  controller.writeFault(name, startMs);
+  for (const node of holders) {
+    await rm(getDirectory(node), { recursive: true });
+    await rename(getNewestDirectory(node), getDirectory(node));
+  }
+  await controller.startNodes(holders);
+}
+
+export const SEQUENCES = {
+  "terminate-in-turn": (context) =>
+    restartInTurn(context, (name) => context.controller.cluster.signalNodes([name], "SIGTERM")),
+  "erase-in-turn": (context) => restartInTurn(context, (name) => context.controller.eraseNodes([name])),
+  isolate: isolateNodes,
+  "drop-tail": dropTail,
+  "erase-signers": eraseSigners,
+  "roll-back": rollBackCluster,
+} satisfies Record<string, (context: SequenceContext) => Promise<void>>;
+
+export type SequenceAction = keyof typeof SEQUENCES;
+
+export function isSequence(action: string): action is SequenceAction {
+  return action in SEQUENCES;
+}
