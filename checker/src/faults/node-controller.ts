@@ -50,9 +50,9 @@ export class NodeController {
     this.scanDisks();
   }
 
-  /** Returns whether `/readyz` succeeded within `timeoutMs`. */
+  /** Returns whether any signal on which an operator would continue appeared within `timeoutMs`. */
   waitUntilReady(name: string, timeoutMs: number): Promise<boolean> {
-    return waitUntil(() => this.pollReadiness(name), timeoutMs);
+    return waitUntil(() => this.pollReadiness(name, true), timeoutMs);
   }
 
   async startNodes(names: string[], options: string[] = [], environment: NodeJS.ProcessEnv = {}): Promise<void> {
@@ -93,9 +93,14 @@ export class NodeController {
     this.writeEvent({ kind: "fault", name, start_ms, end_ms: getTimeMs(), ...fields });
   }
 
-  private async pollReadiness(name: string): Promise<boolean> {
+  private async pollReadiness(name: string, runsDiagnosis = false): Promise<boolean> {
     const loss = this.openLosses.get(name);
-    const isReady = await this.cluster.fetchReadiness(this.cluster.getNode(name));
+    const { cluster } = this;
+    const node = cluster.getNode(name);
+    const isHolderReady = async () =>
+      (await cluster.fetchStatus(node))?.attesting === 1 ||
+      (runsDiagnosis && (await cluster.runCommand(["diagnose"])).output.state === "healthy");
+    const isReady = (await cluster.fetchReadiness(node)) || (isHolder(node) && (await isHolderReady()));
     if (isReady && loss?.endsAtReadiness && loss === this.openLosses.get(name)) this.endDataLoss(name);
     return isReady;
   }

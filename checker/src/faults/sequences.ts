@@ -25,7 +25,7 @@ function excludeNames(names: string[], excludedNames: string[]): string[] {
   return names.filter((name) => !excludedNames.includes(name));
 }
 
-/** Stops and starts one node after the other, and waits for nothing but its `/readyz`, as an orchestrator does. */
+/** Stops and starts one node after the other, and waits for nothing but its readiness, as an orchestrator does. */
 async function restartInTurn(context: SequenceContext, stopNode: (name: string) => Promise<void>): Promise<void> {
   const { controller, names, timeoutMs } = context;
   const startMs = getTimeMs();
