@@ -101,7 +101,7 @@ export interface DataLoss {
   end_ms?: number;
 }
 
-/** The longest finality gap according to `bench`, whose schedule covered the interval. */
+/** The longest finality gap according to `bench`, which waited for transfers throughout the interval. */
 export interface ReportedGap {
   kind: "reported_gap";
   start_ms: number;

@@ -55,13 +55,13 @@ async function runBench(
     `--seed=${seed}`,
     `--wallets=${walletCount}`,
   ];
-  const startMs = getTimeMs();
   const result = await cluster.runCommand(command, signal);
   writeEvent(createToolAssertion(command, result));
-  // The schedule lies within the command's run time, so it certainly covers this interval.
-  const [start_ms, end_ms] = [getTimeMs() - 1000 * seconds, startMs + 1000 * seconds];
+  // From the start of its schedule until it exits, `bench` always waits for some transfer.
+  const end_ms = getTimeMs();
   const gap_ms = result.output.finality_gap_ms_max;
-  if (typeof gap_ms === "number" && start_ms < end_ms) writeEvent({ kind: "reported_gap", start_ms, end_ms, gap_ms });
+  if (typeof gap_ms === "number")
+    writeEvent({ kind: "reported_gap", start_ms: end_ms - 1000 * seconds, end_ms, gap_ms });
 }
 
 async function createRecorderSettings(
