@@ -7,5 +7,5 @@ target_link_libraries(faults PUBLIC proofledger_availability proofledger_consens
 add_executable(proofledger-faulty-node main.cpp)
 target_link_libraries(proofledger-faulty-node PRIVATE faults proofledger_producer proofledger_validator)
 
-add_library(clock_offset MODULE clock_offset/clock_offset.cpp)
-add_dependencies(proofledger-faulty-node clock_offset)
+add_library(system_faults MODULE preload/system_faults.cpp)
+add_dependencies(proofledger-faulty-node system_faults)

@@ -16,7 +16,7 @@ import type { Action, Episode, PlannedFault, Target } from "./schedule.js";
 import { formatFault, MISBEHAVIORS, needsGovernanceRecovery } from "./schedule.js";
 import { isSequence, SEQUENCES } from "./sequences.js";
 import { selectNodes } from "./targets.js";
-import { createClockEnvironment, isClockAction } from "./wrong-clock.js";
+import { createClockEnvironment, isClockAction } from "./system-faults.js";
 
 const EPISODE_INTERVAL_MS = 1500;
 /** About the time from the submission of a change to the first block of the next epoch. */

@@ -3,7 +3,7 @@ import type { Random } from "../support/random.js";
 import { DISK_DAMAGES } from "./disk-damage.js";
 import type { MembershipAction } from "./membership-faults.js";
 import { isSequence, type SequenceAction } from "./sequences.js";
-import type { ClockAction } from "./wrong-clock.js";
+import type { ClockAction } from "./system-faults.js";
 
 export const MISBEHAVIORS = ["forge-proof", "withhold-data", "equivocate", "vote-unconditionally"] as const;
 
@@ -74,6 +74,7 @@ const HALTING_FAULTS = [
 const OTHER_FAULTS = [
   ...HALTING_FAULTS,
   ...combine(["terminate-in-turn", "erase-in-turn"], ["all-holders", "all-validators"]),
+  ...combine(["delay-syncs"], ["all-holders"]),
   ...combine(["isolate"], ["leader", "follower"]),
   ...combine(["drop-tail"], ["leader"]),
   ...combine(["erase-signers"], ["all-followers"]),

@@ -1,9 +1,11 @@
 // Faults of several steps, in which a later step does not wait for the repair of an earlier one.
-import { rename, rm } from "node:fs/promises";
-import { getTimeMs, sleep } from "../support/time.js";
+import { rename, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { getTimeMs, sleep, waitUntil } from "../support/time.js";
 import { replaceDirectory } from "./disk-damage.js";
 import type { NodeController } from "./node-controller.js";
 import type { Target } from "./schedule.js";
+import { createSyncDelayEnvironment } from "./system-faults.js";
 
 /** Exceeds the times within which the checker expects a node to notice the loss of its peers. */
 const OUTAGE_MS = 5000;
@@ -109,10 +111,38 @@ async function rollBackCluster(context: SequenceContext): Promise<void> {
   await controller.startNodes(holders);
 }
 
+/** The targets' disks stay slow until a block that was ordered meanwhile is final. */
+async function delaySyncs({ controller, name, names, durationMs, timeoutMs }: SequenceContext): Promise<void> {
+  const { cluster } = controller;
+  const triggerFile = join(cluster.directory, "delay-syncs");
+  for (const node of names) {
+    await controller.restartNodes([node], [], createSyncDelayEnvironment(triggerFile));
+    await controller.waitUntilReady(node, timeoutMs);
+  }
+  const fetchHighest = async (field: "executed_height" | "finalized_height") => {
+    const statuses = await Promise.all(names.map((node) => cluster.fetchStatus(cluster.getNode(node))));
+    return Math.max(...statuses.map((status) => status?.[field] ?? 0));
+  };
+  await writeFile(triggerFile, "");
+  const startMs = getTimeMs();
+  await sleep(durationMs);
+  const height = (await fetchHighest("executed_height")) + 1;
+  const is_satisfied = await waitUntil(async () => (await fetchHighest("finalized_height")) >= height, timeoutMs);
+  controller.writeEvent({
+    kind: "assertion",
+    check: "recovery",
+    is_satisfied,
+    description: `block ${height} must finalize during ${name}`,
+  });
+  controller.writeFault(name, startMs);
+  await rm(triggerFile);
+}
+
 export const SEQUENCES = {
   "terminate-in-turn": (context) =>
     restartInTurn(context, (name) => context.controller.cluster.signalNodes([name], "SIGTERM")),
   "erase-in-turn": (context) => restartInTurn(context, (name) => context.controller.eraseNodes([name])),
+  "delay-syncs": delaySyncs,
   isolate: isolateNodes,
   "drop-tail": dropTail,
   "erase-signers": eraseSigners,

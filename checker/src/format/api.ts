@@ -197,6 +197,7 @@ export interface NodeStatus {
   finalized_height?: number;
   view?: number;
   leader?: string;
+  executed_height?: number;
   attesting?: number;
   abstaining?: number;
 }
