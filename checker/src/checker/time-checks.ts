@@ -7,6 +7,8 @@ import { describeExchange, type Verdict } from "./verdict.js";
 
 /** A recorder samples the height, so it sees each end of a gap up to one poll late. */
 const GAP_ERROR_MAX_MS = 1000;
+/** A client asks another holder for a receipt at the latest when its idle link closes. */
+const RECEIPT_DELAY_MAX_MS = 6000;
 
 function listEntries({ request, status, body }: Exchange): OutcomeEntry[] {
   if (status !== 200) return [];
@@ -48,7 +50,7 @@ export function checkDates(observations: Observations, verdict: Verdict): void {
 
 /**
  * `bench` must report a halt that the recorders saw during its schedule. A delayed receipt of an earlier block can divide
- * the halt, so half of it suffices.
+ * the halt, and the longer part then counts.
  */
 export function checkReportedGaps(observations: Observations, verdict: Verdict): void {
   for (const { start_ms, end_ms, gap_ms } of observations.selectEvents("reported_gap")) {
@@ -59,7 +61,8 @@ export function checkReportedGaps(observations: Observations, verdict: Verdict):
       ),
     );
     const description = `bench reported ${gap_ms} ms, and the recorders saw ${observedMs} ms`;
-    verdict.expect(gap_ms >= (observedMs - GAP_ERROR_MAX_MS) / 2, () => description);
+    const haltMs = observedMs - GAP_ERROR_MAX_MS;
+    verdict.expect(gap_ms >= Math.max(haltMs / 2, haltMs - RECEIPT_DELAY_MAX_MS), () => description);
     verdict.note = description;
   }
 }
