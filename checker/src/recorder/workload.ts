@@ -12,6 +12,7 @@ import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Registrar, type Wallet } fr
 const SCENARIO_COUNT_MAX = 300;
 const ATTEMPT_COUNT_MAX = 12;
 const HOT_NONCE_WINDOW = 32;
+const NONCE_GAP_SIZE_MAX = 100;
 const SHORT_TIMEOUT_MAX_MS = 300;
 const UNKNOWN_RECIPIENT = 4_000_000_000;
 
