@@ -19,9 +19,12 @@ MemberList shuffle_members(SimulatedCluster& cluster, NodeRole role, SeededRando
   return members;
 }
 
+/// Returns file copies. A rollback of the block device is undetectable, so only a minority may have one.
 BackupMap back_up_disks(const MemberList& members) {
   BackupMap backups;
-  for (const ClusterMember* member : members) backups[member->get_id()] = member->back_up_disk();
+  for (const ClusterMember* member : members) {
+    backups.emplace(member->get_id(), member->back_up_disk()).first->second.image.identities.clear();
+  }
   return backups;
 }
 
