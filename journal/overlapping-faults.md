@@ -29,7 +29,7 @@ with a unit test.
 - **Clocks.** With libfaketime 0.9.10, `proofledger-producer --check` blocked on a futex for good, probably in jemalloc's initialization.
   A preloaded library of 25 lines replaces it, and also delays syncs.
 - **Reported gap.** The first limit was half of the observed gap. Kills, pauses, forgeries and a permanent halt never made `bench` under-report
-  in eight runs. Slow syncs did, by 10 s of 38, which passed. The limit now follows from the longest delay of a receipt.
+  in seven runs. Slow syncs did, by 10 s of 38, which passed. The limit now follows from the longest delay of a receipt.
 
 ## Results at `f0f3f5e`
 

@@ -16,7 +16,7 @@ struct ScenarioReport {
 
 /// The parts of a scenario that can be left out.
 struct ScenarioParts {
-  bool has_answer_checker = false;
+  bool has_answer_checker = true;
   bool has_disk_loss_phase = false;
 };
 
