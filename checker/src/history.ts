@@ -58,6 +58,8 @@ export interface Fault {
   prevents_finality?: boolean;
   /** Nodes whose answers are ignored, because they ran a test program that misbehaves. */
   faulty_nodes?: string[];
+  /** Whether a holder's wall clock was wrong. */
+  has_wrong_clock?: boolean;
 }
 
 /** `node` had no process at `time_ms`, and started afterwards. */
@@ -123,6 +125,7 @@ const FIELD_TYPES: Record<string, Record<string, string> | undefined> = {
     sides: "object?",
     prevents_finality: "boolean?",
     faulty_nodes: "object?",
+    has_wrong_clock: "boolean?",
   },
   expected_balance: { account_id: "number", balance: "number" },
   restart: { node: "string", time_ms: "number" },

@@ -164,6 +164,13 @@ testCorruptions(CORRUPTIONS);
 testPermittedChanges([
   ["a ready status within the confirmation's lifetime", addOldStatus(5400)],
   ["a retryable refusal of a key before its rotation", refuseNewKey(5900, true)],
+  [
+    "an expiry before a timestamp that a wrong clock has advanced",
+    corrupt((history) => {
+      history.addFault({ has_wrong_clock: true }, 4200, 4400);
+      history.addSubmission("producer-4", 4500, sign(1, 9, createTransfer(2, 1), 5), 422, { code: "expired" });
+    }),
+  ],
   ["a pending change that then loses its epoch", addPendingChange(9, 4)],
   ["missing copies while their signers are under repair", loseLastBlock([0, 6800], [1, 6900])],
 ]);

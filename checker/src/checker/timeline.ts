@@ -25,15 +25,15 @@ export class HeightTimeline {
   }
 }
 
-/** A block's date may differ this much from the real time. */
-export const DATE_ERROR_MAX_MS = 60_000;
+/** Holders attest a timestamp that is up to 5 s ahead of their clocks. */
+const TIMESTAMP_LEAD_MAX_MS = 5000;
 
 /**
  * Returns a function that gives a time before which the final block at a height was not ordered: the latest signing of
- * a transaction up to that block, or its timestamp unless that is from a wrong clock.
+ * a transaction up to that block, or its timestamp unless a clock was wrong then.
  */
 export function createOrderingTimeBound(observations: Observations): (height: number) => number {
-  const timeline = new HeightTimeline(observations.claims);
+  const clockFaults = observations.selectEvents("fault").filter((fault) => fault.has_wrong_clock);
   let latestMs = 0;
   const signings = [...observations.outcomes]
     .sort((a, b) => a.height - b.height)
@@ -44,8 +44,10 @@ export function createOrderingTimeBound(observations: Observations): (height: nu
   return (height) => {
     const signingMs = signings[findPartitionPoint(signings, (signing) => signing.height <= height) - 1]?.latestMs ?? 0;
     const timestampMs = Number(observations.headersByHeight.get(height)?.timestamp_ms ?? 0);
-    const isPlausible = timestampMs <= timeline.getFirstReportMs(height) + DATE_ERROR_MAX_MS;
-    return Math.max(signingMs, isPlausible ? timestampMs : 0);
+    const mayBeAhead = clockFaults.some(
+      ({ start_ms, end_ms }) => start_ms <= timestampMs && timestampMs <= end_ms + TIMESTAMP_LEAD_MAX_MS,
+    );
+    return Math.max(signingMs, mayBeAhead ? 0 : timestampMs);
   };
 }
 

@@ -65,8 +65,10 @@ export class ChangeInjector {
     };
   }
 
-  async recoverFromHalt(): Promise<void> {
-    this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...this.writeGovernanceKeys()]));
+  /** `hasWitnesses` says whether a third of the stake has kept its voting records. */
+  async recoverFromHalt(hasWitnesses: boolean): Promise<void> {
+    const options = hasWitnesses ? [] : ["--accept=witnesses_missing"];
+    this.writeEvent(await this.cluster.runTool(["cluster", "recover", ...options, ...this.writeGovernanceKeys()]));
   }
 
   /** Writes the current keys to files, and returns the options that name them. */

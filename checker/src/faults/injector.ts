@@ -85,7 +85,8 @@ export class FaultInjector {
     } else {
       await this.runConcurrentFaults(faults, episode.durationMs, leader, seed, random);
     }
-    if (faults.some(needsGovernanceRecovery)) await this.changeInjector.recoverFromHalt();
+    const haltingFault = faults.find(needsGovernanceRecovery);
+    if (haltingFault) await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third");
     const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));
     this.assertRecovery(problem === undefined, `after ${description}, ${problem ?? "the cluster recovered"}`);
     if (problem === undefined) for (const node of nodes) this.controller.endDataLoss(node.name);
@@ -178,7 +179,7 @@ export class FaultInjector {
       return async () => {
         if (action === "forge-proof" && target === "all-producers") writeFault(startMs, { prevents_finality: true });
         await this.cluster.signalNodes(names, "SIGKILL");
-        writeFault(preparationMs, isMisbehavior(action) ? { faulty_nodes: names } : {});
+        writeFault(preparationMs, isMisbehavior(action) ? { faulty_nodes: names } : { has_wrong_clock: true });
         await this.controller.startNodes(names);
       };
     }
