@@ -1,6 +1,7 @@
 #include "governance/change_file.hpp"
 
 #include "chain/membership_json.hpp"
+#include "governance/copy_guarantee.hpp"
 #include "governance/signed_file.hpp"
 
 namespace proofledger {
@@ -14,6 +15,7 @@ constexpr uint32_t format_version = 1;
 Result<ChangeDraft> verify_change(ChangeFile file, std::shared_ptr<const ChainContext> chain) {
   auto next_membership = apply_membership_delta(chain->membership, file.change.delta);
   PROOFLEDGER_RETURN_IF_ERROR(next_membership);
+  PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(chain->membership, *next_membership));
   PROOFLEDGER_RETURN_IF_ERROR(verify_partial_signatures(
       chain->membership, hash_governance_claim(file.chain_id, file.change.delta), file.change.signatures));
   return ChangeDraft{std::move(file), std::move(chain), std::move(*next_membership)};
@@ -38,8 +40,14 @@ Status ChangeDraft::merge_signatures(const ChangeDraft& other) {
 
 Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit) {
   const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
-  const auto next_membership = edit_membership(chain->membership, edit);
+  auto next_membership = edit_membership(chain->membership, edit);
   PROOFLEDGER_RETURN_IF_ERROR(next_membership);
+  // A chain below three copies gains them as it grows.
+  const uint32_t signer_count = select_signer_count(chain->membership, *next_membership);
+  if (!edit.is_development_cluster && next_membership->custody_policy.signer_count_min < signer_count) {
+    if (edit.custody_signer_count) PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(*next_membership));
+    next_membership->custody_policy.signer_count_min = signer_count;
+  }
   const MembershipDelta delta = compute_membership_delta(chain->membership, *next_membership);
   if (delta == MembershipDelta{.epoch = delta.epoch}) {
     return make_error("change_empty", "the options change nothing in the membership of epoch {}", delta.epoch);

@@ -6,6 +6,7 @@
 #include "deployment/genesis_accounts.hpp"
 #include "files/directory_lock.hpp"
 #include "files/text_file.hpp"
+#include "governance/copy_guarantee.hpp"
 #include "history/snapshot.hpp"
 #include "ledger/committer.hpp"
 #include "net/host.hpp"
@@ -152,6 +153,7 @@ Result<std::shared_ptr<const ChainContext>> assemble_genesis(const GenesisParts&
                   .currencies = parts.currencies};
   get_native_random_source().fill_bytes(genesis.salt.bytes);
   PROOFLEDGER_RETURN_IF_ERROR(validate_genesis(genesis));
+  PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(genesis.membership));
   const auto digest = summarize_accounts(parts, genesis);
   PROOFLEDGER_RETURN_IF_ERROR(digest);
   // The state root does not depend on the chain id, so a context without that root can compute it.

@@ -73,6 +73,7 @@ class OperatorChain:
         for index in range(4):
             self.create_node(f"producer-{index}", "producer", failure_domain=index)
             self.create_node(f"validator-{index}", "validator")
+        self.create_node("producer-4", "producer", failure_domain=4)
         self.create_node("prover-0", "prover")
         for name, node in self.nodes.items():
             shutil.copy(node.member_file, self.member_directory / f"{name}.json")

@@ -130,6 +130,13 @@ class CeremonyTest(ClusterTestCase):
         shown = run_command("membership", "show", initial=True, genesis=chain.genesis_file)
         self.assertEqual(shown["chain_id"], chain_id)
 
+    def test_assembly_refuses_holders_that_guarantee_two_copies(self):
+        chain = self.chain
+        self.assert_error(chain.assemble_genesis(custody_holders=3, expected_exit_code=1), "custody_too_weak")
+        (chain.member_directory / "producer-4.json").unlink()
+        self.assert_error(chain.assemble_genesis(expected_exit_code=1), "custody_too_weak", "has 2 copies")
+        self.assertFalse(chain.genesis_file.parent.exists())
+
     def test_repeated_commands_keep_the_key_and_create_no_voting_record(self):
         chain = self.chain
         chain.assemble_genesis()

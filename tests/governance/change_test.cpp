@@ -53,8 +53,21 @@ TEST_F(ChangeTest, ProverOfRemovedProducerMovesToTheProducerWithFewestProvers) {
   EXPECT_EQ(draft_edit({.removals = {"producer-1"}}).value().next_membership.provers[1].home_producer, 4U);
 }
 
+TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCountOfAProductionChain) {
+  const TestChain chain({.governance_key_count = 1});
+  const EpochHistory epochs(chain.get_shared_context());
+  MembershipEdit edit{
+      .additions = {make_member_file({.role = "producer", .address = "127.0.0.1:7000", .failure_domain = 4})}};
+  EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 4U);
+  edit.custody_signer_count = 3;
+  EXPECT_EQ(draft_change(epochs, edit).error().code, "custody_too_weak");
+  edit.is_development_cluster = true;
+  EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 3U);
+}
+
 TEST_F(ChangeTest, BadEditsAreRefused) {
   EXPECT_EQ(draft_edit({}).error().code, "change_empty");
+  EXPECT_EQ(draft_edit({.custody_signer_count = 3}).error().code, "custody_too_weak");
   EXPECT_EQ(draft_edit({.removals = {"validator-10"}}).error().code, "member_unknown");
   EXPECT_EQ(draft_edit({.stake_assignments = {"prover-0=2"}}).error().code, "edit_invalid");
   EXPECT_EQ(draft_edit({.stake_assignments = {"validator-0"}}).error().code, "edit_invalid");

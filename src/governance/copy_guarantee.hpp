@@ -1,0 +1,17 @@
+// The copies of a final block that remain if the tolerated number of its signers lie. These are rules of the governance
+// commands and not of execution, so every stored genesis and hand-over stays valid. See journal/custody.md.
+#pragma once
+
+#include "chain/membership.hpp"
+
+namespace proofledger {
+
+/// Fails with "custody_too_weak" unless `membership` guarantees three copies.
+Status check_copy_guarantee(const Membership& membership);
+/// The same for `next`, unless `current` is below three copies too, as a development cluster is. The guarantee then
+/// must not fall.
+Status check_copy_guarantee(const Membership& current, const Membership& next);
+/// Returns the signer count of `next`, raised as far as its additional holders require and `current` can satisfy.
+uint32_t select_signer_count(const Membership& current, const Membership& next);
+
+}  // namespace proofledger
