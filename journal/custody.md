@@ -1,0 +1,48 @@
+# Which attestations count, and how many
+
+## Problems
+
+An independent check of `f0f3f5e` found three.
+
+1. A block finalized with one copy. Its other signers had been erased 10 s earlier, and the leader reported one live holder.
+2. A leader had honest holders attest private forks until every other holder had 32,768 uncertified attestations of each. Further
+   ones were dropped, and only finality released entries, so the chain stayed halted after the leader was gone.
+3. Three signers among four holders leave two copies if one lies.
+
+The first two have one cause: an attestation was kept as a permanent fact, although it describes the signer's disk at one time.
+
+## Decision: one chain for each holder, for as long as its link
+
+The tracker keeps one attestation for each holder and height. Another block at a height replaces that entry and all above it. A new
+link clears the holder's chain, and the holder resends it. The leader assembles each proposal's certificate anew from live holders.
+Followers apply the same rule before they blame the leader for not proposing. Stored and relayed certificates still select the tail
+and mark outcomes as pending.
+
+| Option | Result |
+|---|---|
+| Keep the quota, and evict the oldest entry or clear it at a view change | Not built. It fixes only the second problem. |
+| Sign the process's incarnation into the attestation | Not built. Validators cannot tell which incarnation is current, and the link already tells the leader. |
+| Require only a connected signer | Not built. After a power loss the link stays open until its keepalive expires. |
+| One chain for each holder, from live holders | The erased-signer case ends "not final" with real processes. The three `StaleAttestationTest` cases and `PrivateForkTest` failed before and pass. |
+
+The quota had also bounded the signatures that a holder could have verified. Without it, replacing entries would cost 50 us each on
+the protocol thread, for ever. A signature is therefore verified only when a certificate needs it, and once.
+
+My first private-fork fault passed on the old code. It sent three forks of 12,500 blocks to each holder, but a holder followed only a
+part of the second and third. The fault now counts the attestations that it receives.
+
+## What remains
+
+A proposal that has left is not withdrawn. If signers lose their disks while validators are slow to vote, the block finalizes with
+fewer copies. The leader could withhold the finalizing proposal, but a restarted holder attests only after a finality certificate
+covers its challenge, so that would deadlock.
+
+## Three real copies
+
+The rule is in the governance commands. In `validate_membership` it would reject stored genesis files and hand-overs. Governance
+that signs a digest with other tools can therefore bypass it.
+
+- At least one holder counts as faulty. Otherwise three holders would pass, and could never grow: a fourth needs four signers, and
+  the holders that stay must satisfy the new policy.
+- I first raised the signer count on every chain that gained a holder. `test_leader_is_replaced_under_load` then halted: adding a
+  fifth holder and removing one left a development cluster with 4 signers of 4. A draft for a cluster directory now keeps the count.
