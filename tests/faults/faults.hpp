@@ -77,9 +77,9 @@ std::unique_ptr<Transport> create_challenge_delayer(const FaultContext& context)
 std::unique_ptr<Transport> create_head_splitter(const FaultContext& context);
 /// As leader, announces a different chain to the next producer only, so the true one still gets custody.
 std::unique_ptr<Transport> create_holder_misleader(const FaultContext& context);
-/// As leader, has holders attest long forks of empty blocks that no other holder sees. Then it sends nothing more.
+/// As leader, has holders attest long forks of empty blocks that no other holder sees. Then it is silent for 5 s.
 std::unique_ptr<Transport> create_private_forker(const FaultContext& context);
-/// As leader, orders a batch above the size limit whose last signature is invalid. Then it sends nothing more.
+/// As leader, orders a batch above the size limit whose last signature is invalid. Then it is silent for 5 s.
 std::unique_ptr<Transport> create_oversized_batch_orderer(const FaultContext& context);
 /// Proves nothing and, as leader, grants every producer thousands of leases that end beyond their block.
 std::unique_ptr<Transport> create_lease_flooder(const FaultContext& context);

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration honest_duration = 1s;
 /// Long enough for the other holders to fetch the block and to certify it.
 constexpr Duration serving_duration = 700ms;
+/// Finite, because a producer that sends nothing never becomes ready.
+constexpr Duration silence_duration = 5s;
 
 class OversizedBatchOrderer final : public ForwardingTransport {
  public:
@@ -16,6 +18,10 @@ class OversizedBatchOrderer final : public ForwardingTransport {
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
     const TimePoint now = context_.runtime.scheduler.get_time();
+    if (block_ && now >= order_time_ + serving_duration + silence_duration) {
+      block_ = nullptr;
+      order_time_ = TimePoint::max();
+    }
     if (block_ && now >= order_time_ + serving_duration) return true;
     if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (block_ && has_alternative_tag<OrderingMessage, BlockOrder>(*message)) return true;

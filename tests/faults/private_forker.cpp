@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration honest_duration = 3s;
 constexpr Duration fork_timeout = 1500ms;
+/// Finite, because a producer that sends nothing never becomes ready.
+constexpr Duration silence_duration = 5s;
 constexpr size_t attestation_count_per_holder = 36'000;
 constexpr size_t fork_count_max = 32;
 constexpr size_t fork_block_count = 12'500;
@@ -29,8 +31,8 @@ class PrivateForker final : public ForwardingTransport {
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    if (is_silent_) return true;
-    if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
+    if (is_silent_ && !has_ended_) return true;
+    if (has_ended_ || channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (const auto order = decode_alternative<OrderingMessage, BlockOrder>(*message)) {
       set_head(order->view, order->manifest.compute_key());
       if (is_head_frozen_ || fork_tips_.contains(peer)) return true;
@@ -43,7 +45,6 @@ class PrivateForker final : public ForwardingTransport {
   }
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
-    if (is_silent_) return {};
     auto list =
         channel == Channel::ordering ? decode_alternative<OrderingMessage, AttestationList>(message) : std::nullopt;
     if (!list || list->entries.empty()) return ForwardingTransport::on_message(peer, channel, message);
@@ -80,6 +81,7 @@ class PrivateForker final : public ForwardingTransport {
     scheduler_.schedule(fork_timeout, [this] {
       for (const NodeId holder : misled_holders_) send_fork(holder, last_fork_block_count);
       scheduler_.schedule(fork_timeout, [this] { is_silent_ = true; });
+      scheduler_.schedule(fork_timeout + silence_duration, [this] { has_ended_ = true; });
     });
   }
 
@@ -106,6 +108,7 @@ class PrivateForker final : public ForwardingTransport {
   size_t fork_count_ = 0;
   bool is_head_frozen_ = false;
   bool is_silent_ = false;
+  bool has_ended_ = false;
 };
 
 }  // namespace
