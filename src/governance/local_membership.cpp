@@ -17,7 +17,8 @@ uint32_t choose_failure_domain(const Membership& membership, const HostPlan& hos
   return static_cast<uint32_t>(std::ranges::min_element(holder_counts) - holder_counts.begin());
 }
 
-Result<ChangeDraft> sign_edit(const LocalGovernance& governance, const MembershipEdit& edit) {
+Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit edit) {
+  edit.is_development_cluster = true;
   auto draft = draft_change(governance.wallet.get_client().get_epochs(), edit);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   for (const KeySeed& seed : governance.governance_keys)
