@@ -14,6 +14,8 @@ constexpr uint64_t derived_interval_min = 1'000'000;
 /// Far above the peak rate, snapshots would otherwise follow each other directly, and slow the producer throughout.
 constexpr int pause_to_duration_ratio = 3;
 constexpr Duration pause_duration_max = 80s;
+/// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
+constexpr Duration initial_pause_duration = 1s;
 
 Hash compute_tree_root(const AccountProof& proof) {
   const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
@@ -27,7 +29,9 @@ Hash compute_tree_root(const AccountProof& proof) {
 }  // namespace
 
 SnapshotTaker::SnapshotTaker(Dependencies dependencies)
-    : dependencies_(std::move(dependencies)), queue_(dependencies_.runtime.scheduler.create_job_queue("snapshot", 1)) {
+    : dependencies_(std::move(dependencies)),
+      queue_(dependencies_.runtime.scheduler.create_job_queue("snapshot", 1)),
+      next_start_time_(dependencies_.runtime.scheduler.get_time() + initial_pause_duration) {
   draw_interval();
   // With evenly spread snapshots, half of the holders replay at most half an interval after a power loss.
   if (dependencies_.interval_transactions == 0 && dependencies_.pipeline.get_finalized_height() == 0) {
