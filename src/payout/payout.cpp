@@ -171,8 +171,10 @@ class PayoutRun {
       PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout, skipped_nonces));
     }
     const bool has_new_name = payout.empty() && !options_.name.empty() && !options_.skips_paid_rows;
-    if (match_.unpaid_row_count != 0 && !has_new_name && !options_.allows_repeats)
-      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_new_rows(match_, payout, skipped_nonces));
+    if (match_.unpaid_row_count == 0 || has_new_name || options_.allows_repeats) return skipped_nonces;
+    PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_new_rows(match_, payout, skipped_nonces));
+    if (options_.is_amendment || options_.skips_paid_rows)
+      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_duplicated_rows(matched_nonces_.value()));
     return skipped_nonces;
   }
 

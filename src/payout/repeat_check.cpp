@@ -29,6 +29,11 @@ Status RepeatCheck::check_new_rows(const RowMatch& match, const Payout& payout, 
   });
 }
 
+Status RepeatCheck::check_duplicated_rows(const NonceSet& paid_nonces) const {
+  return check_rows({.nonces = paid_nonces, .rule = MatchRule::equal},
+                    "Each is a duplicate of a paid row of the file. Remove it, or add --allow-repeats if it is a further payment");
+}
+
 Status RepeatCheck::check_retried_rows(const PayoutBatch& batch) const {
   return check_rows_since(batch, {});
 }
@@ -114,6 +119,8 @@ Status RepeatCheck::check_rows_since(const PayoutBatch& batch, HistorySearch sea
 }
 
 Status RepeatCheck::check_rows(HistorySearch search, std::string_view advice) const {
+  const std::string_view skip_advice =
+      search.rule == MatchRule::similar ? "--skip-paid omits the rows that equal an earlier transfer in all fields. " : "";
   RowErrors errors(file_.path);
   PROOFLEDGER_RETURN_IF_ERROR(
       history_.search_rows(file_.rows, std::move(search), [&](uint64_t line_number, const PaidTransfer& paid) {
@@ -121,7 +128,7 @@ Status RepeatCheck::check_rows(HistorySearch search, std::string_view advice) co
       }));
   return errors.get_status("possibly repeated").map_error([&](Error error) {
     error.message +=
-        fmt::format(". --skip-paid omits the rows that equal an earlier transfer in all fields. {}", advice);
+        fmt::format(". {}{}", skip_advice, advice);
     return error;
   });
 }

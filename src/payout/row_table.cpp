@@ -23,6 +23,7 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
     : rows_(std::move(rows)),
       rule_(rule),
       key_count_(rule == MatchRule::similar ? key_count_max : 1),
+      filter_words_(1 + rows_.size() * key_count_ / 3),
       next_entries_(rows_.size() * key_count_),
       is_matched_(rows_.size()) {
   first_entries_.reserve(next_entries_.size());
@@ -31,6 +32,8 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
     // The keys after the first cover the reference.
     const size_t row_key_count = rows_[row_index].reference == default_row_reference ? 1 : key_count_;
     for (size_t key_index = 0; key_index < row_key_count; ++key_index) {
+      const auto [word_index, bits] = locate_filter_bits(keys[key_index]);
+      filter_words_[word_index] |= bits;
       const auto entry = static_cast<uint32_t>(row_index * key_count_ + key_index);
       next_entries_[entry] =
           std::exchange(first_entries_.try_emplace(keys[key_index], end_of_list).first->second, entry);
@@ -44,10 +47,19 @@ RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
   return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference)};
 }
 
+std::pair<size_t, uint64_t> RowTable::locate_filter_bits(uint64_t key) const {
+  const uint64_t hash = (key ^ (key >> 32)) * 0x9E3779B97F4A7C15;
+  const auto select_bit = [&](unsigned shift) { return uint64_t{1} << ((hash >> shift) % 64); };
+  return {((hash >> 40) * filter_words_.size()) >> 24, select_bit(22) | select_bit(28) | select_bit(34)};
+}
+
 bool RowTable::may_match_any_row(const Fingerprint& fingerprint) const {
   const Keys keys = compute_keys(fingerprint);
-  return std::ranges::any_of(std::span(keys).first(key_count_),
-                             [&](uint64_t key) { return first_entries_.contains(key); });
+  for (size_t key_index = 0; key_index < key_count_; ++key_index) {
+    const auto [word_index, bits] = locate_filter_bits(keys[key_index]);
+    if ((filter_words_[word_index] & bits) == bits && first_entries_.contains(keys[key_index])) return true;
+  }
+  return false;
 }
 
 bool RowTable::may_match_open_row(const Fingerprint& fingerprint) const {

@@ -38,10 +38,14 @@ class RowTable {
 
   /// Transfers that match have the same key at one of the first key_count_ indexes.
   Keys compute_keys(const Fingerprint& fingerprint) const;
+  /// Returns an index in filter_words_, and the bits of that word that `key` sets.
+  std::pair<size_t, uint64_t> locate_filter_bits(uint64_t key) const;
 
   std::vector<Transfer> rows_;
   MatchRule rule_;
   size_t key_count_;
+  /// A blocked Bloom filter of the keys.
+  std::vector<uint64_t> filter_words_;
   /// For each key, a linked list of entries. An entry is row index * key_count_ + key index.
   boost::unordered_flat_map<uint64_t, uint32_t> first_entries_;
   std::vector<uint32_t> next_entries_;

@@ -80,8 +80,10 @@ class PayoutTest(PayoutTestCase):
         extended_rows = [(3, 999, "new")] + rows + rows[-1:]
         extended = self.write_rows(extended_rows, "extended")
         self.assert_error(self.run_payout(extended, 1), "payout_similar", "--amend")
-        self.assertEqual(self.run_payout(extended, amend=True, dry_run=True)["remaining_amount"], "10.05")
-        self.assertEqual(self.run_payout(extended, amend=True)["previously_paid_row_count"], 20)
+        self.assert_error(self.run_payout(extended, 1, amend=True), "payout_similar", "duplicate of a paid row")
+        options = {"amend": True, "allow_repeats": True}
+        self.assertEqual(self.run_payout(extended, dry_run=True, **options)["remaining_amount"], "10.05")
+        self.assertEqual(self.run_payout(extended, **options)["previously_paid_row_count"], 20)
         self.assertTrue(self.run_payout(extended)["is_already_paid"])
         self.assert_error(self.run_payout(original, 1), "payout_changed")
         self.assert_paid_exactly(extended_rows)

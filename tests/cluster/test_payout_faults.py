@@ -118,7 +118,8 @@ class PayoutFaultTest(PayoutTestCase):
         edited_rows = rows[:-3] + [(5, 12345, "corrected")]
         edited_file = self.write_rows(edited_rows, "edited")
         self.assert_error(self.run_payout(edited_file, 1), "payout_unfinished", f"of {LARGE_ROW_COUNT} rows")
-        self.run_payout(edited_file, amend=True)
+        # Some open rows equal paid ones.
+        self.run_payout(edited_file, amend=True, allow_repeats=True)
         self.assert_error(self.run_payout(file, 1), "payout_changed")
         self.assert_paid_exactly(edited_rows)
 
