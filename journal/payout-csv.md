@@ -58,3 +58,18 @@ The profile was flat, with `memchr` on top at 16%, so no single function was wor
 A field that starts with `=`, `+`, `-`, `@` or a control character gets an apostrophe, as OWASP's ASVS requirement 1.2.10 prescribes.
 So does one after a semicolon, tab or line break inside a field, where a locale with another delimiter would start a cell. Nonces have 19
 digits, of which a spreadsheet keeps 15. `="..."` would display better than an apostrophe, but is itself a formula.
+
+## Columns
+
+Ignoring unknown columns paid `150000,JPY` under `Currency Code` in dollars.
+
+| Case | Choice and reason |
+|---|---|
+| Unknown columns | Not refused, since most files have names and notes. A column is a currency by its name, or if it has only ISO 4217 codes. |
+| `account number`, `employee id` | No alias of the recipient: a bank's number could be a valid wallet id |
+| `note`, `description` | No alias of the reference, which the recipient sees |
+| `7,1,250.00` under three names | The field count is right, so the amount and the next field are joined and parsed. Bare digits pass if another row shows that the column holds integers. |
+| Two ditto marks | Valid CSV that quotes a row. Refused if a field with a line break has a row's worth of delimiters, and starts with one or has several numbers. |
+
+Afterwards, 118 variants of two samples had no misread and no crash: 78 gave the same rows, 8 differed only in the reference that
+the variant had changed, and 32 were refused.

@@ -45,6 +45,8 @@ This matching holds the paid transfers in memory, 48 bytes each. A first run and
 
 ## Edited files
 
+This design still paid twice, and [an exact comparison](payout-repeats.md) replaced it.
+
 An unfinished last batch catches an edit after a partial run. It misses a likely case: a run of 15,000 rows is killed after it has
 sent them all, the ledger finishes them, and the operator, who saw a failure, edits the file. A closing entry would tell that apart,
 but costs a third round, and still misses a row that is appended to a paid file. So a new unnamed file is compared with a sample of

@@ -30,8 +30,9 @@ Status RepeatCheck::check_new_rows(const RowMatch& match, const Payout& payout, 
 }
 
 Status RepeatCheck::check_duplicated_rows(const NonceSet& paid_nonces) const {
-  return check_rows({.nonces = paid_nonces, .rule = MatchRule::equal},
-                    "Each is a duplicate of a paid row of the file. Remove it, or add --allow-repeats if it is a further payment");
+  return check_rows(
+      {.nonces = paid_nonces, .rule = MatchRule::equal},
+      "Each is a duplicate of a paid row of the file. Remove it, or add --allow-repeats if it is a further payment");
 }
 
 Status RepeatCheck::check_retried_rows(const PayoutBatch& batch) const {
@@ -119,16 +120,16 @@ Status RepeatCheck::check_rows_since(const PayoutBatch& batch, HistorySearch sea
 }
 
 Status RepeatCheck::check_rows(HistorySearch search, std::string_view advice) const {
-  const std::string_view skip_advice =
-      search.rule == MatchRule::similar ? "--skip-paid omits the rows that equal an earlier transfer in all fields. " : "";
+  const std::string_view skip_advice = search.rule == MatchRule::similar
+                                           ? "--skip-paid omits the rows that equal an earlier transfer in all fields. "
+                                           : "";
   RowErrors errors(file_.path);
   PROOFLEDGER_RETURN_IF_ERROR(
       history_.search_rows(file_.rows, std::move(search), [&](uint64_t line_number, const PaidTransfer& paid) {
         errors.add_error(line_number, {"payout_similar", "may repeat " + describe_transfer(paid)});
       }));
   return errors.get_status("possibly repeated").map_error([&](Error error) {
-    error.message +=
-        fmt::format(". {}{}", skip_advice, advice);
+    error.message += fmt::format(". {}{}", skip_advice, advice);
     return error;
   });
 }

@@ -20,7 +20,8 @@ class RepeatCheck {
   /// Compares with all transfers apart from those of `payout` and `skipped_nonces`. Fails with "payout_row_changed" if
   /// `match` has a surplus transfer, since any unpaid row may be its edited version.
   Status check_new_rows(const RowMatch& match, const Payout& payout, const NonceSet& skipped_nonces) const;
-  /// Fails for a further copy of a paid row, as in two concatenated versions of one file. `paid_nonces` paid the others.
+  /// Fails for a further copy of a paid row, as in two concatenated versions of one file. `paid_nonces` paid the
+  /// others.
   Status check_duplicated_rows(const NonceSet& paid_nonces) const;
   /// The entry of `batch` has accepted these rows, so this compares only with the transfers after it.
   Status check_retried_rows(const PayoutBatch& batch) const;

@@ -41,13 +41,13 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
   }
 }
 
-RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
+inline RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
   const auto [recipient, amount, reference] = fingerprint;
   if (rule_ == MatchRule::equal) return {join_words(recipient ^ amount, reference)};
   return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference)};
 }
 
-std::pair<size_t, uint64_t> RowTable::locate_filter_bits(uint64_t key) const {
+inline std::pair<size_t, uint64_t> RowTable::locate_filter_bits(uint64_t key) const {
   const uint64_t hash = (key ^ (key >> 32)) * 0x9E3779B97F4A7C15;
   const auto select_bit = [&](unsigned shift) { return uint64_t{1} << ((hash >> shift) % 64); };
   return {((hash >> 40) * filter_words_.size()) >> 24, select_bit(22) | select_bit(28) | select_bit(34)};
