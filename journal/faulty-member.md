@@ -19,6 +19,7 @@ A quota for each sender is not enough if the leader decides what honest senders 
 | Queues that check batches and proofs | **New.** First in, first out, so honest messages waited behind 128 MiB or 32 MiB of one sender | Round-robin, 32 jobs a turn | `FairJobQueueTest` |
 | Batch pool | **New.** It counted transactions, so one holder could store 262,144 membership changes of 64 KiB | 256 changes for each holder | `BatchExchangeTest` |
 | Evidence of an invalid batch | A batch of over 1,024 transactions fit a block but not evidence, so honest producers disconnected each other | Any size; it names the one transaction to verify | `order-oversized-batch` |
+| Scan of block timestamps | **New.** Each block of a fork caused a scan of all of it. One random scenario had not ended after 200 s of CPU. | It resumes at the last accepted block; that scenario takes 20 s | `order-private-forks` |
 | Proposal, heartbeat | Bound no epoch | Bind it, and the evidence file names it | `replay-earlier-epoch` |
 
 Options that I did not build:

@@ -57,10 +57,16 @@ std::optional<uint64_t> BlockClock::choose_timestamp() {
 std::optional<Height> BlockClock::find_acceptable_height(Height settled_height) {
   if (!sample_clocks()) return std::nullopt;
   const TimeRange range = get_acceptable_range();
-  Height height = settled_height;
+  // Each block causes an update, so a full scan in each would be quadratic in the length of a faulty leader's fork.
+  if (holder_.get_time() >= next_full_scan_time_ || !tree_.is_on_chain(accepted_tip_)) {
+    next_full_scan_time_ = holder_.get_time() + holder_status_interval;
+    accepted_tip_ = {};
+  }
+  Height height = std::max(settled_height, accepted_tip_.height);
   for (; height < tree_.get_tip().height; ++height) {
     const uint64_t timestamp_ms = get_timestamp(height + 1);
     if (timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height))) break;
+    accepted_tip_ = tree_.get_key(height + 1);
   }
   return height;
 }

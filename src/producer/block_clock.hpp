@@ -45,6 +45,9 @@ class BlockClock {
   const BlockTree& tree_;
   const Pipeline& pipeline_;
   ClockSample sample_;
+  /// The last block that find_acceptable_height() accepted.
+  BlockKey accepted_tip_;
+  TimePoint next_full_scan_time_;
   View sampled_view_ = 0;
   BlockKey sampled_tip_;
   /// When the first and the last of the consecutive backdated tips appeared.
