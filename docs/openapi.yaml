@@ -408,12 +408,29 @@ paths:
             text/plain:
               schema: {type: string}
 
+  /servingz:
+    get:
+      tags: [node]
+      security: []
+      operationId: getServingState
+      summary: Check that the node has caught up and answers clients
+      responses:
+        "200":
+          description: The node is serving. A holder may still be restoring its history.
+          content:
+            text/plain:
+              schema: {type: string}
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_ready`.
+
   /readyz:
     get:
       tags: [node]
       security: []
       operationId: getReadiness
-      summary: Check that the node has caught up
+      summary: Check that the node is serving and has its history
       responses:
         "200":
           description: The node is ready.
@@ -964,7 +981,8 @@ components:
         node: {type: string, examples: [producer-2]}
         role: {enum: [producer, prover, validator]}
         chain_id: {$ref: "#/components/schemas/Bytes32"}
-        ready: {type: boolean}
+        ready: {type: boolean, description: As /readyz.}
+        serving: {type: boolean, description: As /servingz.}
         finalized_height: {$ref: "#/components/schemas/Height"}
         view: {type: integer}
         leader: {type: string, description: A node name; absent while no view is active.}

@@ -44,6 +44,28 @@ groups:
         annotations:
           summary: Every holder has recently sampled a final block with at most {{ $value }} proven copies.
 
+      - alert: ProofledgerUnderReplicated
+        expr: quantile by (job) (0.5, proofledger_under_replicated_blocks) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Running holders have under three copies of {{ $value }} final blocks.
+
+      - alert: ProofledgerHistoryStalled
+        expr: >
+          proofledger_missing_blocks > proofledger_lost_blocks
+          and increase(proofledger_repaired_blocks_total[2m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The holder at {{ $labels.instance }} lacks {{ $value }} final blocks, and restores none.
+
+      - alert: ProofledgerDataDeleted
+        expr: proofledger_data_deleted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node at {{ $labels.instance }} has halted because its data was deleted.
+
       - alert: ProofledgerRefusalsHigh
         # The other reasons are the clients' own errors.
         expr: >

@@ -186,3 +186,38 @@ tests:
             exp_annotations:
               summary: No running producer answers.
       - {alertname: ProofledgerProducersUnreachable, eval_time: 6m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_under_replicated_blocks{job="proofledger", instance="a"}
+        values: 0 90 80 80 80 80 80 0
+      - series: proofledger_missing_blocks{job="proofledger", instance="a"}
+        values: 0 90 80 80 80 80 80 0
+      - series: proofledger_lost_blocks{job="proofledger", instance="a"}
+        values: 0x7
+      - series: proofledger_repaired_blocks_total{job="proofledger", instance="a"}
+        values: 0 10 20 20 20 20 20 100
+      - series: proofledger_data_deleted{job="proofledger", instance="b"}
+        values: 0 1
+    alert_rule_test:
+      - {alertname: ProofledgerUnderReplicated, eval_time: 7m}
+      - alertname: ProofledgerUnderReplicated
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical}
+            exp_annotations:
+              summary: Running holders have under three copies of 80 final blocks.
+      - {alertname: ProofledgerHistoryStalled, eval_time: 2m}
+      - alertname: ProofledgerHistoryStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: The holder at a lacks 80 final blocks, and restores none.
+      - {alertname: ProofledgerDataDeleted, eval_time: 0m}
+      - alertname: ProofledgerDataDeleted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: b, severity: critical}
+            exp_annotations:
+              summary: The node at b has halted because its data was deleted.

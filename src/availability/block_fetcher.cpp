@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "availability/holdings.hpp"
+
 namespace proofledger {
 namespace {
 
 constexpr Height download_window = 32;
-constexpr size_t repair_count_max = 48;
 /// A live block's batches are usually on their way already, and a request would transfer them twice.
 constexpr Duration batch_arrival_timeout = 100ms;
 constexpr Duration first_request_timeout = 250ms;
@@ -49,12 +50,10 @@ void BlockFetcher::update(Height executed_height, const std::optional<BlockKey>&
   }
 }
 
-bool BlockFetcher::request_repair(const BlockKey& key) {
-  if (is_repairing(key)) return true;
-  if (repairs_.size() + written_repairs_.size() >= repair_count_max) return false;
+void BlockFetcher::request_repair(const BlockKey& key) {
+  if (is_repairing(key)) return;
   repairs_.insert(key);
   context_.request_update();
-  return true;
 }
 
 bool BlockFetcher::has_data(const BlockKey& key) const {
@@ -65,9 +64,7 @@ bool BlockFetcher::has_data(const BlockKey& key) const {
 BlockFetcher::Download& BlockFetcher::start_download(const BlockKey& key) {
   Download& download = downloads_[key];
   const bool is_live = key.height > tree_.get_final_height();
-  download.attempts = {
-      .holder_index = static_cast<uint32_t>(context_.runtime.random.draw_uint64() % context_.peers.get_count()),
-      .next_time = context_.get_time() + (is_live ? batch_arrival_timeout : 0ms)};
+  download.attempts.next_time = context_.get_time() + (is_live ? batch_arrival_timeout : 0ms);
   const BlockTree::Entry* entry = tree_.find_entry(key);
   if (!repairs_.contains(key) && (key.height <= stored_height_ || (entry != nullptr && entry->is_durable))) {
     download.is_reading_disk = true;
@@ -128,17 +125,17 @@ void BlockFetcher::store_block(OrderedBlockPtr block) {
   });
 }
 
-std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height height) const {
-  if (context_.get_time() < attempts.next_time) return std::nullopt;
+std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height height) {
+  if (context_.get_time() < attempts.next_time && !sources_.is_overdue(attempts)) return std::nullopt;
   const PeerTable& peers = context_.peers;
-  // The first attempt trusts claims. Later ones ask every holder in turn: a claim can be false, and a holder can have a
-  // block that is not on its chain.
-  auto holder_index = peers.find_next_holder(attempts.holder_index, attempts.count == 0 ? height : 0);
-  if (!holder_index && peers.is_connected(leader_index_)) holder_index = leader_index_;
-  if (!holder_index) holder_index = peers.find_next_holder(attempts.holder_index, 0);
+  // Every holder is eligible: a claim can be false, and a holder can have a block that is not on its chain.
+  const auto holder_index = sources_.start_attempt(attempts, [&](uint32_t index) -> std::optional<Duration> {
+    if (peers.is_live(index) && holds_block(peers.get_status(index), height)) return 0s;
+    if (index == leader_index_ && peers.is_connected(index)) return first_request_timeout / 2;
+    return peers.is_live(index) ? std::optional(first_request_timeout) : std::nullopt;
+  });
   if (!holder_index) return std::nullopt;
-  attempts.holder_index = *holder_index;
-  const uint32_t cycle_count = std::min(attempts.count++ / 3, 8U);
+  const uint32_t cycle_count = std::min((attempts.count - 1) / 3, 8U);
   attempts.next_time = context_.get_time() + std::min(first_request_timeout * (1 << cycle_count), request_timeout_max);
   return holder_index;
 }
@@ -146,7 +143,7 @@ std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height h
 void BlockFetcher::request_manifests(const BlockKey& key) {
   if (key != requested_manifest_) {
     requested_manifest_ = key;
-    manifest_attempts_ = {.holder_index = manifest_attempts_.holder_index};
+    manifest_attempts_ = {};
   }
   if (const auto holder_index = start_attempt(manifest_attempts_, key.height)) {
     const auto count = std::min<Height>(key.height - tree_.get_final_height(), manifest_response_count_max);
@@ -160,6 +157,7 @@ Status BlockFetcher::handle_manifests(ManifestResponse response) {
   for (Manifest& manifest : response.manifests) {
     PROOFLEDGER_RETURN_IF_ERROR(validate_manifest(manifest));
     if (manifest.compute_key() != expected) break;
+    if (expected == requested_manifest_) sources_.record_delivery(manifest_attempts_);
     expected = manifest.get_parent_key();
     tree_.add_manifest(std::move(manifest));
     context_.request_update();
@@ -179,6 +177,7 @@ void BlockFetcher::handle_batches(const Manifest& manifest, const std::vector<Ba
     const auto batch = batch_by_hash.find(manifest.batch_hashes[index]);
     if (batch != batch_by_hash.end()) download.batches[index] = batch->second;
   }
+  if (std::ranges::count(download.batches, BatchPtr()) == 0) sources_.record_delivery(download.attempts);
   context_.request_update();
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "availability/block_writer.hpp"
+#include "availability/source_selector.hpp"
 #include "ordering/batch_pool.hpp"
 
 namespace proofledger {
@@ -29,11 +30,14 @@ class BlockFetcher {
   void update(Height executed_height, const std::optional<BlockKey>& missing_manifest);
   /// Sets the holder that is asked when no other claims to have a block.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
-  /// Fetches and stores a new copy of a final block. Returns false if too many repairs are running.
-  bool request_repair(const BlockKey& key);
+  /// Fetches and stores a new copy of a final block.
+  void request_repair(const BlockKey& key);
+  /// Returns false if the block has arrived already.
+  bool cancel_repair(const BlockKey& key) { return repairs_.erase(key) != 0; }
   /// Returns true from request_repair() until the new copy is durable.
   bool is_repairing(const BlockKey& key) const { return repairs_.contains(key) || written_repairs_.contains(key); }
   uint64_t get_repaired_count() const { return repaired_count_; }
+  const SourceSelector& get_sources() const { return sources_; }
   /// Replaces the unfinalized blocks that are fetched and stored although they are not on the chain.
   void set_fork_blocks(std::vector<BlockKey> keys) { fork_blocks_ = std::move(keys); }
 
@@ -43,10 +47,7 @@ class BlockFetcher {
   void handle_missing(uint32_t sender_index, const BlockKey& key);
 
  private:
-  /// The requests for one item, sent to one holder after another.
-  struct Attempts {
-    uint32_t holder_index = 0;
-    uint32_t count = 0;
+  struct Attempts : SourceSelector::Attempts {
     TimePoint next_time;
   };
   struct Download {
@@ -63,7 +64,7 @@ class BlockFetcher {
   void update_download(const BlockKey& key, Download& download);
   void store_block(OrderedBlockPtr block);
   void request_manifests(const BlockKey& key);
-  std::optional<uint32_t> start_attempt(Attempts& attempts, Height height) const;
+  std::optional<uint32_t> start_attempt(Attempts& attempts, Height height);
   bool has_data(const BlockKey& key) const;
 
   const HolderContext& context_;
@@ -72,6 +73,7 @@ class BlockFetcher {
   const BlockStore& store_;
   BlockWriter& writer_;
   JobQueue& read_queue_;
+  SourceSelector sources_{context_};
   Height stored_height_;
   uint32_t leader_index_;
   std::map<BlockKey, Download> downloads_;

@@ -52,6 +52,7 @@ void BlockServer::handle_block_request(uint32_t sender_index, BlockRequest reque
     return;
   }
   const BlockTree::Entry* entry = tree_.find_entry(request.block);
+  const Height height = request.block.height;
   ++request_counts_[sender_index];
   run_job(
       queue_,
@@ -59,8 +60,9 @@ void BlockServer::handle_block_request(uint32_t sender_index, BlockRequest reque
         const OrderedBlockPtr block = cached ? cached : store_.read_block(request.block).value_or(nullptr);
         return block ? encode_response(*block, request.batch_indexes) : nullptr;
       },
-      [this, sender_index, send_missing](SharedBytes response) {
+      [this, sender_index, height, send_missing](SharedBytes response) {
         --request_counts_[sender_index];
+        if (!response) on_read_failure_(height);
         if (!response || !context_.peers.send(sender_index, Channel::bulk, std::move(response))) send_missing();
       });
 }

@@ -12,6 +12,8 @@ class BlockServer {
  public:
   BlockServer(const HolderContext& context, const BlockStore& store, const BlockTree& tree);
 
+  /// `handler` gets the height of each requested block that the store lacks or cannot read.
+  void set_read_failure_handler(std::function<void(Height)> handler) { on_read_failure_ = std::move(handler); }
   void handle_manifest_request(uint32_t sender_index, const ManifestRequest& request) const;
   void handle_block_request(uint32_t sender_index, BlockRequest request);
 
@@ -20,6 +22,7 @@ class BlockServer {
   const BlockStore& store_;
   const BlockTree& tree_;
   JobQueue& queue_;
+  std::function<void(Height)> on_read_failure_ = [](Height) {};
   /// For each holder, the number of its block requests in queue_.
   std::vector<uint32_t> request_counts_;
 };

@@ -10,6 +10,36 @@
 
 namespace proofledger {
 
+/// The heights [begin, end).
+struct HeightRange {
+  Height begin = 0;
+  Height end = 0;
+};
+
+enum class HistoryState : uint8_t {
+  /// The holder has not reached the current ledger state since its start.
+  catching_up,
+  /// It does not know yet which final blocks it lacks.
+  checking,
+  restoring,
+  /// Restoration makes no progress.
+  stalled,
+  /// It has stored and indexed all that it must keep and that any holder has.
+  complete,
+};
+constexpr HistoryState get_last_enumerator(HistoryState) {
+  return HistoryState::complete;
+}
+
+inline constexpr size_t stored_range_count_max = 1024;
+
+struct HistoryClaim {
+  HistoryState state = HistoryState::catching_up;
+  Height finalized_height = 0;
+  /// The final blocks on the sender's disk. If there are stored_range_count_max ranges, it may have more.
+  std::vector<HeightRange> stored_ranges;
+};
+
 /// The heartbeat that every holder sends to every other.
 struct HolderStatus {
   View view = 0;
@@ -27,6 +57,7 @@ struct HolderStatus {
   Height indexed_height = 0;
   /// The sender has neither blocks nor results up to this height.
   Height pruned_height = 0;
+  HistoryClaim history;
   /// The epoch of `custody`, and of the attestations and certificates that follow this message.
   Epoch epoch = 0;
   /// The sender is about to stop. Another producer takes over its provers, and it gets no more leases.

@@ -21,16 +21,6 @@ bool PeerTable::is_live(uint32_t index) const {
   return index == self_index_ || (status_time && runtime_.scheduler.get_time() - *status_time < liveness_timeout);
 }
 
-std::optional<uint32_t> PeerTable::find_next_holder(uint32_t previous_index, Height height) const {
-  for (uint32_t step = 1; step <= get_count(); ++step) {
-    const uint32_t index = (previous_index + step) % get_count();
-    const HolderStatus& status = peers_[index].status;
-    const bool claims_height = height == 0 || (status.pruned_height < height && height <= status.durable_height);
-    if (index != self_index_ && is_live(index) && claims_height) return index;
-  }
-  return std::nullopt;
-}
-
 bool PeerTable::send(uint32_t index, Channel channel, SharedBytes message) const {
   return is_connected(index) && runtime_.transport.send(make_producer_id(index), channel, std::move(message));
 }

@@ -31,9 +31,6 @@ class PeerTable {
   bool is_serving(uint32_t index) const { return is_live(index) && !get_status(index).is_draining; }
   const HolderStatus& get_status(uint32_t index) const { return peers_[index].status; }
 
-  /// Returns the first other live holder after `previous_index`, in cyclic order, that claims to have `height` on disk.
-  std::optional<uint32_t> find_next_holder(uint32_t previous_index, Height height) const;
-
   bool send(uint32_t index, Channel channel, SharedBytes message) const;
   void broadcast(Channel channel, const SharedBytes& message) const;
 

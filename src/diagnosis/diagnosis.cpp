@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "chain/membership.hpp"
+#include "diagnosis/history_findings.hpp"
+#include "diagnosis/report_fields.hpp"
 #include "diagnosis/voting_record_check.hpp"
 #include "net/http_json.hpp"
 #include "net/printable.hpp"
@@ -13,35 +15,14 @@
 namespace proofledger {
 namespace {
 
-constexpr size_t listed_name_count_max = 10;
 /// The same as in the alert rules.
 constexpr double low_stake_percent = 80;
-
-uint64_t get_number(const NodeReport& report, std::string_view name) {
-  return find_number_member(report.status, name).value_or(0);
-}
-
-std::string format_names(std::span<const std::string> names) {
-  const size_t listed_count = std::min(names.size(), listed_name_count_max);
-  const std::string text = fmt::format("{}", fmt::join(names.first(listed_count), ", "));
-  return listed_count == names.size() ? text : fmt::format("{} and {} more", text, names.size() - listed_count);
-}
-
-/// Returns the nodes whose status has `value` in the field `name`.
-std::vector<std::string> list_nodes_with(std::span<const NodeReport> reports, std::string_view name, uint64_t value) {
-  std::vector<std::string> names;
-  for (const NodeReport& report : reports) {
-    if (find_number_member(report.status, name) != value) continue;
-    names.push_back(make_printable(get_string_member(report.status, "node")));
-  }
-  return names;
-}
 
 /// Returns the running producer that knows most, or null. One that has just started understates every age.
 const NodeReport* find_reference_producer(std::span<const NodeReport> reports) {
   const auto get_priority = [](const NodeReport& report) {
     return std::tuple(report.status.contains("holder_count"), get_number(report, "finalized_height"),
-                      get_number(report, "attesting"), get_number(report, "connected_prover_threads") > 0,
+                      get_number(report, "attesting_new_blocks"), get_number(report, "connected_prover_threads") > 0,
                       get_number(report, "finalized_height_age_ms"));
   };
   const auto best = std::ranges::max_element(reports, {}, get_priority);
@@ -119,7 +100,7 @@ class Examination {
 
   std::optional<Finding> check_custody() const {
     const bool awaits_custody = is_stalled() && get_field("executed_height") > get_field("available_height");
-    std::vector<std::string> names = list_nodes_with(reports_, "attesting", 0);
+    std::vector<std::string> names = list_nodes_with(reports_, "attesting_new_blocks", 0);
     const size_t syncing_count = names.size();
     if (get_field("custody_satisfiable") != 0 && (!awaits_custody || syncing_count == 0)) return std::nullopt;
     std::ranges::move(list_absent_members(NodeRole::producer), std::back_inserter(names));
@@ -184,8 +165,18 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
                      format_names(names)),
          names});
   }
+  if (const std::vector<std::string> names = list_nodes_with(reports, "data_deleted", 1); !names.empty()) {
+    diagnosis.findings.push_back(
+        {"data_deleted",
+         fmt::format("The data directory, or a part of it, was deleted or replaced on {}. These nodes have halted. "
+                     "Mount or restore the directory, or leave it empty, and restart them.",
+                     format_names(names)),
+         names});
+  }
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);
+    std::ranges::move(list_history_findings(*producer), std::back_inserter(diagnosis.findings));
+    if (diagnosis.state == "healthy" && !diagnosis.findings.empty()) diagnosis.state = "degraded";
     return diagnosis;
   }
   diagnosis.state = "unreachable";

@@ -1,6 +1,7 @@
 #include "governance/change_submission.hpp"
 
 #include <fmt/format.h>
+#include <sstream>
 
 #include <thread>
 
@@ -43,13 +44,19 @@ Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta)
 
 std::optional<boost::json::object> fetch_absent_members(const ChainContext& chain, const std::string& url) {
   const boost::json::object status = fetch_json_object(url + "/v1/status", status_timeout);
-  const boost::json::value* is_ready = status.if_contains("ready");
-  if (is_ready == nullptr || *is_ready != true || get_string_member(status, "role") != "producer" ||
+  const boost::json::value* is_serving = status.if_contains("serving");
+  if (is_serving == nullptr || *is_serving != true || get_string_member(status, "role") != "producer" ||
       get_string_member(status, "chain_id") != format_hex(chain.chain_id) ||
       find_number_member(status, "epoch") != chain.membership.epoch) {
     return std::nullopt;
   }
-  return fetch_json_object(url + "/v1/absent-members", status_timeout);
+  boost::json::object members = fetch_json_object(url + "/v1/absent-members", status_timeout);
+  // A change must not rely on a holder that lacks history.
+  for (const char* field_name : {"lagging_holders", "restoring_holders", "stalled_holders"}) {
+    std::istringstream names(get_string_member(status, field_name));
+    for (std::string name; std::getline(names, name, ',');) members[name] = 0;
+  }
+  return members;
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "history/block_store.hpp"
 
+#include <atomic>
+
 #include "base/assert.hpp"
 #include "history/block_segment.hpp"
 #include "storage/segment_cache.hpp"
@@ -31,10 +33,17 @@ class SegmentedBlockStore final : public BlockStore {
     for (const auto& [first_height, segment_blocks] : blocks_by_segment) {
       active_segment_ = segments_.open_segment_or_throw(first_height);
       active_segment_->append_blocks(segment_blocks);
+      // Writes and syncs succeed on an open file that was deleted.
+      if (!directory_.has_segment(first_height) && first_height > pruned_height_) {
+        throw DataDeletedError(fmt::format("the block segment that starts at height {} was deleted", first_height));
+      }
     }
   }
 
-  void prune_through(Height height) override { segments_.remove_segments_through(height, offset_file_kind); }
+  void prune_through(Height height) override {
+    pruned_height_ = std::max<Height>(pruned_height_, height);
+    segments_.remove_segments_through(height, offset_file_kind);
+  }
 
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const override {
     return segments_.find_segment(key.height, "not_found").and_then([&](const auto& segment) {
@@ -78,6 +87,7 @@ class SegmentedBlockStore final : public BlockStore {
   const SegmentDirectory directory_;
   mutable SegmentCache<BlockSegment> segments_{directory_, open_segment_count_max};
 
+  std::atomic<Height> pruned_height_ = 0;
   std::mutex write_mutex_;
   /// Keeps readers of old heights from evicting the segment of the last append.
   std::shared_ptr<BlockSegment> active_segment_;

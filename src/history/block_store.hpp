@@ -21,7 +21,7 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   /// Appends `blocks` and syncs once for each segment that they fall in. A block that was stored before is superseded,
-  /// which repairs a corrupt copy.
+  /// which repairs a corrupt copy. Throws DataDeletedError if another process has deleted an open segment.
   virtual void append_blocks(std::span<const OrderedBlockPtr> blocks) = 0;
   /// Removes the segments that have no height above `height`, with all their forks. After a crash they may reappear.
   virtual void prune_through(Height height) = 0;

@@ -102,6 +102,9 @@ size_t BlockSummary::get_memory_size() const {
 }
 
 BlockSummaryPtr summarize_block(const CommittedBlock& block) {
+  if (!block.executed) {
+    return std::make_shared<const BlockSummary>(BlockSummary{.height = block.header.height, .is_skipped = true});
+  }
   return std::make_shared<const BlockSummary>(
       BlockSummary{.height = block.header.height,
                    .runs = list_runs(block),

@@ -82,6 +82,8 @@ struct BlockSummary {
   /// By strictly ascending key.
   std::vector<Posting> postings;
   BlockOutline outline;
+  /// True for the placeholder of a block whose outcomes are lost.
+  bool is_skipped = false;
 
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
   /// Returns the postings of an account that are at or after `first`, and not above `last_height`.
@@ -89,6 +91,24 @@ struct BlockSummary {
   size_t get_memory_size() const;
 };
 using BlockSummaryPtr = std::shared_ptr<const BlockSummary>;
+
+/// The lowest and the highest skipped block of an index; both are 0 if it has none.
+struct IndexGap {
+  Height first_height = 0;
+  Height last_height = 0;
+
+  /// Blocks must be added by ascending height.
+  void add_block(const BlockSummary& block) {
+    if (!block.is_skipped) return;
+    if (first_height == 0) first_height = block.height;
+    last_height = block.height;
+  }
+};
+
+/// Returns what the index takes instead of a block whose outcomes are lost.
+inline CommittedBlock make_skipped_block(Height height) {
+  return {.header = {.height = height}, .outcomes = {.tree = MerkleTree()}};
+}
 
 BlockSummaryPtr summarize_block(const CommittedBlock& block);
 

@@ -13,9 +13,14 @@ Status HistoryReader::check_heights(Height first_height, Height last_height) con
   if (const Height height = get_pruned_height(); height != 0 && first_height <= height)
     return make_pruned_error(height);
   const Height indexed_height = get_index().get_indexed_height();
+  const IndexGap gap = get_index().get_gap();
   if (indexed_height < last_height || get_index().get_discard_count() != discard_count_) {
     return make_error("index_lagging", "the index is at height {}, but the query needs height {}", indexed_height,
                       last_height);
+  }
+  if (gap.last_height != 0 && first_height <= gap.last_height && gap.first_height <= last_height) {
+    return make_error("unavailable", "the query needs blocks from height {} to {}, of which some are lost",
+                      gap.first_height, gap.last_height);
   }
   return {};
 }

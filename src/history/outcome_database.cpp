@@ -211,6 +211,11 @@ Status OutcomeDatabase::load() {
     PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
     recovered_pruned_height_ = Reader(as_byte_span(value)).read<Height>();
   }
+  gap_ = {};
+  if (const rocksdb::Status status = database_->Get({}, gap_key, &value); !status.IsNotFound()) {
+    PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
+    gap_ = Reader(as_byte_span(value)).read<IndexGap>();
+  }
   const rocksdb::Status status = database_->Get({}, metadata_key, &value);
   if (status.IsNotFound()) return convert_status(ingest_table({}));
   PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
@@ -231,6 +236,8 @@ rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> b
     account_rows_.build_rows(blocks, [&](AccountId account_id, const ChunkLocation& last_location, ByteSpan value) {
       table.add_encoded_row(as_slice(make_account_key(account_id, last_location)), value);
     });
+    for (const BlockSummaryPtr& block : blocks) gap_.add_block(*block);
+    if (gap_.last_height != 0) table.add_row(gap_key, gap_);
     Metadata metadata{.identity = {index_format, chain_id_}};
     if (!blocks.empty()) metadata.height = blocks.back()->height;
     table.add_row(metadata_key, metadata);
@@ -272,6 +279,12 @@ void OutcomeDatabase::check_pruned_height(Height height_max) const {
   if (height <= height_max) return;
   throw_if_failed(
       rocksdb::Status::Corruption(fmt::format("pruned height is {}, expected at most {}", height, height_max)));
+}
+
+void OutcomeDatabase::check_no_gap() const {
+  if (gap_.last_height == 0) return;
+  throw_if_failed(rocksdb::Status::Corruption(
+      fmt::format("blocks from height {} to {} were skipped", gap_.first_height, gap_.last_height)));
 }
 
 void OutcomeDatabase::throw_if_failed(const rocksdb::Status& status) const {

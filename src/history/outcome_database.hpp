@@ -30,6 +30,8 @@ class OutcomeDatabase {
 
   /// Returns the height of the last block that open() found.
   Height get_recovered_height() const { return recovered_height_; }
+  /// Must not run concurrently with ingest_blocks().
+  IndexGap get_gap() const { return gap_; }
 
   /// Adds the next blocks atomically and durably: their rows and the new height are one SST file.
   void ingest_blocks(std::span<const BlockSummaryPtr> blocks);
@@ -38,6 +40,8 @@ class OutcomeDatabase {
   void prune_through(Height height);
   /// Throws IndexCorruptionError if the recorded pruned height is above `height_max`.
   void check_pruned_height(Height height_max) const;
+  /// Throws IndexCorruptionError if a gap is recorded.
+  void check_no_gap() const;
 
   // See OutcomeIndex.
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
@@ -61,6 +65,7 @@ class OutcomeDatabase {
   std::unique_ptr<rocksdb::DB> database_;
   Height recovered_height_ = 0;
   Height recovered_pruned_height_ = 0;
+  IndexGap gap_;
   AccountRowBuilder account_rows_{0};
 };
 

@@ -20,12 +20,15 @@ class BufferedOutcomeIndex {
       : database_(std::move(database)), options_(options), indexed_height_(database_->get_recovered_height()) {}
 
   Height get_indexed_height() const { return indexed_height_; }
+  /// Must not run concurrently with add_block().
+  IndexGap get_gap() const { return gap_; }
 
   void add_block(const CommittedBlock& block) {
     const std::lock_guard write_lock(write_mutex_);
     if (block.header.height != indexed_height_ + 1) return;
     const BlockSummaryPtr summary = summarize_block(block);
     update_buffer([&](Buffer& buffer) { buffer.blocks.push_back(summary); });
+    gap_.add_block(*summary);
     indexed_height_ = summary->height;
 
     batch_.push_back(summary);
@@ -47,6 +50,11 @@ class BufferedOutcomeIndex {
     ingestion_.get();
     update_buffer([&](Buffer& buffer) { buffer.base_height = height; });
     indexed_height_ = height;
+  }
+
+  void check_no_gap() {
+    flush();
+    database_->check_no_gap();
   }
 
   void check_pruned_height(Height height_max) const { database_->check_pruned_height(height_max); }
@@ -119,6 +127,7 @@ class BufferedOutcomeIndex {
   const std::unique_ptr<OutcomeDatabase> database_;
   const OutcomeIndexOptions options_;
   std::atomic<Height> indexed_height_;
+  IndexGap gap_ = database_->get_gap();
 
   mutable std::mutex buffer_mutex_;
   std::shared_ptr<const Buffer> buffer_ = std::make_shared<const Buffer>(Buffer{.base_height = indexed_height_});
@@ -140,7 +149,7 @@ class RocksOutcomeIndex final : public OutcomeIndex {
   Status open_database() const {
     auto database = OutcomeDatabase::open(directory_, chain_id_);
     PROOFLEDGER_RETURN_IF_ERROR(database);
-    indexed_height_ = index_.emplace(std::move(*database), options_).get_indexed_height();
+    publish_heights(index_.emplace(std::move(*database), options_));
     return {};
   }
 
@@ -151,8 +160,18 @@ class RocksOutcomeIndex final : public OutcomeIndex {
     const std::lock_guard lock(height_mutex_);
     access_index([&](BufferedOutcomeIndex& index) {
       index.add_block(block);
-      indexed_height_ = index.get_indexed_height();
+      publish_heights(index);
     });
+  }
+
+  IndexGap get_gap() const override {
+    const std::lock_guard lock(gap_mutex_);
+    return gap_;
+  }
+
+  void discard_if_incomplete() override {
+    const std::lock_guard lock(height_mutex_);
+    access_index([](BufferedOutcomeIndex& index) { index.check_no_gap(); });
   }
 
   void flush() override {
@@ -188,6 +207,12 @@ class RocksOutcomeIndex final : public OutcomeIndex {
   }
 
  private:
+  void publish_heights(const BufferedOutcomeIndex& index) const {
+    const std::lock_guard lock(gap_mutex_);
+    gap_ = index.get_gap();
+    indexed_height_ = index.get_indexed_height();
+  }
+
   /// Returns the result of `operation`, or a default value if it finds corruption.
   template <typename Operation, typename Value = std::invoke_result_t<Operation, BufferedOutcomeIndex&>>
   Value access_index(Operation operation) const {
@@ -227,6 +252,8 @@ class RocksOutcomeIndex final : public OutcomeIndex {
   /// Exclusive only while `index_` is replaced.
   mutable std::shared_mutex index_mutex_;
   mutable std::optional<BufferedOutcomeIndex> index_;
+  mutable std::mutex gap_mutex_;
+  mutable IndexGap gap_;
   mutable std::atomic<Height> indexed_height_ = 0;
   mutable std::atomic<uint64_t> discard_count_ = 0;
 };

@@ -20,7 +20,12 @@ class OutcomeIndex {
   /// Returns how often the open index was discarded. It rises after the indexed height has fallen. Never waits for I/O.
   virtual uint64_t get_discard_count() const = 0;
   /// Adds the finalized block after get_indexed_height(), and ignores any other. Look-ups see it when the call returns.
+  /// Look-ups treat a block from make_skipped_block() as empty.
   virtual void add_block(const CommittedBlock& block) = 0;
+  /// Returns bounds of the skipped blocks. They widen before the indexed height rises. Never waits for I/O.
+  virtual IndexGap get_gap() const = 0;
+  /// Discards the whole index if it has a gap.
+  virtual void discard_if_incomplete() = 0;
   /// Makes all added blocks durable. The producer calls it before it commits a snapshot.
   virtual void flush() = 0;
   /// Allows the index to drop what it has of the heights up to `height`, and raises a lower indexed height to it,

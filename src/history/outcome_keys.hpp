@@ -11,6 +11,8 @@
 namespace proofledger {
 
 inline constexpr const char* metadata_key = "m";
+/// Absent unless a block was skipped.
+inline constexpr const char* gap_key = "g";
 /// Absent until the first pruning.
 inline constexpr const char* pruned_height_key = "p";
 

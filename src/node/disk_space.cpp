@@ -23,6 +23,7 @@ bool has_disk_space_to_resume(const std::filesystem::path& directory) {
 
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status) {
   status.numbers.try_emplace("disk_full", 0);
+  status.numbers.try_emplace("data_deleted", 0);
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(directory, error);
   if (error) return;

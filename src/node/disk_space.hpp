@@ -17,20 +17,4 @@ bool has_disk_space_to_resume(const std::filesystem::path& directory);
 /// Adds disk_available_bytes and disk_size_bytes, unless the file system cannot be queried.
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status);
 
-/// Runs in place of a node whose disk is full, so that monitoring can tell the cause. It has no links and writes
-/// nothing, and asks to be replaced once there is space.
-class DiskFullNode final : public Node {
- public:
-  explicit DiskFullNode(std::filesystem::path directory) : directory_(std::move(directory)) {}
-
-  void on_connected(NodeId) override {}
-  void on_disconnected(NodeId) override {}
-  Status on_message(NodeId, Channel, ByteSpan) override { return {}; }
-  NodeStatus get_status() const override { return {.numbers = {{"disk_full", 1}}}; }
-  bool is_slot_outdated() const override { return has_disk_space_to_resume(directory_); }
-
- private:
-  std::filesystem::path directory_;
-};
-
 }  // namespace proofledger

@@ -59,7 +59,12 @@ std::optional<HttpResponse> NodeEndpoints::get_status_response(std::string_view 
   const auto& [scheduler, self, chain_id, get_status, header_store] = dependencies_;
   HttpResponse ok_response{.content_type = "text/plain", .body = "ok\n"};
   if (path == "/healthz") return ok_response;
-  if (path == "/readyz") return get_status().is_ready ? ok_response : make_not_ready_response();
+  if (path == "/servingz") return get_status().is_serving() ? ok_response : make_not_ready_response();
+  if (path == "/readyz") {
+    const NodeStatus status = get_status();
+    if (!status.is_restoring_history) return status.is_ready ? ok_response : make_not_ready_response();
+    return make_problem_response(503, {"not_ready", "the holder serves clients, but is restoring its history"}, true);
+  }
   if (path == "/v1/status") return HttpResponse{.body = format_status_json(self, chain_id, get_status())};
   if (path == "/v1/absent-members") return HttpResponse{.body = format_absent_members(get_status())};
   if (path == "/metrics") {
@@ -76,7 +81,7 @@ void NodeEndpoints::read_block(std::string_view height_text, const HttpResponder
     const Error error{"height_invalid", fmt::format("height \"{:.40}\" is not a 64-bit decimal number", height_text)};
     return respond(make_problem_response(400, error, false));
   }
-  if (!dependencies_.get_status().is_ready) return respond(make_not_ready_response());
+  if (!dependencies_.get_status().is_serving()) return respond(make_not_ready_response());
   if (header_store == nullptr) {
     return respond(make_problem_response(404, {"not_found", "this node keeps no block headers"}, false));
   }

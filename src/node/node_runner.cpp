@@ -4,7 +4,9 @@
 #include "membership/admission_node.hpp"
 #include "net/host.hpp"
 #include "node/client_access.hpp"
+#include "node/data_directory_monitor.hpp"
 #include "node/disk_space.hpp"
+#include "node/halted_node.hpp"
 #include "node/node_endpoints.hpp"
 #include "runtime/graceful_stop.hpp"
 
@@ -13,7 +15,7 @@ namespace {
 
 constexpr Duration slot_check_interval = 100ms;
 
-enum class RunEnd : uint8_t { stopped, slot_outdated, disk_full };
+enum class RunEnd : uint8_t { stopped, slot_outdated, disk_full, data_deleted };
 
 HostOptions make_host_options(const NodeEnvironment& environment) {
   const auto& [config, chain, key_seed] = environment;
@@ -36,7 +38,7 @@ HttpLimits get_http_limits(NodeRole role) {
 }
 
 Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironment& environment,
-                        const HttpsContext& https_context) {
+                        const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
   const auto& [config, chain, key_seed] = environment;
   const HostOptions host_options = make_host_options(environment);
   const auto host = Host::create(chain, host_options);
@@ -86,7 +88,9 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   RunEnd end = RunEnd::stopped;
   runtime.scheduler.schedule_periodic(slot_check_interval, [&] {
     if (is_stopping) return;
-    if (created->node->is_slot_outdated()) {
+    if (created->writes_to_disk && monitor.find_deleted_directory()) {
+      end = RunEnd::data_deleted;
+    } else if (created->node->is_slot_outdated()) {
       runtime.logger.info("the node's membership entry or disk space has changed: starting again");
       end = RunEnd::slot_outdated;
     } else if (created->writes_to_disk && is_disk_full(environment.config.data_directory)) {
@@ -112,30 +116,43 @@ DaemonDefinition make_admission_definition(NodeRole role) {
   return {.role = role, .create_node = create_node};
 }
 
-/// Serves only HTTP until the disk has free space. `cause` is for the log.
-Result<RunEnd> wait_for_disk_space(const NodeEnvironment& environment, const HttpsContext& https_context,
-                                   std::string_view cause) {
-  NodeConfig config = environment.config;
-  config.listen_address.clear();
-  const auto create_node = [&](const Runtime& runtime, const NodeEnvironment&) {
-    runtime.logger.error("waiting for free space in {}: {}", config.data_directory.string(), cause);
-    return DaemonNode{.node = std::make_unique<DiskFullNode>(config.data_directory), .writes_to_disk = false};
-  };
-  return run_node({.role = config.self.role, .create_node = create_node},
-                  {config, environment.chain, environment.key_seed}, https_context);
-}
-
-Result<RunEnd> run_node_unless_disk_is_full(const DaemonDefinition& definition, const NodeEnvironment& environment,
-                                            const HttpsContext& https_context) {
+/// Runs a node and, if its disk fills or its data is deleted, a HaltedNode after it.
+Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEnvironment& environment,
+                                const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
   const std::filesystem::path& directory = environment.config.data_directory;
+  const auto run_halted_node = [&](const std::string& message, const HaltedNode::Cause& cause) {
+    NodeConfig config = environment.config;
+    config.listen_address.clear();
+    const auto create_node = [&](const Runtime& runtime, const NodeEnvironment&) {
+      runtime.logger.error("{}", message);
+      return DaemonNode{.node = std::make_unique<HaltedNode>(cause), .writes_to_disk = false};
+    };
+    return run_node({.role = config.self.role, .create_node = create_node},
+                    {config, environment.chain, environment.key_seed}, https_context, monitor);
+  };
+  const auto wait_for_disk_space = [&](std::string_view detail) {
+    return run_halted_node(fmt::format("waiting for free space in {}: {}", directory.string(), detail),
+                           {"disk_full", [&] { return has_disk_space_to_resume(directory); }});
+  };
+  // The path may now be on another disk, and the directory lock is void, so only an operator starts the node again.
+  const auto wait_for_restart = [&](std::string_view detail) {
+    return run_halted_node(fmt::format("halted until a restart, because data in {} was deleted or replaced: {}",
+                                       directory.string(), detail),
+                           {"data_deleted", [] { return false; }});
+  };
+  Result<RunEnd> end = RunEnd::disk_full;
   try {
-    auto end = is_disk_full(directory) ? RunEnd::disk_full : run_node(definition, environment, https_context);
-    if (end != RunEnd::disk_full) return end;
+    if (!is_disk_full(directory)) end = run_node(definition, environment, https_context, monitor);
+  } catch (const DataDeletedError& error) {
+    return wait_for_restart(error.what());
   } catch (const IoError& error) {
+    if (monitor.find_deleted_directory()) return wait_for_restart(error.what());
     if (!is_disk_full(directory)) throw;
-    return wait_for_disk_space(environment, https_context, error.what());
+    return wait_for_disk_space(error.what());
   }
-  return wait_for_disk_space(environment, https_context, "the disk is almost full");
+  if (end == RunEnd::data_deleted)
+    return wait_for_restart(monitor.find_deleted_directory().value_or(directory).string());
+  return end == RunEnd::disk_full ? wait_for_disk_space("the disk is almost full") : end;
 }
 
 }  // namespace
@@ -152,6 +169,7 @@ Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environme
 
 Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& environment,
                  const HttpsContext& https_context) {
+  DataDirectoryMonitor monitor(environment.config.data_directory);
   while (true) {
     const auto slot =
         HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
@@ -165,8 +183,8 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
     } else {
       config.listen_address.clear();
     }
-    const auto end = run_node_unless_disk_is_full(*slot ? definition : make_admission_definition(definition.role),
-                                                  {config, environment.chain, environment.key_seed}, https_context);
+    const auto end = run_node_or_halt(*slot ? definition : make_admission_definition(definition.role),
+                                      {config, environment.chain, environment.key_seed}, https_context, monitor);
     PROOFLEDGER_RETURN_IF_ERROR(end);
     if (*end == RunEnd::stopped) return {};
   }

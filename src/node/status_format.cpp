@@ -58,6 +58,12 @@ std::string format_status_json(NodeId self, const Hash& chain_id, const NodeStat
   boost::json::object object;
   for (const auto& [name, value] : get_all_labels(self, chain_id, status)) object[name] = value;
   object["ready"] = status.is_ready;
+  object["serving"] = status.is_serving();
+  for (const auto& [name, ids] : status.node_lists) {
+    std::string names;
+    for (const NodeId id : ids) names += (names.empty() ? "" : ",") + format_node_id(id);
+    object[name] = names;
+  }
   for (const auto& [name, value] : status.numbers) object[name] = value;
   return boost::json::serialize(object);
 }
@@ -73,6 +79,7 @@ std::string format_status_metrics(NodeId self, const Hash& chain_id, const NodeS
   prometheus::ClientMetric& info = add_sample(families_by_name, "node_info", 1);
   for (const auto& [name, value] : get_all_labels(self, chain_id, status)) info.label.push_back({name, value});
   add_sample(families_by_name, "ready", status.is_ready ? 1 : 0);
+  add_sample(families_by_name, "serving", status.is_serving() ? 1 : 0);
   for (const auto& [name, value] : status.numbers) add_sample(families_by_name, name, value);
 
   std::vector<prometheus::MetricFamily> families;

@@ -203,6 +203,10 @@ Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan 
 }
 
 Status OrderingService::handle_status(uint32_t sender_index, HolderStatus status) {
+  if (status.history.stored_ranges.size() > stored_range_count_max) {
+    return make_error("status_invalid", "holder status has {} stored ranges, expected at most {}",
+                      status.history.stored_ranges.size(), stored_range_count_max);
+  }
   if (status.custody && status.epoch == holder_.get_epoch())
     PROOFLEDGER_RETURN_IF_ERROR(custody_.handle_certificate(*status.custody));
   if (status.head) announced_heads_[sender_index] = {status.view, *status.head};

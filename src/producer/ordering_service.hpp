@@ -72,6 +72,7 @@ class OrderingService {
   Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
   BlockFetcher& get_fetcher() { return fetcher_; }
+  BlockServer& get_server() { return server_; }
   CustodyTracker& get_custody() { return custody_; }
   const CustodyTracker& get_custody() const { return custody_; }
 

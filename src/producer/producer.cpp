@@ -7,8 +7,6 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t copy_count_min = 3;
-
 Status validate_settings(const ProducerSettings& settings) {
   if (settings.merge_arity == 1 || settings.merge_arity > merge_child_count_max) {
     return make_error("config_invalid", "producer.merge_arity is {}, expected 0 or 2 to {}", settings.merge_arity,
@@ -17,9 +15,9 @@ Status validate_settings(const ProducerSettings& settings) {
   if (settings.unproven_transfers_max == 0) {
     return make_error("config_invalid", "producer.unproven_transfers_max must be at least 1");
   }
-  if (settings.retention_archive_count < copy_count_min) {
+  if (settings.retention_archive_count < block_copy_count_min) {
     return make_error("config_invalid", "producer.retention_archive_count is {}, expected at least {}",
-                      settings.retention_archive_count, copy_count_min);
+                      settings.retention_archive_count, block_copy_count_min);
   }
   return {};
 }
@@ -57,7 +55,7 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   auto block_store = BlockStore::open(runtime.file_system, options.data_directory / "blocks", chain.chain_id,
                                       options.producer.block_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(block_store);
-  auto state = load_ledger_state(runtime, *epochs, options, **header_store, outcome_index.get_indexed_height());
+  auto state = load_ledger_state(runtime, *epochs, options, **header_store);
   PROOFLEDGER_RETURN_IF_ERROR(state);
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,

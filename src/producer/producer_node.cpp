@@ -87,6 +87,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                                             .directory = options_.data_directory / "consensus",
                                             .host = *this})),
       pending_height_(pipeline_.get_finalized_height()) {
+  ordering_.get_server().set_read_failure_handler([this](Height height) { recovery_.check_block(height); });
   broadcast_status();
   runtime.scheduler.schedule(0s, [this] { connect_peers(); });
   runtime.scheduler.schedule_periodic(tick_interval, [this] { handle_tick(); });
@@ -207,8 +208,8 @@ std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference&
 
 bool ProducerNode::has_caught_up() const {
   const Height finalized_height = pipeline_.get_finalized_height();
-  return !is_draining_ && pipeline_.has_state() && catch_up_height_ && finalized_height >= *catch_up_height_ &&
-         has_executed_initial_tail_ && finalized_height + finality_lag_max >= final_headers_.get_final_height();
+  return !is_draining_ && has_current_state() &&
+         finalized_height + finality_lag_max >= final_headers_.get_final_height();
 }
 
 void ProducerNode::append_to_lane(std::vector<Transaction> transactions) {
@@ -218,6 +219,11 @@ void ProducerNode::append_to_lane(std::vector<Transaction> transactions) {
 
 void ProducerNode::prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) {
   pipeline_.prove_finalized_account(account_id, first_nonce, std::move(on_done));
+}
+
+bool ProducerNode::has_current_state() const {
+  return pipeline_.has_state() && catch_up_height_ && pipeline_.get_finalized_height() >= *catch_up_height_ &&
+         has_executed_initial_tail_;
 }
 
 std::optional<Height> ProducerNode::find_final_height() const {
@@ -234,8 +240,7 @@ void ProducerNode::load_snapshot(const BlockHeader& header, std::function<void(c
     if (!state) {
       *status = tl::unexpected(state.error());
       holder_.runtime.logger.warn("rejecting the snapshot of height {}: {}", header.height, state.error().message);
-      state =
-          load_ledger_state(holder_.runtime, *epochs_, options_, *header_store_, outcome_index_.get_indexed_height());
+      state = load_ledger_state(holder_.runtime, *epochs_, options_, *header_store_);
     }
     if (!state) throw IoError(state.error().message);
     return std::move(*state);
@@ -259,7 +264,7 @@ bool ProducerNode::has_all_final_blocks() const {
 }
 
 bool ProducerNode::can_attest() const {
-  return catch_up_height_ && outcome_index_.get_indexed_height() >= joining_height_;
+  return catch_up_height_.has_value();
 }
 
 void ProducerNode::request_update() {
@@ -416,6 +421,7 @@ void ProducerNode::broadcast_status() {
                               .snapshot_height = recovery_.get_served_height(),
                               .indexed_height = outcome_index_.get_indexed_height(),
                               .pruned_height = header_store_->get_pruned_height(),
+                              .history = recovery_.get_history_claim(),
                               .is_draining = is_draining_});
 }
 

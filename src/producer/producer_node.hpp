@@ -1,6 +1,5 @@
 #pragma once
 
-#include "availability/joining_height.hpp"
 #include "producer/final_header_queue.hpp"
 #include "producer/ordering_service.hpp"
 #include "producer/producer.hpp"
@@ -56,9 +55,11 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
-  void request_repair(const BlockKey& key) override { ordering_.get_fetcher().request_repair(key); }
+  void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
 
   std::optional<Height> find_final_height() const override;
+  bool has_current_state() const override;
+  void request_snapshot() override { snapshots_.request_snapshot(); }
   bool is_writing_snapshot() const override { return snapshots_.is_writing(); }
   void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) override;
   void index_block(const CommittedBlockPtr& block) override { clients_->index_old_block(block); }
@@ -114,8 +115,6 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   Height pending_height_;
   /// The producer is ready once it has finalized this height.
   std::optional<Height> catch_up_height_;
-  /// A holder that joined after the genesis attests nothing until it has the history up to this height.
-  Height joining_height_ = find_joining_height(*epochs_, options_.producer_index);
   /// The lowest head that a leader has announced to this process.
   Height initial_tail_height_ = UINT64_MAX;
   bool has_executed_initial_tail_ = false;

@@ -10,7 +10,9 @@ NodeStatus ProducerNode::get_status() const {
   stage_timer_.add_status(status);
   recovery_.add_status(status);
   add_holder_status(status);
-  status.is_ready = is_ready();
+  const bool has_history = recovery_.get_history_state() == HistoryState::complete;
+  status.is_ready = is_ready() && has_history;
+  status.is_restoring_history = is_ready() && !has_history;
   status.numbers["finalized_height"] = pipeline_.get_finalized_height();
   status.numbers["finalized_height_age_ms"] = (holder_.get_time() - finality_time_) / 1ms;
   // A restart does not end a stall. Until this process sees a new block become final, the block's own time counts.
@@ -22,7 +24,8 @@ NodeStatus ProducerNode::get_status() const {
   }
   status.numbers["stake_total"] = holder_.chain->total_stake;
   status.numbers["unproven_transfers_max"] = options_.producer.unproven_transfers_max;
-  status.numbers["attesting"] = can_attest();
+  status.numbers["attesting"] = can_attest() && has_history;
+  status.numbers["attesting_new_blocks"] = can_attest();
   status.numbers["committed_height"] = pipeline_.get_committed_height();
   status.numbers["available_height"] = pending_height_;
   status.numbers["executed_height"] = pipeline_.get_executed_height();

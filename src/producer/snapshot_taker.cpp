@@ -16,6 +16,7 @@ constexpr int pause_to_duration_ratio = 3;
 constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
 constexpr Duration initial_pause_duration = 1s;
+constexpr Duration request_interval_min = 5s;
 
 Hash compute_tree_root(const AccountProof& proof) {
   const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
@@ -52,11 +53,20 @@ void SnapshotTaker::handle_finalized_block(const BlockHeader& header) {
   remaining_cost_ -= static_cast<int64_t>(estimate_replay_cost(header));
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   if (remaining_cost_ > 0 || current_ || now < next_start_time_) return;
-  start_time_ = now;
+  start_snapshot(header.height);
+}
+
+void SnapshotTaker::request_snapshot() {
+  if (current_ || dependencies_.runtime.scheduler.get_time() < next_request_time_) return;
+  start_snapshot(dependencies_.pipeline.get_finalized_height());
+}
+
+void SnapshotTaker::start_snapshot(Height height) {
+  start_time_ = dependencies_.runtime.scheduler.get_time();
   draw_interval();
   Executor& executor = dependencies_.pipeline.get_executor();
   if (!executor.find_finalized_account(0)) return;
-  current_ = SnapshotInfo{header.height, executor.begin_snapshot()};
+  current_ = SnapshotInfo{height, executor.begin_snapshot()};
   written_count_ = 0;
   status_ = {};
   dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
@@ -116,6 +126,7 @@ void SnapshotTaker::run_step(std::function<Status()> step, Callback on_done) {
 
 void SnapshotTaker::finish_snapshot() {
   const Height height = std::exchange(current_, std::nullopt)->height;
+  next_request_time_ = dependencies_.runtime.scheduler.get_time() + request_interval_min;
   if (dependencies_.interval_transactions == 0) {
     const TimePoint now = dependencies_.runtime.scheduler.get_time();
     next_start_time_ = now + std::min<Duration>(pause_to_duration_ratio * (now - start_time_), pause_duration_max);

@@ -26,6 +26,8 @@ class SnapshotTaker {
 
   /// Must follow Executor::finalize() and ClientService::on_block_finalized() for the block of `header`.
   void handle_finalized_block(const BlockHeader& header);
+  /// Starts a snapshot now, unless one is being written or the last one ended recently.
+  void request_snapshot();
   bool is_writing() const { return current_.has_value(); }
   uint64_t get_skipped_count() const { return skipped_count_; }
   /// Returns the height of the last snapshot that this process completed, or 0.
@@ -33,6 +35,7 @@ class SnapshotTaker {
 
  private:
   void draw_interval();
+  void start_snapshot(Height height);
   void open_writer();
   void write_next_chunk();
   /// Runs `step` on queue_ unless an earlier one has failed, and then `on_done`.
@@ -44,6 +47,7 @@ class SnapshotTaker {
   /// Replay cost, in transactions, that remains until the next snapshot.
   int64_t remaining_cost_ = 0;
   TimePoint start_time_;
+  TimePoint next_request_time_ = TimePoint::min();
   TimePoint next_start_time_;
   std::optional<SnapshotInfo> current_;
   uint32_t written_count_ = 0;

@@ -37,13 +37,11 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
 }
 
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
-                                      const HeaderStore& header_store, Height indexed_height) {
+                                      const HeaderStore& header_store) {
   const std::filesystem::path directory = get_snapshot_directory(options);
   runtime.file_system.create_directories(directory);
   remove_temporary_snapshots(runtime.file_system, directory);
   for (const Height height : list_snapshots(runtime.file_system, directory)) {
-    // A replay from an older state would also rebuild the index, but pruned blocks cannot be replayed.
-    if (height > indexed_height && header_store.get_pruned_height() == 0) continue;
     auto state = header_store.read_header(height).and_then(
         [&](const BlockHeader& header) { return load_stored_snapshot(runtime, epochs, options, header); });
     if (state || state.error().code == "format_version_unsupported") return state;

@@ -11,11 +11,10 @@ namespace proofledger {
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
                                          const ProducerOptions& options, const BlockHeader& header);
 
-/// Loads the newest snapshot that matches its final header and that the outcome index covers, or else the genesis
-/// accounts. The producer replays the later blocks. If the genesis accounts are corrupt, the state has no accounts.
-/// Blocking.
+/// Loads the newest snapshot that matches its final header, or else the genesis accounts. The producer replays the
+/// later blocks. If the genesis accounts are corrupt, the state has no accounts. Blocking.
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
-                                      const HeaderStore& header_store, Height indexed_height);
+                                      const HeaderStore& header_store);
 
 inline std::filesystem::path get_snapshot_directory(const ProducerOptions& options) {
   return options.data_directory / "snapshots";

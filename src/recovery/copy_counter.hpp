@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "availability/block_fetcher.hpp"
+#include "recovery/block_inventory.hpp"
 #include "recovery/custody_challenger.hpp"
 #include "runtime/node.hpp"
 
@@ -12,7 +12,7 @@ namespace proofledger {
 class CopyCounter {
  public:
   /// With an `interval` of zero it sends no challenges.
-  CopyCounter(const RecoveryContext& context, BlockFetcher& fetcher, JobQueue& queue, Duration interval);
+  CopyCounter(const RecoveryContext& context, BlockInventory& inventory, JobQueue& queue, Duration interval);
 
   CustodyChallenger& get_challenger() { return challenger_; }
   const CustodyChallenger& get_challenger() const { return challenger_; }
@@ -20,16 +20,18 @@ class CopyCounter {
 
  private:
   void sample_block();
-  void handle_report(const CustodyChallenger::Report& report);
+  void handle_report(const CustodyChallenger::Report& report, uint64_t claimed_count);
 
   const RecoveryContext& context_;
-  BlockFetcher& fetcher_;
+  BlockInventory& inventory_;
   CustodyChallenger challenger_;
   bool is_active_ = false;
   /// The indexed height one interval ago, which every healthy holder has reached by now.
   Height settled_height_ = 0;
   /// Of the latest samples, oldest first.
   std::deque<uint64_t> copy_counts_;
+  /// How many of the first block_copy_count_min claimed copies the last sample did not prove.
+  uint64_t shortfall_count_ = 0;
   uint64_t sample_count_ = 0;
 };
 

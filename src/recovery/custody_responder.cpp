@@ -9,9 +9,9 @@ constexpr uint32_t challenge_count_max_per_holder = 3;
 
 }  // namespace
 
-CustodyResponder::CustodyResponder(const RecoveryContext& context, BlockFetcher& fetcher)
+CustodyResponder::CustodyResponder(const RecoveryContext& context, BlockInventory& inventory)
     : context_(context),
-      fetcher_(fetcher),
+      inventory_(inventory),
       queue_(context.holder.runtime.scheduler.create_job_queue("custody-answer", 2)),
       challenge_counts_(producer_count_max) {}
 
@@ -35,10 +35,7 @@ Status CustodyResponder::handle_challenge(uint32_t sender_index, CustodyChalleng
         }
         context_.send(sender_index, answer);
         if (!result) return;
-        // Replay fetches the later blocks.
-        for (const BlockKey& key : result->damaged_blocks) {
-          if (key.height <= context_.pipeline.get_finalized_height()) fetcher_.request_repair(key);
-        }
+        for (const BlockKey& key : result->damaged_blocks) inventory_.mark_missing(key.height);
       });
   return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "availability/block_fetcher.hpp"
+#include "recovery/block_inventory.hpp"
 #include "recovery/recovery_context.hpp"
 #include "runtime/node.hpp"
 
@@ -9,7 +9,7 @@ namespace proofledger {
 /// Answers other holders' custody challenges from the disk, and has the blocks that it lacks for one repaired.
 class CustodyResponder {
  public:
-  CustodyResponder(const RecoveryContext& context, BlockFetcher& fetcher);
+  CustodyResponder(const RecoveryContext& context, BlockInventory& inventory);
 
   /// Drops the challenge if the holder has too many outstanding. Fails with "challenge_invalid".
   Status handle_challenge(uint32_t sender_index, CustodyChallenge challenge);
@@ -17,7 +17,7 @@ class CustodyResponder {
 
  private:
   const RecoveryContext& context_;
-  BlockFetcher& fetcher_;
+  BlockInventory& inventory_;
   JobQueue& queue_;
   /// For each holder, the number of its challenges in queue_.
   std::vector<uint32_t> challenge_counts_;

@@ -12,7 +12,7 @@ constexpr size_t live_transaction_count_max = 262'144;
 /// Holders that restart advertise their index within this time. Recomputing results takes a second copy of the
 /// accounts.
 constexpr Duration replay_delay = 10s;
-constexpr Duration retry_delay = 200ms;
+constexpr Duration retry_delay = 20ms;
 constexpr Duration results_timeout = 250ms;
 constexpr uint32_t results_timeout_factor_max = 16;
 /// Scrubbing reads 100,000 transactions, or 15 MB, each second.
@@ -32,13 +32,15 @@ CommittedBlockPtr rebuild_block(const BlockHeader& header, const BlockPtr& block
 
 }  // namespace
 
-HistoryCursor::HistoryCursor(RecoveryContext& context, BlockFetcher& fetcher, Duration scrub_interval)
+HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory, Duration scrub_interval,
+                             std::function<bool(Height)> is_unrecoverable)
     : context_(context),
-      fetcher_(fetcher),
+      inventory_(inventory),
+      is_unrecoverable_(std::move(is_unrecoverable)),
       queue_(context.holder.runtime.scheduler.create_job_queue("history", 2)),
       discard_count_(context.outcome_index.get_discard_count()),
       queued_height_(context.outcome_index.get_indexed_height()),
-      results_peer_index_(context.holder.self_index + 1),
+      results_sources_(context.holder),
       replayer_(context),
       scrub_cursor_(context.holder.runtime, scrub_interval),
       next_scrub_time_(context.holder.get_time()) {}
@@ -68,7 +70,27 @@ void HistoryCursor::rewind_after_discard() {
   std::erase_if(slots_, [](const auto& entry) { return entry.second.state != Slot::State::in_job; });
 }
 
+void HistoryCursor::discard_incomplete_index() {
+  const IndexGap gap = context_.outcome_index.get_gap();
+  if (gap.first_height <= context_.header_store.get_pruned_height() || !inventory_.is_checked() ||
+      gap.last_height > context_.pipeline.get_finalized_height() ||
+      boost::icl::intersects(inventory_.get_missing_heights(), HeightInterval(0, gap.last_height + 1)) ||
+      std::exchange(is_discarding_, true)) {
+    return;
+  }
+  queue_.submit([this] { context_.outcome_index.discard_if_incomplete(); }, [this] { is_discarding_ = false; });
+}
+
+bool HistoryCursor::skip_block(Height height, Slot& slot) {
+  if (!is_unrecoverable_(height)) return false;
+  slot.state = Slot::State::complete;
+  slot.committed = std::make_shared<const CommittedBlock>(make_skipped_block(height));
+  context_.holder.request_update();
+  return true;
+}
+
 void HistoryCursor::update() {
+  discard_incomplete_index();
   rewind_after_discard();
   // Pruning can move the index ahead.
   const Height pruned_height = context_.header_store.get_pruned_height();
@@ -79,7 +101,8 @@ void HistoryCursor::update() {
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot::State state = entry.second.state;
     if (entry.first <= pruned_height) return state != Slot::State::in_job;
-    return entry.first <= queued_height_ && (state == Slot::State::complete || state == Slot::State::fetching_results);
+    if (entry.first > queued_height_ || state == Slot::State::in_job) return false;
+    return state != Slot::State::unread || inventory_.is_missing(entry.first);
   });
   add_slots();
   for (auto& [height, slot] : slots_) update_slot(height, slot);
@@ -97,8 +120,14 @@ void HistoryCursor::feed_index() {
     } else {
       return;
     }
-    ++queued_height_;
+    fed_height_ = ++queued_height_;
   }
+}
+
+bool HistoryCursor::is_index_complete() const {
+  return !is_discarding_ && queued_height_ >= context_.pipeline.get_finalized_height() &&
+         context_.outcome_index.get_indexed_height() >= fed_height_ &&
+         context_.outcome_index.get_discard_count() == discard_count_;
 }
 
 void HistoryCursor::add_slots() {
@@ -120,13 +149,10 @@ void HistoryCursor::add_slots() {
 }
 
 void HistoryCursor::update_slot(Height height, Slot& slot) {
-  if (context_.holder.get_time() < slot.next_time) return;
-  if (slot.state == Slot::State::unread ||
-      (slot.state == Slot::State::fetching_block && !fetcher_.is_repairing({height, slot.header.ordering_id}))) {
-    read_block(height, slot);
-  } else if (slot.state == Slot::State::fetching_results) {
-    request_results(height, slot);
-  }
+  if (slot.state == Slot::State::fetching_results) return request_results(height, slot);
+  if (slot.state != Slot::State::unread || context_.holder.get_time() < slot.next_time) return;
+  if (!inventory_.is_missing(height)) return read_block(height, slot);
+  skip_block(height, slot);
 }
 
 void HistoryCursor::read_block(Height height, Slot& slot) {
@@ -141,30 +167,22 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
       },
       [this, height, &slot](const Content& content) {
         context_.holder.request_update();
-        if (!content) {
-          // The failed read has started the repair of the header.
-          slot.state = Slot::State::unread;
-          slot.next_time = context_.holder.get_time() + retry_delay;
-          return;
+        if (content && content->second) {
+          slot.header = content->first;
+          return handle_block(slot, (*content->second)->block);
         }
-        const auto& [header, ordered] = *content;
-        slot.header = header;
-        if (ordered) return handle_block(slot, (*ordered)->block);
-        if (ordered.error().code != "not_found") {
-          context_.holder.runtime.logger.warn("repairing block {}: {}", height, ordered.error().message);
+        if (content && content->second.error().code != "not_found") {
+          context_.holder.runtime.logger.warn("repairing block {}: {}", height, content->second.error().message);
         }
-        slot.state = Slot::State::fetching_block;
-        slot.was_missing = true;
-        if (!fetcher_.request_repair({height, header.ordering_id})) {
-          slot.next_time = context_.holder.get_time() + retry_delay;
-        }
+        slot.state = Slot::State::unread;
+        slot.next_time = context_.holder.get_time() + retry_delay;
+        inventory_.mark_missing(height);
       });
 }
 
 void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
   slot.state = Slot::State::complete;
   if (slot.header.height <= queued_height_) {
-    if (slot.was_missing) return;
     next_scrub_time_ = std::max(next_scrub_time_, context_.holder.get_time() - scrub_burst_duration) +
                        scrub_time_per_transaction * static_cast<int64_t>(estimate_replay_cost(slot.header));
   } else if (block->transactions.empty()) {
@@ -176,14 +194,19 @@ void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
 }
 
 void HistoryCursor::request_results(Height height, Slot& slot) {
-  // All slots stay with one holder until a request to it times out.
-  if (slot.peer_index == results_peer_index_) ++results_peer_index_;
-  slot.peer_index = context_.find_index_source(results_peer_index_, height);
-  if (!slot.peer_index) return replay_results(height, slot);
-  results_peer_index_ = *slot.peer_index;
-  slot.request_count = std::min(slot.request_count + 1, results_timeout_factor_max);
-  slot.next_time = context_.holder.get_time() + results_timeout * slot.request_count;
-  context_.send(*slot.peer_index, ResultsRequest{height});
+  const std::set<uint32_t> holders = context_.list_claiming_holders(height, height);
+  if (std::ranges::includes(slot.lacking_holders, holders) && !skip_block(height, slot)) replay_results(height, slot);
+  if (slot.state != Slot::State::fetching_results ||
+      (context_.holder.get_time() < slot.next_time && !results_sources_.is_overdue(slot.results_attempts))) {
+    return;
+  }
+  const auto peer_index = results_sources_.start_attempt(slot.results_attempts, [&](uint32_t index) {
+    return holders.contains(index) ? std::optional<Duration>(0s) : std::nullopt;
+  });
+  if (!peer_index) return;
+  const uint32_t timeout_factor = std::min(slot.results_attempts.count, results_timeout_factor_max);
+  slot.next_time = context_.holder.get_time() + results_timeout * timeout_factor;
+  context_.send(*peer_index, ResultsRequest{height});
 }
 
 void HistoryCursor::replay_results(Height height, Slot& slot) {
@@ -224,11 +247,18 @@ void HistoryCursor::release_replayer() {
 
 void HistoryCursor::handle_results(uint32_t sender_index, ResultsResponse response) {
   const auto found = slots_.find(response.height);
-  if (found == slots_.end() || found->second.state != Slot::State::fetching_results || !response.results ||
+  if (found == slots_.end() || found->second.state != Slot::State::fetching_results ||
       context_.is_banned[sender_index]) {
     return;
   }
   Slot& slot = found->second;
+  // The results of a skipped block are empty.
+  if (!response.results || response.results->results.empty()) {
+    if (!slot.lacking_holders.insert(sender_index).second) return;
+    slot.next_time = TimePoint::min();
+    return context_.holder.request_update();
+  }
+  if (slot.results_attempts.holder_index == sender_index) results_sources_.record_delivery(slot.results_attempts);
   slot.state = Slot::State::in_job;
   run_job(
       queue_,
@@ -249,15 +279,14 @@ void HistoryCursor::handle_results(uint32_t sender_index, ResultsResponse respon
 
 void HistoryCursor::add_status(NodeStatus& status) const {
   Height history_height = context_.outcome_index.get_indexed_height();
-  const auto missing = std::ranges::find_if(slots_, [](const auto& entry) { return entry.second.was_missing; });
-  if (missing != slots_.end()) history_height = std::min(history_height, missing->first - 1);
+  const HeightSet& missing_heights = inventory_.get_missing_heights();
+  if (!missing_heights.empty()) history_height = std::min(history_height, boost::icl::first(missing_heights) - 1);
   status.numbers["history_height"] = history_height;
   status.numbers["unscrubbed_blocks"] =
       scrub_cursor_.get_remaining_count() + std::distance(slots_.begin(), slots_.upper_bound(queued_height_));
   status.numbers["backfilled_blocks_total"] = backfilled_block_count_;
   status.numbers["recomputed_blocks_total"] = replayed_block_count_;
   status.numbers["index_discards_total"] = context_.outcome_index.get_discard_count();
-  status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();
 }
 
 }  // namespace proofledger

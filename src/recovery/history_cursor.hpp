@@ -3,14 +3,15 @@
 #include <deque>
 #include <map>
 
-#include "availability/block_fetcher.hpp"
+#include "availability/source_selector.hpp"
+#include "recovery/block_inventory.hpp"
 #include "recovery/results_replayer.hpp"
 #include "runtime/node.hpp"
 #include "storage/scrub_cursor.hpp"
 
 namespace proofledger {
 
-/// Reads final blocks from the store in the background, and has the missing or corrupt ones fetched again.
+/// Reads final blocks from the store in the background, and reports the corrupt ones to the inventory.
 ///
 /// Above the indexed height it runs at full speed, and also obtains each block's results and feeds the outcome index
 /// (backfill). A block is indexed only after it was read from the disk, so the index is the durable position of the
@@ -18,31 +19,41 @@ namespace proofledger {
 /// against that rate.
 class HistoryCursor {
  public:
-  HistoryCursor(RecoveryContext& context, BlockFetcher& fetcher, Duration scrub_interval);
+  /// `is_unrecoverable` returns true for a block that is lost, or whose execution needs a lost block. The index skips
+  /// such a block unless its data and another holder's results are available.
+  HistoryCursor(RecoveryContext& context, BlockInventory& inventory, Duration scrub_interval,
+                std::function<bool(Height)> is_unrecoverable);
 
   void update();
   /// Must follow ClientService::on_block_finalized() for every block that the pipeline finalizes.
   void handle_finalized(const CommittedBlockPtr& block);
   void handle_results(uint32_t sender_index, ResultsResponse response);
+  /// Returns the height up to which the index has, or has queued, all blocks.
+  Height get_queued_height() const { return queued_height_; }
+  /// Returns true if the index has taken all old blocks, and follows the pipeline.
+  bool is_index_complete() const;
   void add_status(NodeStatus& status) const;
 
  private:
   /// One height that is being worked on.
   struct Slot {
-    enum class State : uint8_t { unread, in_job, fetching_block, fetching_results, complete };
+    enum class State : uint8_t { unread, in_job, fetching_results, complete };
     State state = State::unread;
     TimePoint next_time = TimePoint::min();
     BlockHeader header;
     BlockPtr block;
-    bool was_missing = false;
-    /// The holder that was last asked for the results, and the number of requests.
-    std::optional<uint32_t> peer_index;
-    uint32_t request_count = 0;
+    SourceSelector::Attempts results_attempts;
+    /// The holders whose last answer was that they lack the results.
+    std::set<uint32_t> lacking_holders;
     /// Set in the state `complete` of a block above queued_height_.
     CommittedBlockPtr committed;
   };
 
   void rewind_after_discard();
+  /// Discards an index with a gap once the blocks of the gap are stored again.
+  void discard_incomplete_index();
+  /// Returns false if the block at `height` may still be recovered.
+  bool skip_block(Height height, Slot& slot);
   void feed_index();
   void add_slots();
   void update_slot(Height height, Slot& slot);
@@ -54,8 +65,10 @@ class HistoryCursor {
   void drop_oldest_live_block();
 
   RecoveryContext& context_;
-  BlockFetcher& fetcher_;
+  BlockInventory& inventory_;
+  std::function<bool(Height)> is_unrecoverable_;
   JobQueue& queue_;
+  bool is_discarding_ = false;
   /// A slot in the state `in_job` is never erased.
   std::map<Height, Slot> slots_;
   /// The discard count of the index that `queued_height_` refers to.
@@ -66,7 +79,9 @@ class HistoryCursor {
   /// results with a delay, so without them the backfill would never reach the live height.
   std::deque<CommittedBlockPtr> live_blocks_;
   size_t live_transaction_count_ = 0;
-  uint32_t results_peer_index_;
+  /// The last block that this object has queued for the index.
+  Height fed_height_ = 0;
+  SourceSelector results_sources_;
   ResultsReplayer replayer_;
   /// When the backfill may recompute results; set once it has found no holder with them.
   std::optional<TimePoint> replay_time_;

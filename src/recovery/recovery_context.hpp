@@ -12,6 +12,9 @@
 
 namespace proofledger {
 
+/// The copies that every final block must have.
+inline constexpr uint32_t block_copy_count_min = 3;
+
 /// The producer, as recovery sees it. Called on the protocol thread.
 class RecoveryHost {
  public:
@@ -19,6 +22,10 @@ class RecoveryHost {
 
   /// Returns the height that consensus has finalized, or nothing while it still fetches many final headers.
   virtual std::optional<Height> find_final_height() const = 0;
+  /// Returns true if the producer has a ledger state that is no older than the chain was at the producer's start.
+  virtual bool has_current_state() const = 0;
+  /// Writes a snapshot of the finalized state, unless one is being written or has ended recently.
+  virtual void request_snapshot() = 0;
   virtual bool is_writing_snapshot() const = 0;
   /// Replaces the ledger with the local snapshot of the final `header`. If that is invalid, the producer removes it,
   /// loads the state that it would load at a start, and passes the error to `on_done`.
@@ -86,15 +93,6 @@ struct RecoveryContext {
   }
 
   std::set<uint32_t> list_sources() const { return list_claiming_holders(UINT64_MAX, 0); }
-
-  /// Returns the first source at or after `first_index`, in cyclic order, that claims to have indexed `height`.
-  std::optional<uint32_t> find_index_source(uint32_t first_index, Height height) const {
-    for (uint32_t step = 0; step < holder.peers.get_count(); ++step) {
-      const uint32_t index = (first_index + step) % holder.peers.get_count();
-      if (claims_heights(index, height, height)) return index;
-    }
-    return std::nullopt;
-  }
 };
 
 }  // namespace proofledger

@@ -3,22 +3,69 @@
 #include "base/overloaded.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Longer than the backfill waits before it recomputes results.
+constexpr Duration stall_timeout = 15s;
+
+}  // namespace
 
 RecoveryService::RecoveryService(Dependencies dependencies)
     : context_(std::move(dependencies.context)),
+      fetcher_(dependencies.fetcher),
+      restorer_(context_, inventory_, dependencies.fetcher),
       snapshot_server_(context_),
       results_server_(context_),
       sync_(context_, dependencies.snapshot_sync_transactions_min),
-      history_(context_, dependencies.fetcher, dependencies.scrub_interval),
-      custody_responder_(context_, dependencies.fetcher),
+      history_(context_, inventory_, dependencies.scrub_interval,
+               std::bind_front(&RecoveryService::is_unrecoverable, this)),
+      custody_responder_(context_, inventory_),
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
-      copy_counter_(context_, dependencies.fetcher, custody_queue_, dependencies.custody_challenge_interval),
+      copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_challenge_interval),
       pruner_(context_, custody_queue_, dependencies.retention) {}
 
 void RecoveryService::update() {
   sync_.update();
   pruner_.update(sync_.get_served_height());
+  inventory_.update();
+  restorer_.update();
   history_.update();
+  const std::pair progress(fetcher_.get_repaired_count(),
+                           history_.is_index_complete() ? 0 : history_.get_queued_height());
+  if (std::exchange(progress_, progress) != progress || !inventory_.is_checked() || has_obtainable_history()) {
+    progress_time_ = context_.holder.get_time();
+  }
+  // Without a snapshot above a block that nobody delivers, no holder could reach the current state after a restart.
+  if (restorer_.get_last_unobtainable_height() > sync_.get_served_height() && !sync_.is_active()) {
+    context_.host.request_snapshot();
+  }
+}
+
+void RecoveryService::handle_finalized(const CommittedBlockPtr& block) {
+  inventory_.handle_finalized(block->header.height);
+  history_.handle_finalized(block);
+}
+
+bool RecoveryService::is_unrecoverable(Height height) const {
+  const HeightSet& lost_heights = restorer_.get_lost_heights();
+  // A holder that is down may have the results.
+  return boost::icl::intersects(lost_heights, HeightInterval(sync_.find_local_height(height - 1) + 1, height + 1)) &&
+         restorer_.find_reported_height() >= height;
+}
+
+bool RecoveryService::has_obtainable_history() const {
+  return (restorer_.get_needed_heights() - restorer_.get_lost_heights()).empty() && history_.is_index_complete();
+}
+
+HistoryState RecoveryService::get_history_state() const {
+  if (!context_.host.has_current_state()) return HistoryState::catching_up;
+  if (!inventory_.is_checked()) return HistoryState::checking;
+  if (has_obtainable_history()) return HistoryState::complete;
+  return context_.holder.get_time() < progress_time_ + stall_timeout ? HistoryState::restoring : HistoryState::stalled;
+}
+
+HistoryClaim RecoveryService::get_history_claim() const {
+  return {get_history_state(), context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges()};
 }
 
 Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) {
@@ -53,6 +100,10 @@ void RecoveryService::add_status(NodeStatus& status) const {
   custody_responder_.add_status(status);
   copy_counter_.add_status(status);
   pruner_.add_status(status);
+  holder_monitor_.add_status(status);
+  status.numbers["missing_blocks"] = boost::icl::length(restorer_.get_needed_heights());
+  status.numbers["lost_blocks"] = boost::icl::length(restorer_.get_lost_heights());
+  status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();
   status.numbers["failed_custody_challenges_total"] =
       copy_counter_.get_challenger().get_failure_count() + pruner_.get_challenger().get_failure_count();
   status.numbers["banned_recovery_sources"] = std::count(context_.is_banned.begin(), context_.is_banned.end(), true);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include "recovery/block_restorer.hpp"
 #include "recovery/copy_counter.hpp"
 #include "recovery/custody_responder.hpp"
 #include "recovery/history_cursor.hpp"
 #include "recovery/history_pruner.hpp"
+#include "recovery/holder_monitor.hpp"
 #include "recovery/results_server.hpp"
 #include "recovery/snapshot_server.hpp"
 #include "recovery/snapshot_sync.hpp"
@@ -31,17 +33,29 @@ class RecoveryService {
   /// Call it after every change of state, and at least every 20 ms.
   void update();
   /// Must follow ClientService::on_block_finalized() for every block that the pipeline finalizes.
-  void handle_finalized(const CommittedBlockPtr& block) { history_.handle_finalized(block); }
+  void handle_finalized(const CommittedBlockPtr& block);
+  /// Restores the final block at `height` if it is unreadable.
+  void check_block(Height height) { restorer_.check_block(height); }
   Status handle_message(uint32_t sender_index, ByteSpan message);
 
   /// While this is true, the producer must not start to write a snapshot.
   bool is_syncing() const { return sync_.is_active(); }
   /// Returns the height of the snapshot that this holder offers, or 0.
   Height get_served_height() const { return sync_.get_served_height(); }
+  HistoryState get_history_state() const;
+  HistoryClaim get_history_claim() const;
   void add_status(NodeStatus& status) const;
 
  private:
+  /// See HistoryCursor.
+  bool is_unrecoverable(Height height) const;
+  bool has_obtainable_history() const;
+
   RecoveryContext context_;
+  const BlockFetcher& fetcher_;
+  BlockInventory inventory_{context_};
+  BlockRestorer restorer_;
+  HolderMonitor holder_monitor_{context_};
   SnapshotServer snapshot_server_;
   ResultsServer results_server_;
   SnapshotSync sync_;
@@ -50,6 +64,9 @@ class RecoveryService {
   JobQueue& custody_queue_;
   CopyCounter copy_counter_;
   HistoryPruner pruner_;
+  /// The repaired block count and the backfill's height, and when they last changed or nothing had to be restored.
+  std::pair<uint64_t, Height> progress_;
+  TimePoint progress_time_ = context_.holder.get_time();
 };
 
 }  // namespace proofledger

@@ -16,9 +16,13 @@ SnapshotDownloader::SnapshotDownloader(const RecoveryContext& context)
     : context_(context), queue_(context.holder.runtime.scheduler.create_job_queue("snapshot-fetch", 1)) {}
 
 void SnapshotDownloader::start_download(Request request) {
+  // The time of two windows at the minimum rate: a silent holder costs 0.5 s on the first attempt.
+  const Duration first_chunk_timeout =
+      std::min(chunk_timeout, Duration(1s) * static_cast<int64_t>(2 * window_chunk_count * transfer_chunk_size) /
+                                  static_cast<int64_t>(request.bytes_per_second_min));
   download_ = std::make_shared<Download>(Download{.request = std::move(request),
                                                   .transfer_id = context_.holder.runtime.random.draw_uint64(),
-                                                  .deadline = context_.holder.get_time() + chunk_timeout});
+                                                  .deadline = context_.holder.get_time() + first_chunk_timeout});
   request_chunks();
 }
 
@@ -83,7 +87,7 @@ void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk
   if (!is_current(sender_index, chunk.transfer_id)) return;
   if (Status status = check_chunk(chunk); !status) return finish_download(std::move(status));
   const uint64_t size = chunk.accounts.size();
-  ++download_->received_chunk_count;
+  if (download_->received_chunk_count++ == 0) download_->deadline = context_.holder.get_time() + chunk_timeout;
   download_->received_size += size;
   received_size_total_ += size;
   const Duration earned_time =

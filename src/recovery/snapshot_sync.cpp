@@ -7,6 +7,8 @@ constexpr Duration listing_interval = 250ms;
 constexpr Duration retry_delay = 250ms;
 /// After a failure of the local disk, which another holder would not cure.
 constexpr Duration disk_retry_delay = 10s;
+/// After this time without progress, replay is taken to need a block that no holder delivers.
+constexpr Duration replay_stall_timeout = 3s;
 constexpr uint64_t derived_transaction_count_min = 1'000'000;
 /// The minimum rate halves with each failure of a holder, down to 1 MiB/s, so a slow network still succeeds.
 constexpr uint64_t first_bytes_per_second_min = uint64_t{32} << 20;
@@ -34,9 +36,8 @@ void SnapshotSync::refresh_local_heights() {
       });
 }
 
-Height SnapshotSync::get_served_height() const {
-  const auto height =
-      std::ranges::lower_bound(local_heights_, context_.pipeline.get_finalized_height(), std::greater());
+Height SnapshotSync::find_local_height(Height height_max) const {
+  const auto height = std::ranges::lower_bound(local_heights_, height_max, std::greater());
   return height == local_heights_.end() ? 0 : *height;
 }
 
@@ -45,8 +46,18 @@ void SnapshotSync::update() {
   if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
   const auto final_height = context_.host.find_final_height();
-  if (!final_height || *final_height <= context_.pipeline.get_executed_height()) return;
+  const Height executed_height = context_.pipeline.get_executed_height();
+  const bool is_replaying = final_height && *final_height > executed_height;
+  if (std::exchange(observed_height_, executed_height) != executed_height || !is_replaying) {
+    progress_time_ = context_.holder.get_time();
+  }
+  if (!is_replaying) return;
+  if (is_replay_stalled()) replayed_height_ = 0;
   if (const auto candidate = find_candidate(*final_height)) evaluate_candidate(*candidate);
+}
+
+bool SnapshotSync::is_replay_stalled() const {
+  return context_.holder.get_time() >= progress_time_ + replay_stall_timeout;
 }
 
 void SnapshotSync::download_genesis_accounts() {
@@ -57,11 +68,9 @@ void SnapshotSync::download_genesis_accounts() {
                     context_.holder.chain->genesis_header);
 }
 
-// Only execution yields a block's results, so skipped blocks can be indexed only if someone has executed them.
 bool SnapshotSync::can_skip_to(Height height, Height final_height) const {
   return height > context_.pipeline.get_executed_height() && height <= final_height &&
-         height > context_.header_store.get_pruned_height() &&
-         (context_.outcome_index.get_indexed_height() >= height || context_.find_index_source(0, height));
+         height > context_.header_store.get_pruned_height();
 }
 
 std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final_height) const {
@@ -84,8 +93,9 @@ std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final
 void SnapshotSync::evaluate_candidate(const Candidate& candidate) {
   is_active_ = true;
   const uint64_t account_count = context_.pipeline.get_executor().get_account_count();
-  const uint64_t cost_min =
+  uint64_t cost_min =
       transaction_count_min_ != 0 ? transaction_count_min_ : std::max(derived_transaction_count_min, account_count / 4);
+  if (is_replay_stalled()) cost_min = 0;
   using Decision = Result<std::optional<BlockHeader>>;
   run_job(
       queue_,

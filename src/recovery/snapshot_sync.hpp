@@ -19,7 +19,9 @@ class SnapshotSync {
   /// Returns true while this object may use the snapshot directory.
   bool is_active() const { return is_active_; }
   /// Returns the height of the newest local snapshot that is not above the finalized height, or 0.
-  Height get_served_height() const;
+  Height get_served_height() const { return find_local_height(context_.pipeline.get_finalized_height()); }
+  /// Returns the height of the newest local snapshot that is not above `height_max`, or 0.
+  Height find_local_height(Height height_max) const;
   SnapshotDownloader& get_downloader() { return downloader_; }
   void add_status(NodeStatus& status) const;
 
@@ -33,6 +35,7 @@ class SnapshotSync {
   void refresh_local_heights();
   /// For a producer without a state, because its genesis accounts are corrupt.
   void download_genesis_accounts();
+  bool is_replay_stalled() const;
   bool can_skip_to(Height height, Height final_height) const;
   std::optional<Candidate> find_candidate(Height final_height) const;
   void evaluate_candidate(const Candidate& candidate);
@@ -54,6 +57,9 @@ class SnapshotSync {
   std::set<Height> rejected_heights_;
   /// No snapshot up to this height is worth a download.
   Height replayed_height_ = 0;
+  /// The executed height, and when it last changed or no final block was left to replay.
+  Height observed_height_ = 0;
+  TimePoint progress_time_ = context_.holder.get_time();
   /// For each holder, the number of its downloads that failed without proof of a lie.
   std::vector<uint32_t> failure_counts_;
   bool is_active_ = false;

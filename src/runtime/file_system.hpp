@@ -14,6 +14,12 @@ class IoError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A file or directory that the node uses was deleted or replaced by another process.
+class DataDeletedError : public IoError {
+ public:
+  using IoError::IoError;
+};
+
 /// Tells a file from its copies. Writes, renames, changes of owner or mode, and reboots keep it. It has no device
 /// number, because a reboot can change that.
 struct InodeIdentity {

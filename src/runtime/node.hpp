@@ -18,15 +18,21 @@ struct AbsentMember {
 
 /// What a node reports at /v1/status and /metrics. Names are snake_case.
 struct NodeStatus {
-  /// False until the node has caught up after its start.
+  /// False until the node has caught up after its start and, if it is a holder, has its history.
   bool is_ready = false;
+  /// True for a holder that lacks only its history to be ready.
+  bool is_restoring_history = false;
   /// Gauges, and counters with names that end in "_total".
   std::map<std::string, uint64_t> numbers;
   std::map<std::string, std::string> labels;
+  /// Only at /v1/status, as comma-separated names.
+  std::map<std::string, std::vector<NodeId>> node_lists;
   /// Only at /metrics. Names end in "_seconds".
   std::map<std::string, DurationHistogram> histograms;
   /// Only at /v1/absent-members.
   std::vector<AbsentMember> absent_members;
+
+  bool is_serving() const { return is_ready || is_restoring_history; }
 };
 
 /// A producer, prover or validator. Its factory recovers the durable state, with blocking I/O, and starts its timers;

@@ -61,13 +61,13 @@ def run_command(*arguments, expected_exit_code=0, **options):
     return Command(*arguments, json=True, **options).wait_for_json(expected_exit_code)
 
 
-def wait_until(description, get_value):
+def wait_until(description, get_value, poll_interval_seconds=0.1):
     """Returns the first true value of `get_value()`."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not (value := get_value()):
         if time.monotonic() > deadline:
             raise AssertionError(f"timeout after {TIMEOUT_SECONDS} s, waiting until {description}")
-        time.sleep(0.1)
+        time.sleep(poll_interval_seconds)
     return value
 
 

@@ -66,12 +66,14 @@ class DiagnoseTest(ClusterTestCase):
 
     def test_producers_down_and_custody_short(self):
         cluster = self.workspace.start_cluster()
+        self.assert_payment_applies(cluster)
         cluster.kill_node("producer-3")
         _, findings = wait_for_diagnosis("degraded", ["producers_down"], cluster=cluster.directory)
         self.assertEqual(findings["producers_down"]["nodes"], ["producer-3"])
 
         cluster.kill_node("producer-1")
-        _, findings = wait_for_diagnosis("stalled", ["producers_down", "custody_short"], cluster=cluster.directory)
+        _, findings = wait_for_diagnosis("stalled", ["producers_down", "custody_short", "copies_low"],
+                                         cluster=cluster.directory)
         self.assertIn("only when 3 holders", findings["custody_short"]["message"])
         self.assertEqual(findings["custody_short"]["nodes"], ["producer-1", "producer-3"])
 
@@ -96,6 +98,7 @@ class DiagnoseTest(ClusterTestCase):
 
     def test_disk_full_is_reported_and_the_node_resumes(self):
         cluster = self.workspace.start_cluster(producers=3)
+        self.assert_payment_applies(cluster)
         cluster.kill_node("producer-1")
         directory = Path(cluster.get_node("producer-1")["data_directory"])
         shutil.move(directory, self.get_path("data"))
@@ -109,7 +112,7 @@ class DiagnoseTest(ClusterTestCase):
 
             (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (8 << 20)))
             load = cluster.start_command("bench", rate=200, seconds=2, timeout=280)
-            _, findings = wait_for_diagnosis("stalled", ["disk_full", "producers_down", "custody_short"],
+            _, findings = wait_for_diagnosis("stalled", ["disk_full", "producers_down", "custody_short", "copies_low"],
                                              cluster=cluster.directory)
             self.assertEqual(findings["disk_full"]["nodes"], ["producer-1"])
 

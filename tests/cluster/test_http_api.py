@@ -225,7 +225,7 @@ class HttpApiTest(ClusterTestCase):
 
     def check_node_endpoints(self):
         self.call("getDiagnosis")
-        for name in ("getHealth", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers"):
+        for name in ("getHealth", "getServingState", "getReadiness", "getMetrics", "listAbsentMembers", "getHandovers"):
             self.call(name)
         wait_until("all stake is online",
                    lambda: (status := self.call("getStatus"))["stake_online"] == status["stake_total"])
@@ -266,5 +266,5 @@ class HttpApiTest(ClusterTestCase):
         wait_until("the producer listens", is_listening)
         row = self.call("submitBatch", node=self.target, **requests.pop("submitBatch"))["results"][0]
         self.assertEqual((row["status"], row["code"], row["resubmit"]), ("refused", "not_ready", True))
-        for name, request in {**requests, "getReadiness": {}, "getBlock": {"height": 1}}.items():
+        for name, request in {**requests, "getServingState": {}, "getReadiness": {}, "getBlock": {"height": 1}}.items():
             self.assertEqual(self.call(name, expected_status=503, node=self.target, **request)["code"], "not_ready")

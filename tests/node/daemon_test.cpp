@@ -120,7 +120,8 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
   EXPECT_EQ(get_response("/readyz").status, 200);
   boost::json::object status = boost::json::parse(get_response("/v1/status").body).as_object();
   EXPECT_EQ(status.erase("protocol_thread_cpu_microseconds_total"), 1);
-  for (const char* name : {"disk_full", "disk_available_bytes", "disk_size_bytes"}) EXPECT_EQ(status.erase(name), 1);
+  for (const char* name : {"disk_full", "data_deleted", "disk_available_bytes", "disk_size_bytes"})
+    EXPECT_EQ(status.erase(name), 1);
   for (const char* role : {"producer", "prover", "validator", "client", "bootstrap"}) {
     for (const char* name : {"connections", "sent_bytes_total", "received_bytes_total"}) {
       const std::string key = fmt::format("network_{}_{}", role, name);
@@ -132,6 +133,7 @@ TEST_F(DaemonTest, ServesEndpointsUntilSigterm) {
                                                             {"role", "validator"},
                                                             {"chain_id", format_hex(chain.chain_id)},
                                                             {"ready", true},
+                                                            {"serving", true},
                                                             {"finalized_height", 2},
                                                             {"votes_total", 9},
                                                             {"leader", "producer-2"}}));

@@ -11,6 +11,12 @@ void MemoryOutcomeIndex::add_block(const CommittedBlock& block) {
   const std::lock_guard lock(mutex_);
   if (block.header.height != pruned_height_ + blocks_.size() + 1) return;
   blocks_.push_back(summarize_block(block));
+  gap_.add_block(*blocks_.back());
+}
+
+IndexGap MemoryOutcomeIndex::get_gap() const {
+  const std::lock_guard lock(mutex_);
+  return gap_;
 }
 
 void MemoryOutcomeIndex::flush() {
@@ -51,6 +57,8 @@ void MemoryOutcomeIndex::discard_above(Height height) {
   const std::lock_guard lock(mutex_);
   std::erase_if(blocks_, [&](const BlockSummaryPtr& block) { return block->height > height; });
   if (height < pruned_height_) pruned_height_ = 0;
+  gap_ = {};
+  for (const BlockSummaryPtr& block : blocks_) gap_.add_block(*block);
   flushed_height_ = std::min(flushed_height_, height);
 }
 

@@ -13,6 +13,10 @@ class MemoryOutcomeIndex final : public OutcomeIndex {
   Height get_indexed_height() const override;
   uint64_t get_discard_count() const override { return discard_count_; }
   void add_block(const CommittedBlock& block) override;
+  IndexGap get_gap() const override;
+  void discard_if_incomplete() override {
+    if (get_gap().last_height != 0) discard_all();
+  }
   void flush() override;
   void prune_through(Height height) override;
   void discard_if_pruned_above(Height height) override {
@@ -38,6 +42,7 @@ class MemoryOutcomeIndex final : public OutcomeIndex {
   Height pruned_height_ = 0;
   /// The blocks above pruned_height_.
   std::vector<BlockSummaryPtr> blocks_;
+  IndexGap gap_;
   Height flushed_height_ = 0;
   std::atomic<uint64_t> discard_count_ = 0;
 };

@@ -74,7 +74,7 @@ async function updateDashboard() {
   getElement("node").textContent = parts.join(" · ");
   getElement("pipeline").replaceChildren(...stages.map((stage) => createStage(stage, status)));
   getElement("metrics").replaceChildren(...metrics.map((metric) => createMetric(metric, status)));
-  if (status.ready && !getElement("blocks").hidden) await updateLatestBlocks(status.finalized_height);
+  if (status.serving && !getElement("blocks").hidden) await updateLatestBlocks(status.finalized_height);
 }
 
 /**
@@ -84,7 +84,7 @@ async function updateDashboard() {
 function describeHealth(status, diagnosis) {
   if (status === undefined) return ["error", "Producer unreachable"];
   if (diagnosis?.state === "stalled") return ["error", "Finality stalled"];
-  if (!status.ready || diagnosis === undefined) return ["warning", "Producer not ready"];
+  if (!status.serving || diagnosis === undefined) return ["warning", "Producer not ready"];
   if (diagnosis.state !== "healthy") return ["warning", "Degraded"];
   return status.finalized_height_age_ms > delayAgeMs ? ["warning", "Finality delayed"] : ["good", "Live"];
 }

@@ -17,6 +17,16 @@ inline Answer look_up(SimulatedCluster& cluster, ClusterMember& producer, const 
   return *answer;
 }
 
+/// Returns how many final blocks up to `last_height` would be readable on the disk of `holder` after a power loss now.
+inline Height count_stored_blocks(const SimulatedCluster& cluster, ClusterMember& holder, Height last_height) {
+  const auto& ledger = cluster.get_checker().get_ledger();
+  Height block_count = 0;
+  for (Height height = 1; height <= last_height; ++height) {
+    block_count += holder.read_durable_block({height, ledger.get_header(height).ordering_id}) != nullptr;
+  }
+  return block_count;
+}
+
 /// Waits until `producer` has checked its disk, and has stored and indexed all blocks that are final now. Then checks
 /// its blocks, and its receipts for a sample of the submissions that were final.
 inline void expect_complete_history(SimulatedCluster& cluster, ClusterMember& producer) {
@@ -26,10 +36,7 @@ inline void expect_complete_history(SimulatedCluster& cluster, ClusterMember& pr
     return producer.get_status().is_ready && producer.get_number("history_height") >= height &&
            producer.get_number("unscrubbed_blocks") == 0;
   });
-  for (Height next = 1; next <= height; ++next) {
-    const BlockHeader& header = cluster.get_checker().get_ledger().get_header(next);
-    ASSERT_NE(producer.read_durable_block({next, header.ordering_id}), nullptr) << "height " << next;
-  }
+  ASSERT_EQ(count_stored_blocks(cluster, producer, height), height);
   const std::vector<const Submission*> submissions = cluster.get_workload().get_submissions();
   for (size_t index = 0; index < submissions.size(); index += sample_interval) {
     const Submission& submission = *submissions[index];

@@ -54,7 +54,7 @@ class SnapshotSyncTest : public LoadedClusterTest {
 TEST_F(SnapshotSyncTest, EmptyProducerSkipsReplayAndRestoresHistory) {
   const Height height = cluster.get_finalized_height();
   erase_target();
-  cluster.wait_until_ready();
+  cluster.wait_until("the producer serves", [&] { return target.get_status().is_serving(); });
   EXPECT_EQ(target.get_number("snapshot_syncs_total"), 1);
   ASSERT_LT(target.get_number("history_height"), height / 2);
 
@@ -92,7 +92,8 @@ TEST_F(SnapshotSyncTest, LostIndexIsRebuiltFromLocalBlocksWithoutDownload) {
   target.restore_disk({.image = target.back_up_disk().image, .indexed_height = 0});
   target.restart();
   expect_recovery();
-  EXPECT_EQ(target.get_number("snapshot_syncs_total"), 1);
+  EXPECT_EQ(target.get_number("snapshot_syncs_total"), 0);
+  EXPECT_GT(target.get_number("backfilled_blocks_total"), 0);
   EXPECT_THAT(chunk_counts, testing::IsEmpty());
   EXPECT_EQ(target.get_number("repaired_blocks_total"), 0);
 }
@@ -107,7 +108,7 @@ TEST_F(SnapshotSyncTest, IndexThatIsDiscardedWhileRunningIsBackfilled) {
   // The second discard interrupts the backfill.
   cluster.wait_until("the backfill has started", [&] { return target.get_number("indexed_height") > 0; });
   target.discard_outcome_index();
-  EXPECT_TRUE(target.get_status().is_ready);
+  EXPECT_TRUE(target.get_status().is_serving());
   expect_recovery();
   EXPECT_EQ(target.get_number("index_discards_total"), 2);
 }

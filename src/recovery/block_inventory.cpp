@@ -1,0 +1,96 @@
+#include "recovery/block_inventory.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr Duration recheck_pass_interval = 10s;
+constexpr Duration recheck_segment_interval = 250ms;
+
+struct CheckResult {
+  Height last_height = 0;
+  HeightSet missing_heights;
+};
+
+/// Checks from `first_height` to the last block of the next segment that has one, or to `height_max`. Blocking.
+CheckResult check_next_segment(const RecoveryContext& context, Height first_height, Height height_max) {
+  const std::vector<BlockKey> keys = context.block_store.list_next_blocks(first_height);
+  CheckResult result{.last_height = keys.empty() ? height_max : std::min(height_max, keys.back().height)};
+  result.missing_heights += HeightInterval(first_height, result.last_height + 1);
+  for (const BlockKey& key : keys) {
+    if (key.height > result.last_height) break;
+    const auto header = context.header_store.read_header(key.height);
+    if (header && key == BlockKey{key.height, header->ordering_id}) {
+      result.missing_heights -= HeightInterval(key.height, key.height + 1);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+BlockInventory::BlockInventory(const RecoveryContext& context)
+    : context_(context),
+      queue_(context.holder.runtime.scheduler.create_job_queue("inventory", 1)),
+      presumed_height_(context.outcome_index.get_indexed_height()),
+      next_recheck_time_(context.holder.get_time() + recheck_pass_interval) {}
+
+Height BlockInventory::get_pruned_height() const {
+  return context_.header_store.get_pruned_height();
+}
+
+void BlockInventory::update() {
+  const Height pruned_height = get_pruned_height();
+  missing_heights_ -= HeightInterval(0, pruned_height + 1);
+  checked_height_ = std::max(checked_height_, pruned_height);
+  if (is_in_job_) return;
+  if (!is_checked()) {
+    return check_heights(checked_height_, context_.pipeline.get_finalized_height(),
+                         [this](Height height) { checked_height_ = std::max(checked_height_, height); });
+  }
+  if (context_.holder.get_time() < next_recheck_time_ || pruned_height == checked_height_) return;
+  check_heights(
+      std::max(rechecked_height_, pruned_height), checked_height_, [this, height_max = checked_height_](Height height) {
+        const bool is_pass_complete = height == height_max;
+        rechecked_height_ = is_pass_complete ? 0 : height;
+        next_recheck_time_ =
+            context_.holder.get_time() + (is_pass_complete ? recheck_pass_interval : recheck_segment_interval);
+      });
+}
+
+void BlockInventory::check_heights(Height previous_height, Height height_max, std::function<void(Height)> on_done) {
+  is_in_job_ = true;
+  run_job(
+      queue_,
+      [this, previous_height, height_max] { return check_next_segment(context_, previous_height + 1, height_max); },
+      [this, on_done = std::move(on_done), known_heights = missing_heights_](const CheckResult& result) {
+        is_in_job_ = false;
+        // The blocks of `known_heights` may have been restored since the listing.
+        missing_heights_ += result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1);
+        on_done(result.last_height);
+        context_.holder.request_update();
+      });
+}
+
+void BlockInventory::handle_finalized(Height height) {
+  if (height == checked_height_ + 1) ++checked_height_;
+}
+
+void BlockInventory::mark_missing(Height height) {
+  if (height <= get_pruned_height() || height > context_.pipeline.get_finalized_height()) return;
+  missing_heights_ += HeightInterval(height, height + 1);
+}
+
+std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
+  const Height pruned_height = get_pruned_height();
+  HeightSet stored_heights;
+  stored_heights += HeightInterval(pruned_height + 1, std::max({pruned_height, checked_height_, presumed_height_}) + 1);
+  stored_heights -= missing_heights_;
+  std::vector<HeightRange> ranges;
+  for (const HeightInterval& interval : stored_heights) {
+    if (ranges.size() == stored_range_count_max) break;
+    ranges.push_back({interval.lower(), interval.upper()});
+  }
+  return ranges;
+}
+
+}  // namespace proofledger

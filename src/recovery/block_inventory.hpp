@@ -1,0 +1,45 @@
+#pragma once
+
+#include "recovery/copy_map.hpp"
+#include "recovery/recovery_context.hpp"
+
+namespace proofledger {
+
+/// Knows which final blocks this holder stores. It compares the listing of the block store with the final headers at
+/// the start, after a skip to a snapshot, and periodically. It reads no block: readers report the corrupt ones.
+class BlockInventory {
+ public:
+  explicit BlockInventory(const RecoveryContext& context);
+
+  void update();
+  /// The pipeline finalizes only durable blocks.
+  void handle_finalized(Height height);
+  /// Ignores a height that is not final here, or that is pruned.
+  void mark_missing(Height height);
+  void mark_stored(Height height) { missing_heights_ -= HeightInterval(height, height + 1); }
+
+  /// Returns true if every final height was compared with the listing.
+  bool is_checked() const { return checked_height_ >= context_.pipeline.get_finalized_height(); }
+  bool is_missing(Height height) const { return boost::icl::contains(missing_heights_, height); }
+  const HeightSet& get_missing_heights() const { return missing_heights_; }
+  /// Returns the lowest stored_range_count_max ranges of stored final heights.
+  std::vector<HeightRange> list_stored_ranges() const;
+
+ private:
+  Height get_pruned_height() const;
+  /// Checks some heights from `previous_height` + 1, at most up to `height_max`, and passes the last one to `on_done`.
+  void check_heights(Height previous_height, Height height_max, std::function<void(Height)> on_done);
+
+  const RecoveryContext& context_;
+  JobQueue& queue_;
+  HeightSet missing_heights_;
+  Height checked_height_ = 0;
+  /// The indexed height at the start. Blocks up to it were stored once, and are advertised until they are checked.
+  Height presumed_height_;
+  /// The position of the periodic check.
+  Height rechecked_height_ = 0;
+  TimePoint next_recheck_time_;
+  bool is_in_job_ = false;
+};
+
+}  // namespace proofledger
