@@ -45,3 +45,6 @@ receipt or client changes, and governance gains no power over a validator that v
 The first model stored every set of signers and allowed two losses. It ran out of its 1.5 GB at 17.9 million states. With all quorums
 stored as one value and one loss, it holds in 5.2 million, and each of five removals forks.
 
+With 11 of 32 validator processes erased at 500 transfers/s, three times in a row, `cluster recover` took 1.4, 4.4 and 8.4 s, and no
+transfer stayed unresolved. The last two began at once after the erasure, the first 8 s later. A `cp -a` copy of that cluster resumed in
+3.6 s, its start included. That was at commit `07474a2`, on 32 cores with a load average of 86 to 88.

@@ -19,7 +19,7 @@ void erase_signers_before_proof(SimulatedCluster& cluster, SeededRandom& random)
 void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random);
 
 /// Erases validators with a third of the stake or more in the middle of a round, while others are offline and the
-/// holders may lose their newest certificates. Governance signs two recoveries, and applies them in any order.
+/// holders may lose their newest certificates. Governance signs two recoveries, and applies the second or both.
 void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
 
 }  // namespace proofledger
