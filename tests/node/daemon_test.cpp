@@ -30,7 +30,9 @@ class FakeNode final : public Node {
   void on_disconnected(NodeId) override {}
   Status on_message(NodeId, Channel, ByteSpan) override { return {}; }
   NodeStatus get_status() const override {
-    return {is_ready_, {{"finalized_height", 2}, {"votes_total", 9}}, {{"leader", "producer-2"}}};
+    return {.is_ready = is_ready_,
+            .numbers = {{"finalized_height", 2}, {"votes_total", 9}},
+            .labels = {{"leader", "producer-2"}}};
   }
 
  private:
