@@ -165,10 +165,11 @@ class HttpApiTest(ClusterTestCase):
         self.verify_receipt(self.call("submitTransaction", payment, wait="final")["receipt"])
         self.verify_receipt(self.call("submitTransaction", other, 409)["receipt"])
         self.assertEqual(self.call("submitTransaction", expired, 422)["code"], "expired")
+        self.submit_until_final(self.sign(*((22, 2 * index + 1, make_transfer(21, 1)) for index in range(1025))))
         # Each cancellation takes 86 leaves of the nonce tree, so the last one fills it.
-        cancellations = [(22, (index << 52) + 1, {"kind": "cancel_nonces", "last_nonce": str(((index + 1) << 52) - 2)})
+        cancellations = [(29, (index << 52) + 1, {"kind": "cancel_nonces", "last_nonce": str(((index + 1) << 52) - 2)})
                          for index in range(65536 // 86 + 1)]
-        *gaps, excess = self.sign(*cancellations, (22, 1 << 62, make_transfer(21, 1)))
+        *gaps, excess = self.sign(*cancellations, (29, 1 << 62, make_transfer(21, 1)))
         self.submit_until_final(gaps)
         self.assertEqual(self.call("submitTransaction", excess, 429)["code"], "nonce_ranges_full")
 

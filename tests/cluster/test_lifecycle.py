@@ -76,7 +76,7 @@ class LifecycleTest(ClusterTestCase):
         for validator in cluster.list_nodes("validator"):
             shutil.rmtree(validator["data_directory"])
         # With new records they would form a quorum that has forgotten its votes.
-        self.assert_error(cluster.start(timeout=8, expected_exit_code=1), "start_timeout")
+        self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
         self.assertEqual(set(cluster.get_states().values()), {"stopped"})
 
     def test_nodes_with_erased_disks_catch_up(self):
