@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: The node at {{ $labels.instance }} waits for free disk space.
 
+      - alert: ProofledgerCertificateExpiring
+        expr: proofledger_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The HTTPS certificate of {{ $labels.instance }} expires within 14 days, or has expired.
+
       - alert: ProofledgerNodeDown
         expr: up{job=~"proofledger.*"} == 0
         for: 1m

@@ -221,3 +221,16 @@ tests:
           - exp_labels: {job: proofledger, instance: b, severity: critical}
             exp_annotations:
               summary: The node at b has halted because its data was deleted.
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_certificate_remaining_seconds{job="proofledger", instance="a"}
+        values: 1209630 1209570
+    alert_rule_test:
+      - {alertname: ProofledgerCertificateExpiring, eval_time: 0m}
+      - alertname: ProofledgerCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: The HTTPS certificate of a expires within 14 days, or has expired.

@@ -9,6 +9,7 @@
 #include "diagnosis/report_fields.hpp"
 #include "diagnosis/voting_record_check.hpp"
 #include "net/http_json.hpp"
+#include "net/https_context.hpp"
 #include "net/printable.hpp"
 #include "runtime/node_id.hpp"
 
@@ -154,6 +155,25 @@ class Examination {
   uint64_t stall_ms_;
 };
 
+std::optional<Finding> find_expiring_certificates(std::span<const NodeReport> reports) {
+  constexpr std::string_view field = "certificate_remaining_seconds";
+  std::vector<std::string> names;
+  uint64_t seconds_min = UINT64_MAX;
+  for (const NodeReport& report : reports) {
+    const uint64_t seconds = get_number(report, field);
+    if (std::cmp_greater_equal(seconds, certificate_warning_period / 1s)) continue;
+    const std::vector<std::string> matches = list_nodes_with({&report, 1}, field, seconds);
+    if (matches.empty()) continue;
+    names.push_back(matches.front());
+    seconds_min = std::min(seconds_min, seconds);
+  }
+  if (names.empty()) return std::nullopt;
+  return Finding{"certificate_expiring",
+                 fmt::format("Renew the HTTPS certificate of {}, and restart each. The first {}.", format_names(names),
+                             seconds_min == 0 ? "has expired" : fmt::format("expires in {} hours", seconds_min / 3600)),
+                 names};
+}
+
 }  // namespace
 
 Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_duration) {
@@ -173,6 +193,7 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
                      format_names(names)),
          names});
   }
+  if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);
     std::ranges::move(list_history_findings(*producer), std::back_inserter(diagnosis.findings));

@@ -13,6 +13,13 @@ HttpsContext create_verifying_context() {
   return context;
 }
 
+std::chrono::seconds get_certificate_validity(const X509* certificate) {
+  int day_count = 0;
+  int second_count = 0;
+  ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate));
+  return std::chrono::days(day_count) + std::chrono::seconds(second_count);
+}
+
 }  // namespace
 
 Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem, std::string_view key_pem) {
@@ -36,10 +43,14 @@ Result<HttpsContext> create_https_context(std::string_view certificate_chain_pem
   return context;
 }
 
-uint64_t get_certificate_expiry_time(const HttpsContext& context) {
-  std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context->native_handle())), &time);
-  return std::max<time_t>(0, timegm(&time));
+std::chrono::seconds get_remaining_validity(const HttpsContext& context) {
+  std::chrono::seconds validity = get_certificate_validity(SSL_CTX_get0_certificate(context->native_handle()));
+  STACK_OF(X509)* issuers = nullptr;
+  SSL_CTX_get0_chain_certs(context->native_handle(), static_cast<void*>(&issuers));
+  for (int index = 0; index < sk_X509_num(issuers); ++index) {
+    validity = std::min(validity, get_certificate_validity(sk_X509_value(issuers, index)));
+  }
+  return std::max(validity, std::chrono::seconds(0));
 }
 
 Result<HttpsContext> create_https_client_context(std::string_view authority_pem) {

@@ -89,6 +89,7 @@ const std::vector<CatalogEntry> catalog{
     {"snapshot_syncs_total", "Snapshots loaded from other holders"},
     {"snapshot_sync_failures_total", "Snapshot downloads that failed"},
     {"snapshot_downloaded_bytes_total", "Snapshot data received"},
+    {"certificate_remaining_seconds", "Time until the HTTPS certificate chain expires"},
     {"disk_available_bytes", "Free space on the data directory's file system"},
     {"disk_size_bytes", "Size of the data directory's file system"},
     {"disk_full", "1 while the node waits for free disk space"},

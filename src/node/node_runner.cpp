@@ -72,6 +72,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     NodeStatus status = created->node->get_status();
     (*host)->add_status(status);
     add_disk_status(config.data_directory, status);
+    if (https_context) status.numbers["certificate_remaining_seconds"] = get_remaining_validity(https_context) / 1s;
     return status;
   };
   endpoints.emplace(
@@ -79,6 +80,10 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
 
   runtime.logger.info("started on chain {}, with HTTP at {} and {}", format_hex(chain.chain_id), config.http_address,
                       host_options.listen_address.empty() ? "no listener" : "peers at " + host_options.listen_address);
+  if (https_context && get_remaining_validity(https_context) < certificate_warning_period) {
+    runtime.logger.warn("the certificate in {} has {} days of validity left", config.tls_certificate_file.string(),
+                        get_remaining_validity(https_context) / 24h);
+  }
   runtime.transport.start(*created->node);
   bool is_stopping = false;
   (*host)->handle_stop_signals([&] {

@@ -198,6 +198,18 @@ class TokenTest(AccessTestCase):
         request += f"Authorization: Bearer {token}\r\nExpect: 100-continue\r\n"
         self.assertEqual(self.read_status_line(request + "\r\n"), "HTTP/1.1 100 Continue")
 
+    def test_expiring_certificate_is_reported(self):
+        cluster = self.workspace.add_cluster("expiring")
+        cluster.run_command("genesis", topology=self.workspace.directory / "topology.toml", wallets=5)
+        pem_file = cluster.directory / "host-keys/server.pem"
+        pem_file.write_bytes(subprocess.run(
+            ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-keyout", "-", "-days", "2", "-subj", "/CN=a"],
+            capture_output=True, check=True).stdout)
+        cluster.start()
+        result = cluster.run_command("diagnose", expected_exit_code=1)
+        self.assertRegex(json.dumps(result["findings"]), "certificate_expiring.*expires in 47 hours")
+        self.assertRegex((cluster.directory / "logs/producer-0.log").read_text(), "has [12] days of validity left")
+
     def test_certificate_without_its_key_is_refused(self):
         result = self.check_changed_config("tls_certificate_file = '../host-keys/server.pem'",
                                            "tls_certificate_file = '../ca.pem'")
