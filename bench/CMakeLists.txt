@@ -5,6 +5,10 @@ find_package(benchmark REQUIRED)
 add_executable(ledger_benchmark ledger_benchmark.cpp)
 target_link_libraries(ledger_benchmark PRIVATE benchmark::benchmark_main test_support)
 
+add_executable(data_path_benchmark data_path_benchmark.cpp)
+target_link_libraries(data_path_benchmark PRIVATE allocator benchmark::benchmark_main proofledger_availability
+                                                  proofledger_bench)
+
 add_executable(history_benchmark history_benchmark.cpp)
 target_link_libraries(history_benchmark PRIVATE proofledger_ingress test_support CLI11::CLI11)
 

@@ -123,11 +123,19 @@ struct LaneBatch {
   Batch batch;
   /// True if the sender relays the batch to a leader that has not ordered it.
   bool is_forwarded = false;
+
+  /// Transactions have the packed encoding.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 struct BlockResponse {
   Manifest manifest;
   std::vector<Batch> batches;
+
+  /// Transactions have the packed encoding.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 /// A batch that contains a transaction with an invalid signature.

@@ -1,5 +1,7 @@
 #include "history/block_record.hpp"
 
+#include "ledger/packed_transactions.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -14,31 +16,44 @@ struct BatchHeader {
   Signature signature;
 };
 
-struct BlockRecord {
-  BlockRecordPrefix prefix;
-  /// The payload offset of each group of transactions, and that of their end.
-  std::vector<uint32_t> group_offsets;
-  std::vector<Transaction> transactions;
-  BlockDescriptor descriptor;
-  std::vector<BatchHeader> batches;
-};
-
 size_t count_groups(size_t transaction_count) {
   return (transaction_count + group_size - 1) / group_size;
 }
 
+void write_group(Writer& writer, std::span<const Transaction> group, uint32_t format_version) {
+  if (format_version == packed_block_format) return write_packed_transactions(writer, group);
+  for (const Transaction& transaction : group) writer.write(transaction);
+}
+
+/// Reads `count` transactions from the start of a group. Returns fewer only if `reader` has failed.
+std::vector<Transaction> read_groups(Reader& reader, size_t count, uint32_t format_version) {
+  std::vector<Transaction> transactions;
+  transactions.reserve(std::min(count_groups(count) * group_size, reader.get_remaining_size() / sizeof(Signature)));
+  while (transactions.size() < count && !reader.has_failed()) {
+    if (format_version == packed_block_format) {
+      read_packed_transactions(reader, transactions);
+    } else {
+      reader.read(transactions.emplace_back());
+    }
+  }
+  transactions.resize(std::min(count, transactions.size()));
+  return transactions;
+}
+
 }  // namespace
 
-Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered) {
-  const std::vector<Transaction>& transactions = ordered.block->transactions;
+Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered, uint32_t format_version) {
+  const std::span<const Transaction> transactions = ordered.block->transactions;
+  // The payload offset of each group of transactions, and that of their end.
   std::vector<uint32_t> group_offsets(count_groups(transactions.size()) + 1);
   Writer writer((transactions.size() + ordered.batches.size() + 2) * sizeof(Transaction));
   writer.write(prefix);
   writer.write(group_offsets);
   writer.write(static_cast<uint32_t>(transactions.size()));
-  for (size_t index = 0; index < transactions.size(); ++index) {
-    if (index % group_size == 0) group_offsets[index / group_size] = static_cast<uint32_t>(writer.get_bytes().size());
-    writer.write(transactions[index]);
+  for (size_t index = 0; index < transactions.size(); index += group_size) {
+    group_offsets[index / group_size] = static_cast<uint32_t>(writer.get_bytes().size());
+    write_group(writer, transactions.subspan(index, std::min<size_t>(group_size, transactions.size() - index)),
+                format_version);
   }
   group_offsets.back() = static_cast<uint32_t>(writer.get_bytes().size());
   writer.write(ordered.block->descriptor);
@@ -51,12 +66,16 @@ Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& o
   return payload;
 }
 
-Result<OrderedBlockPtr> decode_block_record(ByteSpan payload) {
-  const auto record = decode<BlockRecord>(payload);
-  PROOFLEDGER_RETURN_IF_ERROR(record);
-  BlockData data{.descriptor = record->descriptor};
-  std::span<const Transaction> remaining = record->transactions;
-  for (const BatchHeader& header : record->batches) {
+Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_version) {
+  Reader reader(payload);
+  reader.read<BlockRecordPrefix>();
+  reader.read<std::vector<uint32_t>>();
+  const std::vector<Transaction> block_transactions = read_groups(reader, reader.read<uint32_t>(), format_version);
+  BlockData data{.descriptor = reader.read<BlockDescriptor>()};
+  const auto headers = reader.read<std::vector<BatchHeader>>();
+  PROOFLEDGER_RETURN_IF_ERROR(reader.finish());
+  std::span<const Transaction> remaining = block_transactions;
+  for (const BatchHeader& header : headers) {
     const auto transactions = remaining.first(std::min<size_t>(header.transaction_count, remaining.size()));
     data.batches.push_back({header.position, {transactions.begin(), transactions.end()}, header.signature});
     remaining = remaining.subspan(transactions.size());
@@ -77,9 +96,10 @@ Result<std::vector<Transaction>> read_record_transactions(const RecordLog& log, 
 
   // Damage leaves transactions with other hashes, which the caller detects.
   Reader reader(*bytes);
-  for (uint32_t index = first_group * group_size; index < begin; ++index) reader.read<Transaction>();
-  std::vector<Transaction> transactions(end - begin);
-  for (Transaction& transaction : transactions) reader.read(transaction);
+  const uint32_t first_index = first_group * group_size;
+  std::vector<Transaction> transactions = read_groups(reader, end - first_index, log.get_format_version());
+  transactions.resize(end - first_index);
+  transactions.erase(transactions.begin(), transactions.begin() + (begin - first_index));
   return transactions;
 }
 

@@ -1,12 +1,16 @@
 #pragma once
 
-// The payload of a record in a block file. Its transactions are contiguous, after a table with the offset of every
-// 64th, so that a few can be read without the rest. See docs/storage.md.
+// The payload of a record in a block file. Its transactions are in groups of 64, after a table with the offset of each
+// group, so that a few can be read without the rest. See docs/storage.md.
 
 #include "ordering/manifest.hpp"
 #include "storage/record_log.hpp"
 
 namespace proofledger {
+
+/// Format versions of a block file. They differ only in the encoding of a group of transactions.
+inline constexpr uint32_t unpacked_block_format = 2;
+inline constexpr uint32_t packed_block_format = 3;
 
 struct BlockRecordPrefix {
   BlockKey key;
@@ -14,9 +18,9 @@ struct BlockRecordPrefix {
   uint64_t committed_size = 0;
 };
 
-Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered);
+Bytes encode_block_record(const BlockRecordPrefix& prefix, const OrderedBlock& ordered, uint32_t format_version);
 /// Checks the data against the record's descriptor.
-Result<OrderedBlockPtr> decode_block_record(ByteSpan payload);
+Result<OrderedBlockPtr> decode_block_record(ByteSpan payload, uint32_t format_version);
 /// See BlockStore::read_transactions().
 Result<std::vector<Transaction>> read_record_transactions(const RecordLog& log, uint64_t record_offset, uint32_t begin,
                                                           uint32_t end);

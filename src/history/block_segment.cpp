@@ -1,7 +1,6 @@
 #include "history/block_segment.hpp"
 
 #include "base/hex.hpp"
-#include "history/block_record.hpp"
 
 namespace proofledger {
 namespace {
@@ -82,7 +81,8 @@ void BlockSegment::append_blocks(std::span<const OrderedBlockPtr> blocks) {
   OffsetMap new_offsets;
   for (const OrderedBlockPtr& ordered : blocks) {
     const BlockKey key = ordered->block->get_key();
-    new_offsets[key] = block_log_.append_record(encode_block_record({key, committed_size_}, *ordered));
+    new_offsets[key] = block_log_.append_record(
+        encode_block_record({key, committed_size_}, *ordered, block_log_.get_format_version()));
   }
   commit_blocks(new_offsets);
 }
@@ -126,7 +126,7 @@ Result<OrderedBlockPtr> BlockSegment::read_block(const BlockKey& key) const {
   PROOFLEDGER_RETURN_IF_ERROR(offset);
   const auto record = block_log_.read_record(*offset);
   PROOFLEDGER_RETURN_IF_ERROR(record);
-  auto ordered = decode_block_record(record->payload);
+  auto ordered = decode_block_record(record->payload, block_log_.get_format_version());
   if (!ordered || (*ordered)->block->get_key() != key) {
     return make_error("corrupt", "the record at offset {} of segment {} is not block {} at height {}", *offset,
                       first_height_, format_hex(key.ordering_id), key.height);

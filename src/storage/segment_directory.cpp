@@ -57,7 +57,8 @@ std::vector<Height> SegmentDirectory::list_segments(Height height, size_t count_
 Result<RecordLog> SegmentDirectory::open_log(Height first_height, const SegmentFileKind& kind) const {
   const auto path = get_log_path(first_height, kind);
   if (!file_system_->exists(path.parent_path())) file_system_->create_directories(path.parent_path());
-  return RecordLog::open(*file_system_, path, OpenMode::read_write_create, get_identity(first_height, kind));
+  return RecordLog::open(*file_system_, path, OpenMode::read_write_create, get_identity(first_height, kind),
+                         kind.oldest_version);
 }
 
 void SegmentDirectory::remove_log(Height first_height, const SegmentFileKind& kind) const {
@@ -117,7 +118,8 @@ Status SegmentDirectory::check_newest_identity() const {
   for (auto segment = find_last_stored_segment(UINT64_MAX); segment;
        segment = find_last_stored_segment(segment->first_height)) {
     if (const auto identity = read_file_identity(*file_system_->open_file(segment->path, OpenMode::read_only))) {
-      return check_file_identity(*identity, get_identity(segment->first_height, primary_kind_), segment->path);
+      return check_file_identity(*identity, get_identity(segment->first_height, primary_kind_), segment->path,
+                                 primary_kind_.oldest_version);
     }
   }
   return {};

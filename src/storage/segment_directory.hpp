@@ -8,6 +8,8 @@ namespace proofledger {
 struct SegmentFileKind {
   std::string_view extension;
   FileFormat format;
+  /// Existing files from this format version on are opened, and keep their version.
+  uint32_t oldest_version = format.version;
 };
 
 /// Maps heights to segments. A segment covers a fixed range of heights and is named by the first, so finding it needs

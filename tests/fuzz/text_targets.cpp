@@ -219,7 +219,7 @@ Status check_statement_parameters(std::string_view target) {
 
 Bytes make_block_record() {
   const std::array batches{hash_batch({.transactions = std::vector<Transaction>(2)})};
-  return encode_block_record({}, *create_block({}, 0, batches));
+  return encode_block_record({}, *create_block({}, 0, batches), packed_block_format);
 }
 
 }  // namespace
@@ -246,8 +246,9 @@ std::vector<FuzzTarget> list_text_targets() {
       make_parser_target("utc_time", "2027-01-31T12:00:00.250Z", parse_utc_time),
       make_parser_target("account_row", "\x01\x02\x03\x01\x05\x06",
                          [](std::string_view bytes) { return decode_account_row({9, 0}, as_byte_span(bytes)); }),
-      make_parser_target("block_record", as_string_view(make_block_record()),
-                         [](std::string_view bytes) { return decode_block_record(as_byte_span(bytes)); }),
+      make_parser_target(
+          "block_record", as_string_view(make_block_record()),
+          [](std::string_view bytes) { return decode_block_record(as_byte_span(bytes), packed_block_format); }),
       make_amount_target(0),
       make_amount_target(2),
       make_round_trip_target(

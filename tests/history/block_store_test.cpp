@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "history/block_segment.hpp"
 #include "net/host.hpp"
 #include "storage/disk_faults.hpp"
 #include "support/temporary_directory.hpp"
@@ -130,6 +131,38 @@ TEST_F(BlockStoreTest, StoresTheLargestBlock) {
   const auto ordered = make_block(1, 0, block_transaction_count_max);
   open_store(disk)->append_blocks({&ordered, 1});
   EXPECT_EQ(verify_block(*open_store(disk), ordered), "ok");
+}
+
+TEST_F(BlockStoreTest, UnpackedSegmentKeepsItsFormatAndBothFormatsServeEveryRange) {
+  const SegmentFileKind unpacked_kind{".blocks", {block_file_kind.format.magic, unpacked_block_format}};
+  ASSERT_TRUE(SegmentDirectory::open(disk, directory, chain_id, segment_height_count, unpacked_kind)
+                  .value()
+                  .open_log(1, unpacked_kind));
+  std::vector<Transaction> transactions(150);
+  for (uint32_t index = 0; index < transactions.size(); ++index)
+    transactions[index] = {.sender = index % 3, .nonce = index};
+  const std::array batches{hash_batch({.transactions = transactions})};
+  all_blocks = {create_block({0, {}}, 0, batches), create_block({segment_height_count, {}}, 0, batches)};
+  open_store(disk)->append_blocks(all_blocks);
+  // The repair of a file header must restore the old version.
+  disk.flip_bit(get_first_block_file(), 0);
+
+  const auto store = open_store(disk);
+  expect_complete(*store);
+  const auto read_version = [&](const char* name) {
+    const auto file = disk.open_file(get_first_block_file().replace_filename(name), OpenMode::read_only);
+    return read_file_identity(*file).value().format.version;
+  };
+  EXPECT_EQ(read_version("00000000000000000001.blocks"), unpacked_block_format);
+  EXPECT_EQ(read_version("00000000000000000005.blocks"), packed_block_format);
+  for (const BlockKey& key : get_sorted_keys(all_blocks)) {
+    for (uint32_t end = 1; end <= transactions.size(); ++end) {
+      for (uint32_t begin = 0; begin < end; ++begin) {
+        ASSERT_TRUE(std::ranges::equal(store->read_transactions(key, begin, end).value(),
+                                       std::span(transactions).subspan(begin, end - begin)));
+      }
+    }
+  }
 }
 
 TEST_F(BlockStoreTest, CommitSyncsOnceAndShowsItsBlocksOnlyAfterwards) {
