@@ -32,6 +32,16 @@ void start_members(const MemberList& members) {
   for (ClusterMember* member : members) member->start_if_stopped();
 }
 
+bool has_honest_quorum_without(SimulatedCluster& cluster, const MemberList& validators, const ClusterMember& excluded) {
+  const ChainContext& chain = cluster.get_plan().get_last_chain();
+  uint64_t stake = 0;
+  for (const ClusterMember* validator : validators) {
+    if (validator == &excluded || validator->is_byzantine) continue;
+    stake += chain.membership.validators[validator->get_id().index].stake;
+  }
+  return chain.is_quorum(stake);
+}
+
 /// Checks that each final block up to `last_height` is on `count_min` disks, unless it is on that of `restored_holder`.
 void check_copies(const SimulatedCluster& cluster, const MemberList& holders, Height last_height, size_t count_min,
                   ClusterMember& restored_holder, std::string_view event) {
@@ -58,6 +68,7 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
     const BackupMap backups = back_up_disks(members);
     cluster.run_for(random.draw_duration({0s, 2s}));
     for (ClusterMember* member : members) {
+      if (role == NodeRole::validator && !has_honest_quorum_without(cluster, members, *member)) continue;
       const Height height = role == NodeRole::producer ? cluster.get_finalized_height() : 0;
       member->restore_disk(random.draw_chance(70) ? DiskBackup() : backups.at(member->get_id()));
       check_copies(cluster, members, height, count_min, *member, "has lost its disk");
