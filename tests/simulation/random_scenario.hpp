@@ -17,7 +17,7 @@ struct ScenarioReport {
 /// The parts of a scenario that can be left out.
 struct ScenarioParts {
   bool has_answer_checker = true;
-  bool has_disk_loss_phase = false;
+  bool has_disk_loss_phase = true;
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and
