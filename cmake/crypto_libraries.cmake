@@ -18,6 +18,9 @@ endif()
 list(TRANSFORM blake3_sources PREPEND ${BLAKE3_SOURCE_DIRECTORY}/)
 add_library(blake3 STATIC ${blake3_sources})
 target_include_directories(blake3 SYSTEM PUBLIC ${BLAKE3_SOURCE_DIRECTORY})
+# Exports the dispatcher's feature mask under prefixed names, so that src/crypto/hash.cpp can limit it.
+set_source_files_properties(${BLAKE3_SOURCE_DIRECTORY}/blake3_dispatch.c PROPERTIES COMPILE_DEFINITIONS
+  "BLAKE3_TESTING;g_cpu_features=blake3_cpu_features;get_cpu_features=blake3_get_cpu_features")
 
 # Debian 12 has no blst. The Ethereum Foundation's npm package c-kzg contains an unmodified blst 0.3.12.
 function(download_blst download_directory)

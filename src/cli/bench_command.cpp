@@ -11,6 +11,7 @@
 #include "cli/integer_option.hpp"
 #include "cli/result_file.hpp"
 #include "cli/shard_option.hpp"
+#include "crypto/instruction_set.hpp"
 #include "deployment/cluster.hpp"
 #include "files/key_file.hpp"
 #include "files/text_file.hpp"
@@ -19,8 +20,11 @@
 namespace proofledger {
 namespace {
 
-/// Including the derivation of half of the keys, one thread signs about 25,000 transfers a second.
-constexpr uint64_t transfers_per_second_per_signer = 20'000;
+/// At most half of what one thread signs, including the derivation of half of the keys.
+uint64_t get_transfers_per_second_per_signer() {
+  if (get_instruction_set() == InstructionSet::avx512_ifma) return 100'000;
+  return get_instruction_set() == InstructionSet::avx2 ? 50'000 : 20'000;
+}
 /// Less than half of what saturates the protocol thread of a client.
 constexpr uint64_t transfers_per_second_per_client = 100'000;
 /// In the year 2096, which the system clock can represent.
@@ -115,7 +119,7 @@ Result<CommandOutput> run_trace(const BenchOptions& options, const BenchContext&
 unsigned choose_signer_thread_count(const BenchOptions& options) {
   const uint64_t core_count = get_core_count();
   const uint64_t needed_count =
-      options.rate == 0 ? core_count : options.get_shard_rate() / transfers_per_second_per_signer + 1;
+      options.rate == 0 ? core_count : options.get_shard_rate() / get_transfers_per_second_per_signer() + 1;
   return options.signer_thread_count.value_or(std::min(needed_count, core_count));
 }
 

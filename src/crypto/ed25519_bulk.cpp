@@ -3,26 +3,29 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <bit>
-#include <functional>
-#include <map>
 
 #include "base/assert.hpp"
-#include "crypto/curve_lanes.hpp"
+#include "crypto/lanes/backend.hpp"
 
 namespace proofledger {
 namespace {
 
+using lanes::Backend;
 using lanes::EncodedPoint;
-using lanes::Scalar;
-using Block = std::array<uint8_t, 32>;
+using lanes::SignatureParts;
 
-/// Bounds the points that wait for their shared inversion to 20 KiB.
-constexpr size_t chunk_size = 128;
+/// Bounds the points that wait for their shared inversion to 160 KiB.
+constexpr size_t chunk_size = 1024;
 
-struct SignatureParts {
+struct ChallengeInput {
   EncodedPoint commitment;
-  Scalar response;
+  PublicKey public_key;
+  Hash digest;
+};
+
+struct NonceInput {
+  Scalar prefix;
+  Hash digest;
 };
 
 template <typename Container>
@@ -30,36 +33,29 @@ void erase_secrets(Container& container) {
   sodium_memzero(container.data(), container.size() * sizeof(container[0]));
 }
 
-Scalar reduce_scalar(std::array<Block, 2> value) {
-  Scalar scalar;
-  crypto_core_ed25519_scalar_reduce(scalar.bytes.data(), reinterpret_cast<const uint8_t*>(&value));
-  erase_secrets(value);
-  return scalar;
+template <typename Input>
+std::vector<Scalar> hash_to_scalars(const Backend& backend, const std::vector<Input>& inputs) {
+  std::vector<WideScalar> hashes = backend.hash_inputs(std::as_bytes(std::span(inputs)), sizeof(Input));
+  std::vector<Scalar> scalars(hashes.size());
+  std::ranges::transform(hashes, scalars.begin(), reduce_scalar);
+  erase_secrets(hashes);
+  return scalars;
 }
 
-template <size_t count>
-std::array<Block, 2> compute_sha512(std::array<Block, count> input) {
-  std::array<Block, 2> digest{};
-  crypto_hash_sha512(reinterpret_cast<uint8_t*>(&digest), reinterpret_cast<const uint8_t*>(&input), sizeof(input));
-  erase_secrets(input);
-  return digest;
-}
-
-Scalar compute_challenge(const EncodedPoint& commitment, const PublicKey& public_key, const Hash& digest) {
-  return reduce_scalar(compute_sha512<3>({commitment.bytes, public_key.bytes, digest.bytes}));
-}
-
-void find_invalid_in_chunk(std::span<const SignedDigest> digests, uint32_t first_index,
+void find_invalid_in_chunk(const Backend& backend, std::span<const SignedDigest> digests, uint32_t first_index,
                            std::vector<uint32_t>& indexes) {
-  std::vector<lanes::Equation> equations;
-  equations.reserve(digests.size());
-  for (const auto& [public_key, digest, signature] : digests) {
-    const auto [commitment, response] = std::bit_cast<SignatureParts>(signature);
-    equations.push_back({.key = {public_key.bytes},
-                         .challenge = compute_challenge(commitment, public_key, digest),
-                         .response = reduce_scalar({response.bytes})});
+  std::vector<ChallengeInput> inputs;
+  inputs.reserve(digests.size());
+  for (const auto& [public_key, digest, signature] : digests)
+    inputs.push_back({std::bit_cast<SignatureParts>(signature).commitment, public_key, digest});
+  const std::vector<Scalar> challenges = hash_to_scalars(backend, inputs);
+  std::vector<lanes::Equation> equations(digests.size());
+  for (size_t index = 0; index < digests.size(); ++index) {
+    equations[index] = {.key = {digests[index].public_key.bytes},
+                        .challenge = challenges[index],
+                        .response = reduce_scalar({std::bit_cast<SignatureParts>(digests[index].signature).response})};
   }
-  const auto commitments = lanes::compute_commitments(equations);
+  const auto commitments = backend.compute_commitments(equations);
   for (uint32_t index = 0; index < digests.size(); ++index) {
     const auto [commitment, response] = std::bit_cast<SignatureParts>(digests[index].signature);
     if (commitments[index] != commitment || equations[index].response != response)
@@ -67,73 +63,79 @@ void find_invalid_in_chunk(std::span<const SignedDigest> digests, uint32_t first
   }
 }
 
+/// Returns for each seed the index of an equal one, which is at most its own. It compares only with the two preceding
+/// seeds and the last repeated one. That finds a frequent seed, and unlike a map, its timing reveals only equality.
+std::vector<size_t> find_equal_seeds(std::span<const KeySeed> seeds) {
+  std::vector<size_t> sources(seeds.size());
+  size_t repeated_index = 0;
+  for (size_t index = 0; index < seeds.size(); ++index) {
+    sources[index] = index;
+    for (const size_t other : {repeated_index, index - 1, index - 2}) {
+      if (other >= index || crypto_verify_32(seeds[index].bytes.data(), seeds[other].bytes.data()) != 0) continue;
+      sources[index] = repeated_index = other;
+      break;
+    }
+  }
+  return sources;
+}
+
 }  // namespace
 
-std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests) {
+std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests,
+                                                     InstructionSet instruction_set) {
   std::vector<uint32_t> indexes;
-  if (lanes::is_supported()) {
-    for (uint32_t start = 0; start < digests.size(); start += chunk_size)
-      find_invalid_in_chunk(digests.subspan(start, std::min(chunk_size, digests.size() - start)), start, indexes);
-    return indexes;
-  }
-  for (uint32_t index = 0; index < digests.size(); ++index) {
-    const auto& [public_key, digest, signature] = digests[index];
-    if (!verify_signature(public_key, digest.bytes, signature)) indexes.push_back(index);
+  for (uint32_t start = 0; start < digests.size(); start += chunk_size) {
+    const std::span<const SignedDigest> chunk = digests.subspan(start, std::min(chunk_size, digests.size() - start));
+    find_invalid_in_chunk(lanes::get_backend(instruction_set), chunk, start, indexes);
   }
   return indexes;
 }
 
-SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds) {
-  if (lanes::is_supported()) {
-    std::vector<Scalar> scalars;
-    scalars.reserve(seeds.size());
-    expanded_seeds_.reserve(seeds.size());
-    for (const KeySeed& seed : seeds) {
-      Block& scalar = expanded_seeds_.emplace_back(compute_sha512<1>({seed.bytes}))[0];
-      scalar.front() &= 0xf8;
-      scalar.back() = (scalar.back() & 0x7f) | 0x40;
-      scalars.push_back({scalar});
-    }
-    for (const EncodedPoint& point : lanes::multiply_base_point(scalars)) public_keys_.push_back({point.bytes});
-    erase_secrets(scalars);
-  } else {
-    keys_.reserve(seeds.size());
-    // A payout signs with one key only, and half of a benchmark's transfers come from one wallet.
-    std::map<std::reference_wrapper<const KeySeed>, size_t, std::less<KeySeed>> first_indexes;
-    for (const KeySeed& seed : seeds) {
-      const auto [first, is_new] = first_indexes.try_emplace(seed, keys_.size());
-      public_keys_.push_back(keys_.emplace_back(is_new ? SigningKey(seed) : keys_[first->second]).get_public_key());
-    }
+SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instruction_set)
+    : instruction_set_(instruction_set) {
+  const Backend& backend = lanes::get_backend(instruction_set_);
+  expanded_seeds_ = backend.hash_inputs(std::as_bytes(std::span(seeds)), sizeof(KeySeed));
+  // A payout signs with one key only, and half of a benchmark's transfers come from one wallet.
+  const std::vector<size_t> sources = find_equal_seeds(seeds);
+  std::vector<Scalar> scalars;
+  scalars.reserve(seeds.size());
+  for (size_t index = 0; index < seeds.size(); ++index) {
+    clamp_scalar(expanded_seeds_[index][0]);
+    if (sources[index] == index) scalars.push_back(expanded_seeds_[index][0]);
   }
+  const std::vector<EncodedPoint> points = backend.multiply_base_point(scalars);
+  public_keys_.resize(seeds.size());
+  for (size_t index = 0, point_index = 0; index < seeds.size(); ++index)
+    public_keys_[index] =
+        sources[index] == index ? PublicKey{points[point_index++].bytes} : public_keys_[sources[index]];
+  erase_secrets(scalars);
   erase_secrets(seeds);
 }
 
 SigningKeyList::~SigningKeyList() {
   erase_secrets(expanded_seeds_);
-  erase_secrets(keys_);
 }
 
 std::vector<Signature> SigningKeyList::sign_digests(std::span<const Hash> digests) const {
   PROOFLEDGER_ASSERT(digests.size() == public_keys_.size(), "{} digests for {} keys", digests.size(),
                      public_keys_.size());
-  std::vector<Signature> signatures(digests.size());
-  if (!keys_.empty()) {
-    for (size_t index = 0; index < digests.size(); ++index) signatures[index] = keys_[index].sign(digests[index].bytes);
-    return signatures;
-  }
-  std::vector<Scalar> nonces(digests.size());
+  const Backend& backend = lanes::get_backend(instruction_set_);
+  std::vector<NonceInput> nonce_inputs(digests.size());
   for (size_t index = 0; index < digests.size(); ++index)
-    nonces[index] = reduce_scalar(compute_sha512<2>({expanded_seeds_[index][1], digests[index].bytes}));
-  const std::vector<EncodedPoint> commitments = lanes::multiply_base_point(nonces);
+    nonce_inputs[index] = {expanded_seeds_[index][1], digests[index]};
+  std::vector<Scalar> nonces = hash_to_scalars(backend, nonce_inputs);
+  const std::vector<EncodedPoint> commitments = backend.multiply_base_point(nonces);
+
+  std::vector<ChallengeInput> challenge_inputs(digests.size());
+  for (size_t index = 0; index < digests.size(); ++index)
+    challenge_inputs[index] = {commitments[index], public_keys_[index], digests[index]};
+  const std::vector<Scalar> challenges = hash_to_scalars(backend, challenge_inputs);
+  std::vector<Signature> signatures(digests.size());
   for (size_t index = 0; index < digests.size(); ++index) {
-    const Scalar challenge = compute_challenge(commitments[index], public_keys_[index], digests[index]);
-    Scalar product;
-    SignatureParts parts{.commitment = commitments[index]};
-    crypto_core_ed25519_scalar_mul(product.bytes.data(), challenge.bytes.data(), expanded_seeds_[index][0].data());
-    crypto_core_ed25519_scalar_add(parts.response.bytes.data(), product.bytes.data(), nonces[index].bytes.data());
-    erase_secrets(product.bytes);
-    signatures[index] = std::bit_cast<Signature>(parts);
+    const Scalar response = multiply_and_add_scalars(challenges[index], expanded_seeds_[index][0], nonces[index]);
+    signatures[index] = std::bit_cast<Signature>(SignatureParts{commitments[index], response});
   }
+  erase_secrets(nonce_inputs);
   erase_secrets(nonces);
   return signatures;
 }

@@ -1,10 +1,12 @@
 #pragma once
 
-// Many Ed25519 operations at once. The results equal those of ed25519.hpp on every processor, and take a tenth of the
-// time on one with AVX-512 IFMA.
+// Many Ed25519 operations at once. The results equal those of ed25519.hpp with every instruction set. Lists in which
+// one key is frequent take less time.
 
 #include "crypto/ed25519.hpp"
 #include "crypto/hash.hpp"
+#include "crypto/instruction_set.hpp"
+#include "crypto/scalar.hpp"
 
 namespace proofledger {
 
@@ -15,11 +17,12 @@ struct SignedDigest {
 };
 
 /// Returns the ascending indexes for which verify_signature() is false.
-std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests);
+std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests,
+                                                     InstructionSet instruction_set = get_instruction_set());
 
 class SigningKeyList {
  public:
-  explicit SigningKeyList(std::vector<KeySeed> seeds);
+  explicit SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instruction_set = get_instruction_set());
   SigningKeyList(const SigningKeyList&) = delete;
   SigningKeyList& operator=(const SigningKeyList&) = delete;
   ~SigningKeyList();
@@ -29,12 +32,9 @@ class SigningKeyList {
   std::vector<Signature> sign_digests(std::span<const Hash> digests) const;
 
  private:
-  /// The SHA-512 of a seed: the clamped secret scalar, and the prefix from which nonces are derived.
-  using ExpandedSeed = std::array<std::array<uint8_t, 32>, 2>;
-
-  /// Only one of the two is filled, depending on the processor.
-  std::vector<ExpandedSeed> expanded_seeds_;
-  std::vector<SigningKey> keys_;
+  InstructionSet instruction_set_;
+  /// The SHA-512 of each seed: the clamped secret scalar, and the prefix from which nonces are derived.
+  std::vector<WideScalar> expanded_seeds_;
   std::vector<PublicKey> public_keys_;
 };
 

@@ -4,12 +4,17 @@
 
 extern "C" {
 #include <blake3_impl.h>
+
+// blake3_dispatch.c exports these under the definitions in cmake/crypto_libraries.cmake.
+extern int blake3_cpu_features;
+int blake3_get_cpu_features();
 }
 
 #include <algorithm>
 #include <bit>
 
 #include "base/assert.hpp"
+#include "crypto/instruction_set.hpp"
 
 namespace proofledger {
 namespace {
@@ -20,6 +25,16 @@ using ChainingValue = std::array<uint32_t, 8>;
 
 // An input of at most one chunk is a tree of one node: its last block carries the root flag, and no stack is needed.
 constexpr uint8_t last_block_flags = CHUNK_END | ROOT;
+
+/// Runs before main(), while no other thread reads BLAKE3's feature mask.
+[[gnu::constructor]] void limit_blake3_features() {
+  // The bits of SSE2, SSSE3, SSE4.1, AVX and AVX2 in `enum cpu_feature`.
+  constexpr int features_up_to_avx2 = 0x1f;
+  const int features = blake3_get_cpu_features();
+  const InstructionSet limit = get_instruction_set_limit();
+  if (limit == InstructionSet::avx2) blake3_cpu_features = features & features_up_to_avx2;
+  if (limit == InstructionSet::portable) blake3_cpu_features = 0;
+}
 
 Hash hash_single_chunk(const HashDomain& domain, ByteSpan bytes) {
   auto state = std::bit_cast<ChainingValue>(domain.key);

@@ -2,7 +2,7 @@
 
 #include "access/http_authentication.hpp"
 #include "access/token_registry.hpp"
-#include "crypto/curve_lanes.hpp"
+#include "crypto/instruction_set.hpp"
 #include "explorer/diagnosis_endpoint.hpp"
 #include "explorer/explorer.hpp"
 #include "ingress/http_api.hpp"
@@ -51,7 +51,8 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
 int run_producer_daemon(int argc, const char* const* argv, const TransportDecorator& decorate_transport) {
   ProducerOptions options;
   // The threads must stay busy while the protocol thread handles a large block.
-  if (lanes::is_supported()) options.ingress.verifier_batch_size = 512;
+  if (get_instruction_set() == InstructionSet::avx2) options.ingress.verifier_batch_size = 256;
+  if (get_instruction_set() == InstructionSet::avx512_ifma) options.ingress.verifier_batch_size = 512;
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
     return create_producer_node(runtime, environment, options);
   };

@@ -1,1 +1,10 @@
 add_module_tests(crypto test_support)
+
+if(NOT PROOFLEDGER_TESTED_MODULES)
+  foreach(limit portable avx2 sse9)
+    add_test(NAME InstructionSetLimit.${limit} COMMAND crypto_tests --gtest_filter=Hash*:InstructionSetTest.*)
+    set_tests_properties(InstructionSetLimit.${limit} PROPERTIES
+      ENVIRONMENT PROOFLEDGER_INSTRUCTION_SET_MAX=${limit} LABELS unit)
+  endforeach()
+  set_tests_properties(InstructionSetLimit.sse9 PROPERTIES PASS_REGULAR_EXPRESSION "^error: [A-Z_]+ is 'sse9', expected")
+endif()

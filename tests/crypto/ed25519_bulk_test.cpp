@@ -1,19 +1,21 @@
-// Compares the bulk operations with libsodium. ed25519_test.cpp has the crafted signatures.
+// Compares the bulk operations with libsodium, for every supported instruction set. ed25519_test.cpp has the crafted
+// signatures.
 
 #include "crypto/ed25519_bulk.hpp"
 
 #include <gtest/gtest.h>
 #include <sodium.h>
 
+#include <cfenv>
 #include <random>
 
 #include "base/hex.hpp"
-#include "crypto/curve_lanes.hpp"
+#include "crypto/lanes/backend.hpp"
 
 namespace proofledger {
 namespace {
 
-class Ed25519BulkTest : public testing::Test {
+class Ed25519BulkTest : public testing::TestWithParam<InstructionSet> {
  protected:
   /// Half of the values have long runs of equal bits, which exercise carries.
   template <typename Value>
@@ -28,8 +30,8 @@ class Ed25519BulkTest : public testing::Test {
     return value;
   }
 
-  lanes::Scalar draw_scalar() {
-    auto scalar = draw_value<lanes::Scalar>();
+  Scalar draw_scalar() {
+    auto scalar = draw_value<Scalar>();
     scalar.bytes.back() &= 0x7f;
     scalar.bytes.front() |= 1;
     return scalar;
@@ -45,11 +47,12 @@ class Ed25519BulkTest : public testing::Test {
     return digests;
   }
 
+  const lanes::Backend& backend = lanes::get_backend(GetParam());
   /// Fixed unless --gtest_random_seed is given.
   std::mt19937_64 generator{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
 };
 
-TEST_F(Ed25519BulkTest, SignsLikeLibsodium) {
+TEST_P(Ed25519BulkTest, SignsLikeLibsodium) {
   for (const size_t count : {0, 1, 7, 8, 9, 500}) {
     std::vector<KeySeed> seeds;
     std::vector<Hash> digests;
@@ -57,7 +60,7 @@ TEST_F(Ed25519BulkTest, SignsLikeLibsodium) {
       seeds.push_back(index % 3 == 2 ? seeds.front() : draw_value<KeySeed>());
       digests.push_back(draw_value<Hash>());
     }
-    const SigningKeyList keys(seeds);
+    const SigningKeyList keys(seeds, GetParam());
     const std::vector<Signature> signatures = keys.sign_digests(digests);
     ASSERT_EQ(signatures.size(), count);
     for (size_t index = 0; index < count; ++index) {
@@ -68,12 +71,12 @@ TEST_F(Ed25519BulkTest, SignsLikeLibsodium) {
   }
 }
 
-TEST_F(Ed25519BulkTest, AcceptsValidSignaturesInListsOfAnySize) {
-  for (const size_t count : {0, 1, 7, 8, 9, 128, 129, 300})
-    EXPECT_TRUE(find_invalid_digest_signatures(sign_random_digests(count)).empty()) << count;
+TEST_P(Ed25519BulkTest, AcceptsValidSignaturesInListsOfAnySize) {
+  for (const size_t count : {0, 1, 7, 8, 9, 128, 129, 300, 1024, 1025})
+    EXPECT_TRUE(find_invalid_digest_signatures(sign_random_digests(count), GetParam()).empty()) << count;
 }
 
-TEST_F(Ed25519BulkTest, FindsEveryFlippedBitWithoutAffectingOtherSignatures) {
+TEST_P(Ed25519BulkTest, FindsEveryFlippedBitWithoutAffectingOtherSignatures) {
   constexpr uint32_t bit_count = 8 * sizeof(SignedDigest);
   std::vector<SignedDigest> digests = sign_random_digests(size_t{3} * bit_count);
   std::vector<uint32_t> expected_indexes;
@@ -81,17 +84,41 @@ TEST_F(Ed25519BulkTest, FindsEveryFlippedBitWithoutAffectingOtherSignatures) {
     expected_indexes.push_back(3 * bit);
     reinterpret_cast<uint8_t*>(&digests[expected_indexes.back()])[bit / 8] ^= static_cast<uint8_t>(1 << (bit % 8));
   }
-  EXPECT_EQ(find_invalid_digest_signatures(digests), expected_indexes);
+  EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), expected_indexes);
+}
+
+TEST_P(Ed25519BulkTest, FindsInvalidSignaturesAmongKeysOfEveryFrequency) {
+  std::vector<SignedDigest> digests = sign_random_digests(50);
+  for (const size_t count : {2, 15, 16, 17, 127, 128, 601}) {
+    const SigningKey key(draw_value<KeySeed>());
+    for (size_t index = 0; index < count; ++index) {
+      const auto digest = draw_value<Hash>();
+      digests.push_back({key.get_public_key(), digest, key.sign(digest.bytes)});
+    }
+  }
+  std::ranges::shuffle(digests, generator);
+  EXPECT_TRUE(find_invalid_digest_signatures(digests, GetParam()).empty());
+  std::vector<uint32_t> expected_indexes;
+  for (uint32_t index = 0; index < digests.size(); index += 7) {
+    expected_indexes.push_back(index);
+    reinterpret_cast<uint8_t*>(&digests[index])[index % sizeof(SignedDigest)] ^= 0x10;
+  }
+  EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), expected_indexes);
+}
+
+TEST_P(Ed25519BulkTest, ResultsDoNotDependOnTheRoundingMode) {
+  const std::vector<SignedDigest> digests = sign_random_digests(100);
+  for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO, FE_TONEAREST}) {
+    ASSERT_EQ(std::fesetround(mode), 0);
+    EXPECT_TRUE(find_invalid_digest_signatures(digests, GetParam()).empty()) << mode;
+  }
 }
 
 class CurveLanesTest : public Ed25519BulkTest {
  protected:
-  void SetUp() override {
-    if (!lanes::is_supported()) GTEST_SKIP() << "the processor has no AVX-512 IFMA";
-    ASSERT_GE(sodium_init(), 0);
-  }
+  void SetUp() override { ASSERT_GE(sodium_init(), 0); }
 
-  static lanes::EncodedPoint multiply_base(const lanes::Scalar& scalar) {
+  static lanes::EncodedPoint multiply_base(const Scalar& scalar) {
     lanes::EncodedPoint point;
     EXPECT_EQ(crypto_scalarmult_ed25519_base_noclamp(point.bytes.data(), scalar.bytes.data()), 0);
     return point;
@@ -111,14 +138,14 @@ class CurveLanesTest : public Ed25519BulkTest {
   }
 };
 
-TEST_F(CurveLanesTest, MultipliesTheBasePointByChosenScalars) {
-  std::vector<lanes::Scalar> scalars(2000);
+TEST_P(CurveLanesTest, MultipliesTheBasePointByChosenScalars) {
+  std::vector<Scalar> scalars(2000);
   std::ranges::generate(scalars, [this] { return draw_scalar(); });
-  const std::vector<lanes::EncodedPoint> points = lanes::multiply_base_point(scalars);
+  const std::vector<lanes::EncodedPoint> points = backend.multiply_base_point(scalars);
   for (size_t index = 0; index < scalars.size(); ++index) EXPECT_EQ(points[index], multiply_base(scalars[index]));
 }
 
-TEST_F(CurveLanesTest, ComputesCommitmentsForChosenKeysAndScalars) {
+TEST_P(CurveLanesTest, ComputesCommitmentsForChosenKeysAndScalars) {
   std::vector<lanes::Equation> equations;
   while (equations.size() < 200) {
     auto key = draw_value<lanes::EncodedPoint>();
@@ -127,13 +154,37 @@ TEST_F(CurveLanesTest, ComputesCommitmentsForChosenKeysAndScalars) {
     key.bytes[1] &= 0xfd;
     equations.push_back({key, draw_scalar(), draw_scalar()});
   }
-  const auto commitments = lanes::compute_commitments(equations);
+  const auto commitments = backend.compute_commitments(equations);
   for (size_t index = 0; index < equations.size(); ++index)
     EXPECT_EQ(commitments[index], compute_commitment(equations[index])) << format_hex(equations[index].key);
   EXPECT_NEAR(static_cast<double>(std::ranges::count(commitments, std::optional<lanes::EncodedPoint>())), 100, 50);
 }
 
-TEST_F(CurveLanesTest, RejectsEveryKeyThatIsNotCanonical) {
+TEST_P(CurveLanesTest, ComputesCommitmentsForChosenScalarsAndOneKey) {
+  for (const size_t count : {17, 129}) {
+    std::vector<lanes::Equation> equations(count, {.key = multiply_base(draw_scalar())});
+    for (lanes::Equation& equation : equations) equation = {equation.key, draw_scalar(), draw_scalar()};
+    const auto commitments = backend.compute_commitments(equations);
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_TRUE(commitments[index]);
+      EXPECT_EQ(commitments[index], backend.compute_commitments({&equations[index], 1}).front());
+    }
+  }
+}
+
+TEST_P(CurveLanesTest, HashesInputsOfEverySize) {
+  constexpr size_t input_count = 11;
+  for (size_t input_size = 8; input_size <= 104; input_size += 8) {
+    Bytes inputs(input_count * input_size);
+    std::ranges::generate(inputs, [this] { return static_cast<uint8_t>(generator()); });
+    std::vector<WideScalar> expected(input_count);
+    for (size_t index = 0; index < input_count; ++index)
+      crypto_hash_sha512(reinterpret_cast<uint8_t*>(&expected[index]), &inputs[index * input_size], input_size);
+    EXPECT_EQ(backend.hash_inputs(std::as_bytes(std::span(inputs)), input_size), expected) << input_size;
+  }
+}
+
+TEST_P(CurveLanesTest, RejectsEveryKeyThatIsNotCanonical) {
   std::vector<lanes::Equation> equations;
   for (const uint8_t last_byte : std::array<uint8_t, 2>{0x7f, 0xff}) {
     for (unsigned first_byte = 0xed; first_byte <= 0xff; ++first_byte) {
@@ -144,8 +195,42 @@ TEST_F(CurveLanesTest, RejectsEveryKeyThatIsNotCanonical) {
       equations.push_back({key, draw_scalar(), draw_scalar()});
     }
   }
-  for (const auto& commitment : lanes::compute_commitments(equations)) EXPECT_FALSE(commitment);
+  for (const auto& commitment : backend.compute_commitments(equations)) EXPECT_FALSE(commitment);
 }
+
+using ScalarTest = Ed25519BulkTest;
+
+Scalar reduce_with_libsodium(const WideScalar& value) {
+  Scalar result;
+  crypto_core_ed25519_scalar_reduce(result.bytes.data(), reinterpret_cast<const uint8_t*>(&value));
+  return result;
+}
+
+TEST_P(ScalarTest, ComputesLikeLibsodium) {
+  for (int iteration = 0; iteration < 50'000; ++iteration) {
+    const auto left = draw_value<Scalar>();
+    // Values at and next to a multiple of L decide the final subtraction.
+    const auto right = iteration % 2 == 0 ? base_point_order : draw_value<Scalar>();
+    Scalar addend = std::array{Scalar{}, Scalar{{1}}, base_point_order, draw_value<Scalar>()}[generator() % 4];
+    addend.bytes[0] ^= static_cast<uint8_t>(generator() % 2);
+    ASSERT_EQ(reduce_scalar({addend, left}), reduce_with_libsodium({addend, left}));
+    ASSERT_EQ(reduce_scalar({addend}), reduce_with_libsodium({addend}));
+    Scalar expected;
+    crypto_core_ed25519_scalar_mul(expected.bytes.data(), reduce_with_libsodium({left}).bytes.data(),
+                                   reduce_with_libsodium({right}).bytes.data());
+    crypto_core_ed25519_scalar_add(expected.bytes.data(), expected.bytes.data(),
+                                   reduce_with_libsodium({addend}).bytes.data());
+    ASSERT_EQ(multiply_and_add_scalars(left, right, addend), expected);
+  }
+}
+
+std::string format_parameter(const testing::TestParamInfo<InstructionSet>& parameter) {
+  return std::string(get_instruction_set_name(parameter.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Ed25519BulkTest, testing::ValuesIn(list_supported_instruction_sets()), format_parameter);
+INSTANTIATE_TEST_SUITE_P(, CurveLanesTest, testing::ValuesIn(list_supported_instruction_sets()), format_parameter);
+INSTANTIATE_TEST_SUITE_P(, ScalarTest, testing::Values(InstructionSet::portable), format_parameter);
 
 }  // namespace
 }  // namespace proofledger

@@ -1,5 +1,5 @@
-// Pins the verification rule of docs/formats.md. Nodes whose libraries disagree on one of these cases would disagree on
-// whether a transaction is valid.
+// Pins the verification rule of docs/formats.md. Nodes that disagree on one of these cases would disagree on whether
+// a transaction is valid.
 
 #include "crypto/ed25519.hpp"
 
@@ -57,7 +57,17 @@ struct CraftedSignature {
     const SignedDigest signed_digest{
         {key.bytes}, message, decode<Signature>(encode(std::array{commitment, response})).value()};
     const bool is_valid = verify_signature(signed_digest.public_key, message.bytes, signed_digest.signature);
-    EXPECT_EQ(find_invalid_digest_signatures({&signed_digest, 1}).empty(), is_valid);
+    EXPECT_EQ(crypto_sign_ed25519_verify_detached(signed_digest.signature.bytes.data(), message.bytes.data(),
+                                                  sizeof(message), key.bytes.data()) == 0,
+              is_valid);
+    for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+      // The longer list gets a table of its key.
+      for (const size_t count : {2, 16}) {
+        EXPECT_EQ(find_invalid_digest_signatures(std::vector(count, signed_digest), instruction_set).size(),
+                  is_valid ? 0 : count)
+            << get_instruction_set_name(instruction_set);
+      }
+    }
     return is_valid;
   }
 
@@ -137,7 +147,8 @@ std::vector<Element> list_small_order_points() {
   return points;
 }
 
-// verify() compares both implementations. The counts show that the cases fall on both sides of the rule.
+// verify() compares every instruction set with libsodium. The counts show that the cases fall on both sides of the
+// rule.
 TEST(Ed25519Test, ImplementationsAgreeOnEveryCombinationOfSmallOrderComponents) {
   size_t mixed_order_count = 0;
   for (const Element& key_part : list_small_order_points()) {
@@ -183,6 +194,16 @@ TEST(Ed25519Test, KeyValidityDependsOnlyOnTheOrderOfThePoint) {
     EXPECT_FALSE(is_valid_member_key(key)) << text;
     key.bytes.back() ^= 0x80;
     EXPECT_FALSE(is_valid_member_key(key)) << text;
+  }
+}
+
+TEST(Ed25519Test, KeyValidityFollowsTheSmallOrderComponentOfAnyKey) {
+  const std::vector<Element> components = list_small_order_points();
+  for (uint8_t seed_byte = 0; seed_byte < 200; ++seed_byte) {
+    const size_t index = seed_byte % components.size();
+    const PublicKey key{add_points({SigningKey(KeySeed{{seed_byte}}).get_public_key().bytes}, components[index]).bytes};
+    EXPECT_EQ(is_valid_public_key(key), index == 0) << format_hex(key);
+    EXPECT_EQ(is_valid_member_key(key), index % 4 == 0) << format_hex(key);
   }
 }
 

@@ -45,7 +45,7 @@ bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signa
   return signature == compute_signature(public_key, message);
 }
 
-std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests) {
+std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests, InstructionSet) {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < digests.size(); ++index) {
     if (!verify_signature(digests[index].public_key, digests[index].digest.bytes, digests[index].signature))
@@ -54,7 +54,8 @@ std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDiges
   return indexes;
 }
 
-SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds) {
+SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instruction_set)
+    : instruction_set_(instruction_set) {
   for (const KeySeed& seed : std::exchange(seeds, {})) public_keys_.push_back(SigningKey(seed).get_public_key());
 }
 
