@@ -54,3 +54,21 @@ The simulator, with these checks on the nodes of that commit: `proofledger-simul
 | Neither | 0 |
 | Answers | 56: 40 early expiries, 8 permanent refusals that executed, 8 stale reads |
 | Disk losses | 15 of the 36 that have such a phase: 4 ready without history, 5 votes for one copy, 3 answers below a final height, 3 halts |
+
+## Results after the fixes
+
+At `cac92a7`, with a load average of 10 to 20, none of these had a violation:
+
+| Run | Extent |
+|---|---|
+| `proofledger-simulate --seeds 1..1000` | Both parts |
+| The first row above, with `--producers 5 --seconds 60` | 1,198 blocks, never on fewer than four disks |
+| `erase-in-turn:all-holders`, `isolate:leader` and `roll-back:all-nodes` with four archives and pruning | 1,413 blocks |
+| `--seed 12 --validators 7 --seconds 200 --rate 15 --bench-rate 300` | 23 random episodes |
+
+Three failures on the way were the checks' own:
+
+- `permanent-answers` took a block's timestamp as its ordering time, but a leader with a wrong clock may date blocks a second ahead.
+  During a clock fault, only signing times count now.
+- Four seeds erased a validator with a third of the stake or more, and expected no halt. Such a validator keeps its disk.
+- A payout failed with `--timeout-seconds 30` during an injected halt of 38 s.
