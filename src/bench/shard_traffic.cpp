@@ -1,11 +1,9 @@
 #include "bench/shard_traffic.hpp"
 
-#include "client/submission_sender.hpp"
-
 namespace proofledger {
 
 uint64_t hash_nonce_run(AccountId sender, uint64_t sequence) {
-  return ((sender + sequence / nonce_run_length) * 0xD6E8FEB86659FD93ULL) >> 32;
+  return ((sender + sequence) * 0xD6E8FEB86659FD93ULL) >> 32;
 }
 
 std::vector<DrawnTransfer> ShardTraffic::draw_transfers(uint64_t count) {

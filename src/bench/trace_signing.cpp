@@ -10,11 +10,10 @@ namespace {
 
 constexpr size_t task_row_count = 256;
 
-Status assign_nonces(SenderNonces& nonces, TraceAction action, std::span<const TraceRow> rows,
-                     std::span<PlannedTransfer> transfers) {
+Status assign_nonces(SenderNonces& nonces, std::span<const TraceRow> rows, std::span<PlannedTransfer> transfers) {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < rows.size(); ++index) {
-    if (rows[index].action == action) indexes.push_back(index);
+    if (rows[index].has_new_nonce()) indexes.push_back(index);
   }
   std::ranges::sort(indexes, {}, [&](uint32_t index) { return std::pair(rows[index].offset, index); });
   std::vector<PlannedTransfer> selection;
@@ -30,11 +29,9 @@ Result<std::vector<PlannedTransfer>> plan_transfers(const BenchContext& context,
   transfers.reserve(rows.size());
   for (const TraceRow& row : rows) transfers.push_back({row.sender, row.recipient, row.amount});
 
-  // Dependent rows are sent late. Interleaved with the others, each would hold one of the sender's nonce ranges open.
   SenderNonces nonces(context.wallet_count,
                       [&](const auto& wallets) { return context.get_first_client().fetch_accounts(wallets); });
-  PROOFLEDGER_RETURN_IF_ERROR(assign_nonces(nonces, TraceAction::submit, rows, transfers));
-  PROOFLEDGER_RETURN_IF_ERROR(assign_nonces(nonces, TraceAction::submit_after, rows, transfers));
+  PROOFLEDGER_RETURN_IF_ERROR(assign_nonces(nonces, rows, transfers));
 
   for (size_t index = 0; index < rows.size(); ++index) {
     if (rows[index].action == TraceAction::conflict) {

@@ -5,9 +5,7 @@ namespace {
 
 constexpr size_t sample_count_max = 16384;
 /// Producers send the receipts of one block within this time of each other.
-constexpr Duration receipt_skew_max = 150ms;
-/// Transactions that enter different lanes together are executed within this time of each other, unless under overload.
-constexpr Duration lane_skew_max = 500ms;
+constexpr Duration receipt_skew_max = 100ms;
 
 }  // namespace
 

@@ -8,6 +8,9 @@
 
 namespace proofledger {
 
+/// Transactions that reach different healthy producers together are executed within this time of each other.
+inline constexpr Duration lane_skew_max = 400ms;
+
 /// Distinguishes a lost transaction from slow finality. An accepted transaction is executed within a few blocks. So
 /// once blocks that were executed well after it was sent are final, and it has no receipt, it is in none of them. While
 /// ordering or finality stalls, nothing counts as lost. See journal/client-retries.md.
@@ -31,8 +34,8 @@ class LossDetector {
   TimePoint cutoff_time_{};
 };
 
-/// Tracks the send time of the newest attempt that is known to have become final. A producer that has delivered none of
-/// its much older attempts has lost them. This needs no further blocks, so it decides a second before LossDetector.
+/// Tracks the send time of the newest attempt that is known to have become final. A producer that has not delivered
+/// a much older attempt is late. This needs no further blocks, so it decides a second before LossDetector.
 class DeliveryFrontier {
  public:
   void record_delivery(TimePoint send_time) { newest_send_time_ = std::max(newest_send_time_, send_time); }

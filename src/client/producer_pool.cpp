@@ -54,6 +54,11 @@ bool ProducerPool::is_responsive(uint32_t index) const {
   return !start_time || get_time() - *start_time < settings_.attempt_timeout;
 }
 
+bool ProducerPool::is_silent(uint32_t index) const {
+  const auto& start_time = producers_[index].silence_start_time;
+  return start_time && get_time() - *start_time >= settings_.attempt_timeout / 3;
+}
+
 bool ProducerPool::is_healthy(uint32_t index) const {
   const Producer& producer = producers_[index];
   return producer.is_connected && is_responsive(index) && (!producer.status || producer.status->is_ready) &&
@@ -72,9 +77,9 @@ std::vector<uint32_t> ProducerPool::list_healthy_archives() const {
   return result;
 }
 
-std::vector<uint32_t> ProducerPool::list_candidates() const {
-  const auto list_healthy = [this](std::vector<uint32_t> indexes) {
-    std::erase_if(indexes, [this](uint32_t index) { return !is_healthy(index); });
+std::vector<uint32_t> ProducerPool::list_candidates(const std::function<bool(uint32_t)>& is_excluded) const {
+  const auto list_healthy = [&](std::vector<uint32_t> indexes) {
+    std::erase_if(indexes, [&](uint32_t index) { return !is_healthy(index) || (is_excluded && is_excluded(index)); });
     return indexes;
   };
   std::vector<uint32_t> result = list_healthy(preferred_indexes_);

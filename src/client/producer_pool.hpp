@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "client/loss_detector.hpp"
@@ -27,11 +28,13 @@ class ProducerPool {
   bool is_connected(uint32_t index) const { return index < producers_.size() && producers_[index].is_connected; }
   /// Returns false if the producer has left a status poll unanswered, and sent nothing else, for attempt_timeout.
   bool is_responsive(uint32_t index) const;
+  /// Returns true after a third of that time.
+  bool is_silent(uint32_t index) const;
   /// Returns true if the producer is connected, responsive, ready and not penalized.
   bool is_healthy(uint32_t index) const;
   /// Returns the healthy producers, of the preferred failure domain if possible, or all connected ones if none is
-  /// healthy.
-  std::vector<uint32_t> list_candidates() const;
+  /// healthy. Those for which `is_excluded` holds count as unhealthy.
+  std::vector<uint32_t> list_candidates(const std::function<bool(uint32_t)>& is_excluded = {}) const;
   std::vector<uint32_t> list_connected() const;
   /// Returns the dialled archives, which have what producers have pruned.
   const std::vector<uint32_t>& get_archive_indexes() const { return archive_indexes_; }

@@ -27,7 +27,8 @@ struct ClientSettings {
   size_t query_count_max = 4096;
   /// A query fails if no producer has answered it after this time.
   Duration query_timeout = 10s;
-  /// Lower bound on the time that one producer gets for a receipt or an answer before another is tried.
+  /// The time that one producer gets for an answer. A submission is hedged at another after two-thirds of it, or
+  /// sooner if the producer is late compared with the others.
   Duration attempt_timeout = 1500ms;
   /// Rejects every certificate of an earlier epoch, and a chain that does not lead to it. See docs/membership.md.
   std::optional<PinnedCheckpoint> checkpoint;

@@ -1,14 +1,21 @@
 #include "client/submission_sender.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 namespace proofledger {
 namespace {
 
 /// Transactions in a congested connection's queue cannot move to another producer, so that queue is kept short.
 constexpr size_t transport_queue_size_max = size_t{1} << 20;
-/// The retry budget for attempts that are merely old, with no evidence of a loss: 100 a second for each producer.
-constexpr size_t unconditional_resends_per_tick = 1;
+/// The budget of each producer for attempts that are merely old, with no evidence of a loss: 50 a second, 32 at once.
+constexpr Duration hedge_interval = 20ms;
+constexpr int hedge_burst_count = 32;
+/// A few submissions leave the preferred failure domain, so that a late domain is seen to be late. They are at least
+/// this far apart, in time and in sequence numbers.
+constexpr Duration reference_interval = 100ms;
+constexpr int64_t reference_sequence_interval = 32;
+constexpr size_t probation_attempt_count_max = 16;
 constexpr Duration unroutable_delay = 100ms;
 
 }  // namespace
@@ -23,32 +30,47 @@ SubmissionSender::SubmissionSender(Runtime runtime, const ClientSettings& settin
       routing_offset_(static_cast<uint32_t>(runtime.random.draw_uint64())) {}
 
 void SubmissionSender::enqueue_entry(SubmissionEntry& entry) {
-  entry.is_sent = false;
+  end_attempt(entry);
   queued_.push_entry(entry, entry.sequence);
 }
 
 void SubmissionSender::delay_entry(SubmissionEntry& entry, Duration delay) {
-  entry.is_sent = false;
+  end_attempt(entry);
   delayed_.push_entry(entry, runtime_.scheduler.get_time() + delay);
 }
 
-bool SubmissionSender::has_capacity(uint32_t producer_index, TimePoint now) const {
-  return links_[producer_index].congestion.can_send(now);
+void SubmissionSender::end_attempt(SubmissionEntry& entry) {
+  if (!std::exchange(entry.is_sent, false)) return;
+  throttles_.remove_attempt(entry.submission.transaction.sender, *entry.producer_index);
+}
+
+bool SubmissionSender::has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const {
+  return links_[producer_index].congestion.can_send(now) && throttles_.can_send(sender, producer_index);
+}
+
+std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) const {
+  std::vector<uint32_t> available =
+      pool_.list_candidates([this](uint32_t index) { return links_[index].probation_attempt_count == 0; });
+  std::erase_if(available, [&](uint32_t index) {
+    return !links_[index].congestion.can_send(now) ||
+           runtime_.transport.get_queued_size(make_producer_id(index), Channel::client) > transport_queue_size_max;
+  });
+  return available;
 }
 
 std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry& entry,
                                                           std::span<const uint32_t> available, TimePoint now) const {
   const Transaction& transaction = entry.submission.transaction;
-  const uint64_t route = ((transaction.sender * 0x9E3779B97F4A7C15ULL) >> 32) + transaction.nonce / nonce_run_length +
-                         routing_offset_ + (entry.submission.uses_alternate_producer ? 1 : 0);
+  const uint64_t route = (boost::hash_value(std::pair(transaction.sender, transaction.nonce)) >> 8) + routing_offset_ +
+                         (entry.submission.uses_alternate_producer ? 1 : 0);
   if (!entry.producer_index) return available[route % available.size()];
 
-  // A retry takes the next producer after the previous one, so that it visits all of them in turn.
+  // A later retry takes the next producer after the previous one, so that it visits all of them in turn.
   const auto find_successor = [&](std::span<const uint32_t> indexes) -> std::optional<uint32_t> {
     const size_t start = std::ranges::upper_bound(indexes, *entry.producer_index) - indexes.begin();
     for (size_t offset = 0; offset < indexes.size(); ++offset) {
       const uint32_t index = indexes[(start + offset) % indexes.size()];
-      if (index != entry.rejecting_producer && has_capacity(index, now)) return index;
+      if (index != entry.rejecting_producer && has_capacity(transaction.sender, index, now)) return index;
     }
     return std::nullopt;
   };
@@ -57,6 +79,9 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
       std::ranges::count(pool_.get_archive_indexes(), *entry.producer_index) == 0) {
     if (const std::optional<uint32_t> archive = find_successor(pool_.list_healthy_archives())) return archive;
   }
+  // The attempts of a failed producer are spread, because they could overload a single successor.
+  const uint32_t routed = available[route / producer_count_max % available.size()];
+  if (!entry.is_resent && routed != entry.producer_index) return routed;
   const std::optional<uint32_t> successor = find_successor(available);
   if (successor && successor != entry.producer_index) return successor;
   // The only healthy producer may be the one that lies, so unhealthy ones are tried as well.
@@ -66,31 +91,72 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
 void SubmissionSender::send_queued_entries() {
   if (queued_.get_front() == nullptr) return;
   const TimePoint now = runtime_.scheduler.get_time();
-  std::vector<uint32_t> available = pool_.list_candidates();
-  std::erase_if(available, [&](uint32_t index) {
-    return !has_capacity(index, now) ||
-           runtime_.transport.get_queued_size(make_producer_id(index), Channel::client) > transport_queue_size_max;
-  });
-
+  std::vector<uint32_t> available = list_available_producers(now);
+  auto& throttles = throttles_.get_throttles();
   while (!available.empty() && queued_.get_front() != nullptr) {
     SubmissionEntry& entry = *queued_.get_front();
-    const std::optional<uint32_t> index = choose_producer(entry, available, now);
-    if (!index) {
-      delay_entry(entry, unroutable_delay);
-      continue;
+    if (const auto throttle = throttles.find(entry.submission.transaction.sender); throttle != throttles.end()) {
+      throttle->second.backlog.push_entry(entry, entry.sequence);
+    } else {
+      send_entry(entry, available, now);
+      if (available.empty()) available = list_available_producers(now);
     }
-    if (entry.producer_index) ++statistics_.resend_count;
-    entry.producer_index = index;
-    entry.is_sent = true;
-    entry.height_at_send = pool_.get_polled_height();
-    Link& link = links_[*index];
-    link.attempts.push_entry(entry, now);
-    link.batch.push_back(&entry);
-    link.congestion.record_submission();
-    if (link.batch.size() == submit_transaction_count_max) send_batch(*index);
-    if (!has_capacity(*index, now)) std::erase(available, *index);
   }
   for (uint32_t index = 0; index < links_.size(); ++index) send_batch(index);
+}
+
+void SubmissionSender::send_throttled_entries() {
+  if (throttles_.get_throttles().empty()) return;
+  const TimePoint now = runtime_.scheduler.get_time();
+  const std::vector<uint32_t> producers = list_available_producers(now);
+  for (auto& [sender, throttle] : throttles_.get_throttles()) {
+    if (throttle.backlog.get_front() == nullptr) continue;
+    std::vector<uint32_t> available = producers;
+    std::erase_if(available, [&](uint32_t index) { return !has_capacity(sender, index, now); });
+    while (!available.empty() && throttle.backlog.get_front() != nullptr) {
+      send_entry(*throttle.backlog.get_front(), available, now);
+    }
+  }
+  for (uint32_t index = 0; index < links_.size(); ++index) send_batch(index);
+}
+
+std::optional<uint32_t> SubmissionSender::take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index,
+                                                                  TimePoint now) {
+  if (!settings_.preferred_failure_domain || entry.producer_index || now < next_reference_time_ ||
+      entry.sequence < next_reference_sequence_ ||
+      links_[routed_index].attempts.get_front_before(now - lane_skew_max) == nullptr) {
+    return std::nullopt;
+  }
+  next_reference_time_ = now + reference_interval;
+  next_reference_sequence_ = entry.sequence + reference_sequence_interval;
+  const std::vector<uint32_t> candidates = pool_.list_candidates();
+  std::vector<uint32_t> others = pool_.get_indexes();
+  std::erase_if(others, [&](uint32_t index) {
+    return std::ranges::binary_search(candidates, index) || !pool_.is_healthy(index) ||
+           links_[index].probation_attempt_count == 0 || !has_capacity(entry.submission.transaction.sender, index, now);
+  });
+  if (others.empty()) return std::nullopt;
+  return others[runtime_.random.draw_uint64() % others.size()];
+}
+
+void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>& available, TimePoint now) {
+  std::optional<uint32_t> index = choose_producer(entry, available, now);
+  if (!index) return delay_entry(entry, unroutable_delay);
+  index = take_reference_producer(entry, *index, now).value_or(*index);
+  const AccountId sender = entry.submission.transaction.sender;
+  entry.is_resent = entry.producer_index.has_value();
+  if (entry.is_resent) ++statistics_.resend_count;
+  entry.producer_index = index;
+  entry.is_sent = true;
+  entry.height_at_send = pool_.get_polled_height();
+  throttles_.add_attempt(sender, *index);
+  Link& link = links_[*index];
+  link.attempts.push_entry(entry, now);
+  link.batch.push_back(&entry);
+  link.congestion.record_submission();
+  if (link.probation_attempt_count > 0) --*link.probation_attempt_count;
+  if (link.batch.size() == submit_transaction_count_max) send_batch(*index);
+  if (!has_capacity(sender, *index, now) || link.probation_attempt_count == 0) std::erase(available, *index);
 }
 
 void SubmissionSender::send_batch(uint32_t producer_index) {
@@ -110,6 +176,14 @@ void SubmissionSender::throttle_producer(uint32_t producer_index, Duration delay
   links_[producer_index].congestion.record_refusal(runtime_.scheduler.get_time(), delay);
 }
 
+void SubmissionSender::handle_overload(const SubmissionEntry& entry, Duration delay) {
+  const TimePoint now = runtime_.scheduler.get_time();
+  const uint32_t index = *entry.producer_index;
+  links_[index].last_overload_time = now;
+  if (!throttles_.record_refusal(entry.submission.transaction.sender, index, now, delay))
+    throttle_producer(index, delay);
+}
+
 void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionEntry& entry, Height height) {
   if (!entry.is_sent || entry.producer_index != producer_index) return;
   Link& link = links_[producer_index];
@@ -119,6 +193,7 @@ void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionE
   if (is_due_to_attempt) frontier_.record_delivery(TimePoint(TimePoint::duration(entry.queue_key)));
   if (is_due_to_attempt || entry.queue_key == link.attempts.get_front()->queue_key) {
     link.last_delivery_time = runtime_.scheduler.get_time();
+    link.probation_attempt_count.reset();
   }
 }
 
@@ -133,6 +208,35 @@ void SubmissionSender::requeue_attempts(uint32_t producer_index, TimePoint time,
     if (entry == nullptr) break;
     entry->has_abandoned_attempt = true;
     enqueue_entry(*entry);
+  }
+}
+
+bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
+  SubmissionQueue& attempts = links_[producer_index].attempts;
+  if (attempts.get_front() == nullptr) return false;
+  const bool is_silent = pool_.is_silent(producer_index);
+  if (!is_silent && attempts.get_front_before(frontier_.get_cutoff_time()) == nullptr) return false;
+  // Under overload every producer is late at times, and moving its attempts would add load.
+  const size_t healthy_count = std::ranges::count_if(pool_.get_indexes(), [&](uint32_t index) {
+    return index != producer_index && pool_.is_healthy(index) && !pool_.is_silent(index) &&
+           (is_silent || links_[index].last_overload_time < now - settings_.attempt_timeout);
+  });
+  return healthy_count > 0 && 3 * healthy_count >= 2 * (pool_.get_indexes().size() - 1);
+}
+
+void SubmissionSender::abandon_producer(uint32_t producer_index) {
+  pool_.penalize(producer_index);
+  links_[producer_index].probation_attempt_count = probation_attempt_count_max;
+  requeue_attempts(producer_index, TimePoint::max());
+}
+
+void SubmissionSender::hedge_old_attempts(uint32_t producer_index, TimePoint now) {
+  Link& link = links_[producer_index];
+  const TimePoint cutoff_time = now - settings_.attempt_timeout * 2 / 3;
+  link.hedge_budget_time = std::max(link.hedge_budget_time, now - hedge_burst_count * hedge_interval);
+  while (link.hedge_budget_time < now && link.attempts.get_front_before(cutoff_time) != nullptr) {
+    link.hedge_budget_time += hedge_interval;
+    requeue_attempts(producer_index, cutoff_time, 1);
   }
 }
 
@@ -151,12 +255,9 @@ void SubmissionSender::detect_losses(uint32_t producer_index, TimePoint now) {
       pool_.get_indexes(), [&](uint32_t index) { return index != producer_index && pool_.is_healthy(index); });
 
   if (has_failed && has_alternative) {
-    pool_.penalize(producer_index);
-    requeue_attempts(producer_index, TimePoint::max());
+    abandon_producer(producer_index);
   } else if (has_losses) {
     requeue_attempts(producer_index, cutoff_time);
-  } else {
-    requeue_attempts(producer_index, overdue_time, unconditional_resends_per_tick);
   }
 }
 
@@ -165,9 +266,17 @@ void SubmissionSender::handle_tick() {
   while (SubmissionEntry* entry = delayed_.get_front_before(now)) enqueue_entry(*entry);
   frontier_.handle_tick(now);
   for (uint32_t index = 0; index < links_.size(); ++index) {
-    links_[index].congestion.handle_tick(now, pool_.get_poll_answer_count(index));
+    Link& link = links_[index];
+    link.congestion.handle_tick(now, pool_.get_poll_answer_count(index));
+    if (is_outlier(index, now)) abandon_producer(index);
     detect_losses(index, now);
+    hedge_old_attempts(index, now);
+    // The attempts of the probation ended without a verdict.
+    if (link.probation_attempt_count == 0 && link.attempts.get_front() == nullptr) link.probation_attempt_count = 1;
   }
+  throttles_.handle_tick(now);
+  send_queued_entries();
+  send_throttled_entries();
 }
 
 }  // namespace proofledger

@@ -2,14 +2,12 @@
 
 #include "client/congestion_control.hpp"
 #include "client/producer_pool.hpp"
-#include "client/submission_table.hpp"
+#include "client/sender_throttles.hpp"
 
 namespace proofledger {
 
 /// The interval at which the client runs its timers.
 inline constexpr Duration client_tick_interval = 10ms;
-/// This many consecutive nonces of one sender go to one producer, which keeps the account's open nonce ranges few.
-inline constexpr Nonce nonce_run_length = 512;
 
 /// Decides when and where each submission is sent and resent. Its policy is explained in journal/client-retries.md.
 class SubmissionSender {
@@ -25,10 +23,14 @@ class SubmissionSender {
 
   /// Sends nothing to the producer for `delay`, and at a lower rate afterwards.
   void throttle_producer(uint32_t producer_index, Duration delay);
+  /// The same after `entry` was refused as overloaded, but only for its sender if that one has many attempts.
+  void handle_overload(const SubmissionEntry& entry, Duration delay);
+  /// Ends the unanswered attempt of `entry`, if it has one. Must precede its removal from the table.
+  void end_attempt(SubmissionEntry& entry);
   /// Notes that the producer sent the receipt of `entry`, from the block at `height`.
   void record_receipt(uint32_t producer_index, const SubmissionEntry& entry, Height height);
   void handle_disconnection(uint32_t producer_index);
-  /// Queues the entries whose delay has ended or whose attempt is lost.
+  /// Sends the entries whose delay has ended, whose attempt is late or lost, or whose sender is throttled.
   void handle_tick();
 
  private:
@@ -39,14 +41,31 @@ class SubmissionSender {
     CongestionControl congestion;
     /// The last receipt which shows that the producer orders what it accepts.
     std::optional<TimePoint> last_delivery_time;
+    /// Set from a failure until the next delivery: how many more attempts the producer gets while others are available.
+    std::optional<size_t> probation_attempt_count;
+    /// The time up to which the budget for hedges is spent.
+    TimePoint hedge_budget_time;
+    TimePoint last_overload_time = TimePoint::min();
   };
 
-  bool has_capacity(uint32_t producer_index, TimePoint now) const;
+  bool has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const;
+  /// Returns the candidates that accept a new attempt now.
+  std::vector<uint32_t> list_available_producers(TimePoint now) const;
   std::optional<uint32_t> choose_producer(const SubmissionEntry& entry, std::span<const uint32_t> available,
                                           TimePoint now) const;
+  /// Returns a producer outside the preferred failure domain if a sample of the latency there is due.
+  std::optional<uint32_t> take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index, TimePoint now);
+  void send_throttled_entries();
+  /// Starts an attempt of `entry` or delays it. Removes a producer from `available` once it has no capacity.
+  void send_entry(SubmissionEntry& entry, std::vector<uint32_t>& available, TimePoint now);
   void send_batch(uint32_t producer_index);
   /// Queues at most `count_max` attempts sent before `time`.
   void requeue_attempts(uint32_t producer_index, TimePoint time, size_t count_max = SIZE_MAX);
+  /// Returns true if the producer is silent or late, and at least two-thirds of the others are healthy.
+  bool is_outlier(uint32_t producer_index, TimePoint now);
+  /// Moves all attempts of the producer, and new traffic, to the others.
+  void abandon_producer(uint32_t producer_index);
+  void hedge_old_attempts(uint32_t producer_index, TimePoint now);
   void detect_losses(uint32_t producer_index, TimePoint now);
 
   Runtime runtime_;
@@ -59,7 +78,10 @@ class SubmissionSender {
   SubmissionQueue queued_;
   /// By the end of the delay.
   SubmissionQueue delayed_;
+  SenderThrottles throttles_;
   DeliveryFrontier frontier_;
+  TimePoint next_reference_time_;
+  int64_t next_reference_sequence_ = 0;
   /// Makes different clients spread the same senders differently.
   uint32_t routing_offset_;
 };

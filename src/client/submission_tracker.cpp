@@ -127,7 +127,12 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
     const bool has_archive = !dependencies_.pool.list_healthy_archives().empty();
     sender_.delay_entry(entry, has_archive ? client_tick_interval : dependencies_.settings.attempt_timeout);
   } else if (is_retryable(refusal.reason) && !requires_account_change(refusal.reason)) {
-    sender_.throttle_producer(*entry.producer_index, std::min(requested_delay, dependencies_.settings.query_timeout));
+    const Duration delay = std::min(requested_delay, dependencies_.settings.query_timeout);
+    if (refusal.reason == RefusalReason::overloaded) {
+      sender_.handle_overload(entry, delay);
+    } else {
+      sender_.throttle_producer(*entry.producer_index, delay);
+    }
     sender_.enqueue_entry(entry);
   } else {
     finish_if_confirmed(entry, SubmissionStatus::rejected);
@@ -155,7 +160,6 @@ void SubmissionTracker::handle_tick() {
     finish_entry(*table_.get_oldest(), SubmissionStatus::timed_out);
   }
   sender_.handle_tick();
-  sender_.send_queued_entries();
   deliver_results();
 }
 
@@ -168,6 +172,7 @@ SubmissionResult& SubmissionTracker::finish_entry(SubmissionEntry& entry, Submis
                      .status = status,
                      .transaction = entry.submission.transaction,
                      .refusal = entry.refusal});
+  sender_.end_attempt(entry);
   table_.remove_entry(entry);
   return results.back();
 }

@@ -4,8 +4,6 @@
 
 #include <map>
 
-#include "client/submission_sender.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -23,7 +21,7 @@ TEST(ShardTraffic, AssignsEachTransferSenderAndHotRunToOneShard) {
     for (const DrawnTransfer& drawn :
          ShardTraffic(traffic, {shard_index, shard_count}).draw_transfers(transfer_count)) {
       const bool is_hot = drawn.transfer.sender == traffic.get_hot_wallet();
-      const uint64_t run = is_hot ? hot_count++ / nonce_run_length : 0;
+      const uint64_t run = is_hot ? hot_count++ : 0;
       if (!drawn.is_local) continue;
       ++owner_counts.at(drawn.index);
       local_hot_count += is_hot ? 1 : 0;

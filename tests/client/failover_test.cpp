@@ -13,17 +13,14 @@ TEST(ClientRouting, SpreadsSendersAndVerifiesEachCertificateOnce) {
   EXPECT_EQ(statistics.certificate_verification_count, 10);
 }
 
-TEST(ClientRouting, KeepsRunsOfConsecutiveNoncesOnOneProducer) {
+TEST(ClientRouting, SpreadsOneSenderWhateverItsNonces) {
   SimulatedClient client;
-  std::vector<Transaction> transactions(4 * nonce_run_length);
-  for (Nonce nonce = 0; nonce < transactions.size(); ++nonce)
-    transactions[nonce] = client.make_transfer({.nonce = nonce});
+  std::vector<Transaction> transactions(400);
+  for (size_t index = 0; index < transactions.size(); ++index)
+    transactions[index] = client.make_transfer({.nonce = index * SimulatedClient::producer_count});
   ASSERT_TRUE(client.submit_transactions(transactions));
   client.expect_all_applied(1s);
-  for (const ProducerBehavior& behavior : client.behaviors) {
-    ASSERT_EQ(behavior.received.size(), nonce_run_length);
-    EXPECT_EQ(behavior.received.back().nonce - behavior.received.front().nonce, nonce_run_length - 1);
-  }
+  for (const ProducerBehavior& behavior : client.behaviors) EXPECT_GE(behavior.received.size(), 70);
 }
 
 TEST(ClientRouting, SendsAnAlternateSubmissionToAnotherProducer) {

@@ -4,7 +4,7 @@ import { LedgerError, toError } from "../errors.js";
 import { type ConnectionOptions, Producer } from "./producer.js";
 import { RetryState } from "./retry.js";
 
-/** Uses one producer until it fails, and then the next. Staying at one keeps a wallet's nonces in order. */
+/** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
   readonly #producers: Producer[];
   #currentIndex: number;
@@ -25,6 +25,19 @@ export class ProducerPool {
   reportFailure(producer: Producer): void {
     if (producer !== this.#producers[this.#currentIndex]) return;
     this.#currentIndex = (this.#currentIndex + 1) % this.#producers.length;
+  }
+
+  /**
+   * Moves new requests away from `producer`, and returns their producer unless there is no other. Neighbours in the
+   * list are likely to share a failure domain, so they are skipped.
+   */
+  reportLateness(producer: Producer): Producer | undefined {
+    const count = this.#producers.length;
+    if (count === 1 || this.#isClosed) return undefined;
+    if (producer === this.#producers[this.#currentIndex]) {
+      this.#currentIndex = (this.#currentIndex + Math.min(Math.floor(count / 2) + 1, count - 1)) % count;
+    }
+    return this.#producers[this.#currentIndex];
   }
 
   createRetryState(timeoutMs: number): RetryState {

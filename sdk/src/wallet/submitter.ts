@@ -4,6 +4,7 @@ import { LedgerError, toError } from "../errors.js";
 import { getSigningMessage, type Operation, type Transaction, type UnsignedTransaction } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { Signer } from "../signer.js";
+import { Hedger } from "../transport/hedger.js";
 import type { Producer } from "../transport/producer.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
@@ -24,6 +25,7 @@ interface Attempt {
 /** Signs and submits an account's transactions until their nonces have verified outcomes. It never changes a nonce. */
 export class Submitter {
   readonly #publicKey: string;
+  readonly #hedger: Hedger;
   #account: Promise<FinalAccount> | undefined;
   #gapClosing: Promise<void> | undefined;
 
@@ -46,6 +48,7 @@ export class Submitter {
       throw new LedgerError("key_invalid", "signer.publicKey is not a Uint8Array of 32 bytes");
     }
     this.#publicKey = Buffer.from(signer.publicKey).toString("hex");
+    this.#hedger = new Hedger(session.pool);
   }
 
   /** Returns the account as of the first call, or of the last `refreshAccount`. */
@@ -134,10 +137,11 @@ export class Submitter {
   }
 
   async #submitBatch(transactions: Transaction[]): Promise<Attempt[]> {
-    const producer = this.session.pool.getProducer();
-    const results = await this.session
-      .submitTransactions(producer, transactions)
-      .catch((error: unknown) => new Array<Error>(transactions.length).fill(toError(error)));
+    const { producer, results } = await this.#hedger.sendBatch((target) =>
+      this.session
+        .submitTransactions(target, transactions)
+        .catch((error: unknown) => new Array<Error>(transactions.length).fill(toError(error))),
+    );
     if (results.some((result) => result instanceof Error)) this.session.pool.reportFailure(producer);
     return results.map((result) => ({ producer, result }));
   }

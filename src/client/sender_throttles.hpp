@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "client/submission_table.hpp"
+
+namespace proofledger {
+
+/// Keeps the backlog of each sender that producers refuse as overloaded, so that it delays no other sender. Such a
+/// sender has a window of unanswered attempts at each producer. See journal/admission.md.
+class SenderThrottles {
+ public:
+  struct Window {
+    uint32_t size = UINT32_MAX;
+    /// The window grows at this time, unless another refusal postpones it.
+    TimePoint growth_time;
+  };
+  struct Throttle {
+    /// By sequence number.
+    SubmissionQueue backlog;
+    /// By producer index. A producer that has refused nothing has no window.
+    std::map<uint32_t, Window> windows;
+    TimePoint last_refusal_time;
+  };
+
+  void add_attempt(AccountId sender, uint32_t producer_index) { ++attempt_counts_[{sender, producer_index}]; }
+  void remove_attempt(AccountId sender, uint32_t producer_index);
+  /// Shrinks the window to the other unanswered attempts, for `delay`. Returns false, and changes nothing, if the
+  /// sender has too few of them to be the cause of the refusal.
+  bool record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay);
+  bool can_send(AccountId sender, uint32_t producer_index) const;
+  /// Grows the windows, and ends the throttles that are no longer needed.
+  void handle_tick(TimePoint now);
+
+  std::map<AccountId, Throttle>& get_throttles() { return throttles_; }
+
+ private:
+  uint32_t get_attempt_count(AccountId sender, uint32_t producer_index) const;
+
+  boost::unordered_flat_map<std::pair<AccountId, uint32_t>, uint32_t> attempt_counts_;
+  std::map<AccountId, Throttle> throttles_;
+};
+
+}  // namespace proofledger
