@@ -83,6 +83,8 @@ std::vector<size_t> find_equal_seeds(std::span<const KeySeed> seeds) {
 
 std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests,
                                                      InstructionSet instruction_set) {
+  // With one lane in use, a vector is no faster.
+  if (digests.size() == 1) instruction_set = InstructionSet::portable;
   std::vector<uint32_t> indexes;
   for (uint32_t start = 0; start < digests.size(); start += chunk_size) {
     const std::span<const SignedDigest> chunk = digests.subspan(start, std::min(chunk_size, digests.size() - start));

@@ -10,9 +10,9 @@ namespace {
 
 /// Twice as wide as a key's digits, so that both share their doublings.
 constexpr Radix base_radix{2 * LaneTable::radix.bit_count};
-/// From these numbers of equations with one key on, a table of that key saves more than it costs, and then a wider one.
+/// From this number of equations with one key on, a table of that key saves more than it costs.
 constexpr size_t key_table_count_min = 16;
-constexpr size_t wide_key_table_count_min = 128;
+constexpr Radix key_table_radix{5};
 
 /// Returns `get_value(index)` for the indexes from `first_index` on. The lanes from `count` on repeat the last value.
 template <typename Function>
@@ -76,8 +76,7 @@ class EquationEvaluator {
     static const auto& base_table = *new PublicTable(make_base_point(), base_radix, base_radix.get_digit_count());
     const Point key = broadcast_negated_key(equations_[indexes.front()].key);
     const Mask rejected_lanes = find_small_order_lanes(key);
-    const Radix radix{indexes.size() < wide_key_table_count_min ? 4U : 6U};
-    const PublicTable key_table(key, radix, radix.get_digit_count());
+    const PublicTable key_table(key, key_table_radix, key_table_radix.get_digit_count());
     for (size_t first = 0; first < indexes.size(); first += lane_count) {
       const std::span<const size_t> group = indexes.subspan(first);
       Point point = make_identity();
