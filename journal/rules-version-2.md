@@ -51,3 +51,5 @@ no library version affects. The test passes with Debian's fixed 1.0.18, and with
 
 One history does not replay: a producer with the old library admitted such a change, and provers with the fixed one skipped it.
 That chain had already stopped its producers with the old library.
+
+Key validity and single verification have since moved to [the project's own curve code](curve-backends.md).
