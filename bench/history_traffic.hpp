@@ -13,7 +13,8 @@ struct GeneratedBlock {
 };
 
 /// Makes final blocks of the reference traffic, without signatures or execution: every transfer is applied. Half come
-/// from account 0 through 16 lanes. The other senders and all recipients follow Zipf 0.9 over 40 million accounts.
+/// from account 0 through 16 lanes, which take its nonces in turn. The other senders and all recipients follow Zipf 0.9
+/// over 40 million accounts.
 class HistoryTraffic {
  public:
   static constexpr uint64_t account_count = 40'000'000;
@@ -30,7 +31,8 @@ class HistoryTraffic {
     std::vector<BatchPtr> batches;
     for (uint32_t begin = 0; begin < size; begin += batch_size) {
       Batch batch{.transactions = std::vector<Transaction>(std::min(batch_size, size - begin))};
-      for (Transaction& transaction : batch.transactions) transaction = generate_transfer(batches.size());
+      for (Transaction& transaction : batch.transactions) transaction = generate_transfer(batch_count_);
+      ++batch_count_;
       batches.push_back(hash_batch(std::move(batch)));
     }
     const uint64_t timestamp_ms = (parent_.height + 1) * block_interval_ms;
@@ -64,7 +66,8 @@ class HistoryTraffic {
   Transaction generate_transfer(size_t batch_index) {
     const AccountId sender = engine_() % 2 == 0 ? 0 : draw_account_id();
     const uint64_t lane = batch_index % lane_nonces_.size();
-    const Nonce nonce = sender == 0 ? (lane << 40) + lane_nonces_.at(lane)++ : accounts_[sender].next_nonce++;
+    const Nonce nonce =
+        sender == 0 ? (lane_nonces_.at(lane)++ * lane_nonces_.size()) + lane : accounts_[sender].next_nonce++;
     const Transfer transfer{.recipient = draw_account_id(), .amount = 1 + (engine_() % 100'000)};
     accounts_[sender].balance -= transfer.amount;
     accounts_[transfer.recipient].balance += transfer.amount;
@@ -81,6 +84,7 @@ class HistoryTraffic {
   BlockHeader parent_;
   std::mt19937_64 engine_;
   std::vector<AccountState> accounts_ = std::vector<AccountState>(account_count);
+  size_t batch_count_ = 0;
   std::array<Nonce, 16> lane_nonces_{};
 };
 

@@ -1,5 +1,5 @@
-// Measures the executor and the committer on one thread, with the reference traffic. The argument of each benchmark is
-// the number of accounts.
+// Measures the executor and the committer with the reference traffic. The arguments of each benchmark are the number of
+// accounts and of transfers in a block.
 
 #include <benchmark/benchmark.h>
 #include <unistd.h>
@@ -10,15 +10,15 @@
 #include <random>
 
 #include "base/assert.hpp"
+#include "call_times.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr uint32_t block_transfer_count = 7500;
 constexpr uint32_t segment_transfer_count = 32;
-constexpr uint32_t witnesses_per_block = 15;
-constexpr Height unfinalized_block_count = 20;
+constexpr uint32_t producer_count = 16;
+constexpr Height unfinalized_block_count = 12;
 constexpr Amount opening_balance = 100'000'000;
 
 PublicKey make_placeholder_key(AccountId account_id) {
@@ -27,17 +27,18 @@ PublicKey make_placeholder_key(AccountId account_id) {
   return key;
 }
 
-/// Unsigned transfers. Half come from one wallet, whose nonces arrive shuffled and leave about 100 open ranges. Other
+/// Unsigned transfers. Half come from one wallet, whose nonces are shuffled over about one block. Other
 /// senders and all recipients follow Zipf 0.9, with ranks scattered over the ids.
 class ReferenceTraffic {
  public:
-  explicit ReferenceTraffic(uint32_t account_count) : next_nonces_(account_count), hot_nonces_(150) {
+  ReferenceTraffic(uint32_t account_count, uint32_t block_size)
+      : block_size_(block_size), next_nonces_(account_count), hot_nonces_(block_size / 4) {
     std::iota(hot_nonces_.begin(), hot_nonces_.end(), 0);
     next_nonces_[hot_sender] = static_cast<uint32_t>(hot_nonces_.size());
   }
 
   BlockPtr create_block(const BlockKey& parent) {
-    std::vector<Transaction> transactions(block_transfer_count);
+    std::vector<Transaction> transactions(block_size_);
     for (Transaction& transaction : transactions) {
       const AccountId sender = random_() % 2 == 0 ? hot_sender : draw_account();
       Nonce nonce = next_nonces_[sender]++;
@@ -60,19 +61,21 @@ class ReferenceTraffic {
 
  private:
   static constexpr AccountId hot_sender = 0;
+  uint32_t block_size_;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<uint32_t> next_nonces_;
   std::vector<Nonce> hot_nonces_;
 };
 
-/// Adds the duration of `function`, in units of `unit_seconds`, to the counter `name`, averaged over iterations.
+/// Adds the CPU time that all threads spend in `function`, in units of `unit_seconds`, to the counter `name`, averaged
+/// over iterations.
 template <typename Function>
 void measure_phase(benchmark::State& state, const char* name, double unit_seconds, const Function& function) {
-  const auto start = std::chrono::steady_clock::now();
+  const double start_seconds = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   function();
-  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start;
+  const double cpu_seconds = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - start_seconds;
   benchmark::Counter& counter = state.counters[name];
-  counter = {counter + duration.count() / unit_seconds, benchmark::Counter::kAvgIterations};
+  counter = {counter + cpu_seconds / unit_seconds, benchmark::Counter::kAvgIterations};
 }
 
 double read_resident_gib() {
@@ -83,7 +86,8 @@ double read_resident_gib() {
 }
 
 struct LoadedLedger {
-  explicit LoadedLedger(benchmark::State& state) : traffic(static_cast<uint32_t>(state.range(0))) {
+  explicit LoadedLedger(benchmark::State& state)
+      : block_size(static_cast<uint32_t>(state.range(1))), traffic(static_cast<uint32_t>(state.range(0)), block_size) {
     const auto account_count = static_cast<uint32_t>(state.range(0));
     const double initial_gib = read_resident_gib();
     std::vector<Account> accounts;
@@ -110,25 +114,23 @@ struct LoadedLedger {
     return block;
   }
 
-  void build_witnesses(Height height) const {
-    for (uint32_t index = 0; index < witnesses_per_block; ++index) {
-      const uint32_t begin = block_transfer_count / 2 + index * segment_transfer_count;
-      benchmark::DoNotOptimize(committer->build_witness({height, begin, begin + segment_transfer_count}));
-    }
+  void build_lease_witness(Height height) const {
+    benchmark::DoNotOptimize(
+        committer->build_witness({height, block_size / 2, block_size / 2 + block_size / producer_count}));
   }
 
   TestChain chain;
+  uint32_t block_size;
   ReferenceTraffic traffic;
   std::unique_ptr<Executor> executor = Executor::create(chain.get_context(), 0);
   std::unique_ptr<Committer> committer = Committer::create();
   BlockKey tip;
 };
 
-constexpr double ns_per_transfer = 1e-9 * block_transfer_count;
-
 /// One iteration is a producer's work for one block. Counters that end in _ns are per transfer.
 void measure_pipeline(benchmark::State& state) {
   LoadedLedger ledger(state);
+  const double ns_per_transfer = 1e-9 * ledger.block_size;
   std::vector<Hash> state_roots(1);
   const auto commit_block = [&] {
     state_roots.push_back(ledger.committer->commit_block(ledger.tip.height)->header.state_root);
@@ -144,11 +146,11 @@ void measure_pipeline(benchmark::State& state) {
     measure_phase(state, "execute_ns", ns_per_transfer,
                   [&] { ledger.committer->append_block(ledger.executor->execute_block(block)); });
     measure_phase(state, "commit_ns", ns_per_transfer, [&] {
-      ledger.build_witnesses(height);
+      ledger.build_lease_witness(height);
       commit_block();
     });
     const CommittedBlockPtr finalized = ledger.committer->commit_block(finalized_height);
-    PROOFLEDGER_ASSERT(finalized->header.outcome_count == block_transfer_count, "the traffic has skipped transfers");
+    PROOFLEDGER_ASSERT(finalized->header.outcome_count == ledger.block_size, "the traffic has skipped transfers");
     measure_phase(state, "executor_finalize_ns", ns_per_transfer, [&] { ledger.executor->finalize(finalized_height); });
     measure_phase(state, "committer_finalize_ns", ns_per_transfer,
                   [&] { ledger.committer->finalize(finalized_height); });
@@ -160,7 +162,6 @@ void measure_pipeline(benchmark::State& state) {
     PROOFLEDGER_ASSERT(verify_account_proof(proof, state_roots[finalized_height]), "account {} has no valid proof",
                        account_id);
   }
-  state.counters["hot_ranges"] = static_cast<double>(ledger.executor->find_executed_account(0)->used_nonces.size());
   measure_phase(state, "past_witness_ms", 1e-3 / static_cast<double>(state.max_iterations),
                 [&] { ledger.committer->build_witness({ledger.tip.height - 3, 0, segment_transfer_count}); });
 }
@@ -168,10 +169,10 @@ void measure_pipeline(benchmark::State& state) {
 /// Executes a tail of 5 million transfers and rolls it back.
 void measure_tail_rollback(benchmark::State& state) {
   LoadedLedger ledger(state);
-  std::vector<BlockPtr> blocks(5'000'000 / block_transfer_count);
+  std::vector<BlockPtr> blocks(5'000'000 / ledger.block_size);
   for (BlockPtr& block : blocks) block = ledger.create_block();
   const double initial_gib = read_resident_gib();
-  const double unit_seconds = ns_per_transfer * static_cast<double>(blocks.size());
+  const double unit_seconds = 1e-9 * ledger.block_size * static_cast<double>(blocks.size());
   while (state.KeepRunning()) {
     measure_phase(state, "execute_ns", unit_seconds, [&] {
       for (const BlockPtr& block : blocks) ledger.executor->execute_block(block);
@@ -202,8 +203,14 @@ void measure_public_key_check(benchmark::State& state) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(is_valid_public_key(key));
 }
 
-BENCHMARK(measure_pipeline)->Arg(1'000'000)->Arg(40'000'000)->Iterations(200)->Unit(benchmark::kMillisecond);
-BENCHMARK(measure_tail_rollback)->Arg(1'000'000)->Arg(40'000'000)->Iterations(1)->Unit(benchmark::kMillisecond);
+BENCHMARK(measure_pipeline)
+    ->ArgsProduct({{1'000'000, 40'000'000}, {7500, 50'000}})
+    ->Iterations(60)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(measure_tail_rollback)
+    ->ArgsProduct({{1'000'000, 40'000'000}, {7500}})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_segment_replay)->Arg(4096)->Unit(benchmark::kMicrosecond);
 BENCHMARK(measure_public_key_check)->Unit(benchmark::kMicrosecond);
 
