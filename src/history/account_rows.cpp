@@ -1,8 +1,7 @@
 #include "history/account_rows.hpp"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
-
 #include "base/assert.hpp"
+#include "base/radix_sort.hpp"
 
 namespace proofledger {
 namespace {
@@ -36,10 +35,7 @@ std::vector<BatchPosting> merge_postings(std::span<const BlockSummaryPtr> blocks
       postings.push_back({posting.get_key() | (offset << chunk_index_bit_count), posting.change});
     }
   }
-  boost::sort::spreadsort::integer_sort(
-      postings.begin(), postings.end(),
-      [](const BatchPosting& posting, unsigned bit_count) { return posting.key >> bit_count; },
-      [](const BatchPosting& left, const BatchPosting& right) { return left.key < right.key; });
+  sort_by_integer_key(std::span(postings), [](const BatchPosting& posting) { return posting.get_account_id(); });
   return postings;
 }
 

@@ -1,6 +1,6 @@
 #include "history/block_summary.hpp"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
+#include "base/radix_sort.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,6 +27,7 @@ std::vector<NonceRun> list_runs(const CommittedBlock& block) {
   sort_runs(partial_runs);
 
   std::vector<NonceRun> runs;
+  runs.reserve(partial_runs.size());
   for (const NonceRun& run : partial_runs) append_run(runs, run);
   runs.shrink_to_fit();
   return runs;
@@ -42,9 +43,7 @@ std::vector<Posting> list_postings(const CommittedBlock& block) {
       partial_postings.push_back({account_id, index / chunk_record_count, change});
     });
   }
-  boost::sort::pdqsort_branchless(
-      partial_postings.begin(), partial_postings.end(),
-      [](const Posting& left, const Posting& right) { return left.get_key() < right.get_key(); });
+  sort_by_integer_key(std::span(partial_postings), [](const Posting& posting) { return posting.account_id; });
 
   std::vector<Posting> postings;
   postings.reserve(partial_postings.size());
@@ -76,9 +75,12 @@ std::vector<ChunkOutline> list_chunk_outlines(const BlockOutcomes& outcomes) {
 }  // namespace
 
 void sort_runs(std::span<NonceRun> runs) {
-  boost::sort::pdqsort_branchless(runs.begin(), runs.end(), [](const NonceRun& left, const NonceRun& right) {
-    return left.sender != right.sender ? left.sender < right.sender : left.last_nonce < right.last_nonce;
-  });
+  sort_by_integer_key(runs, [](const NonceRun& run) { return run.sender; });
+  for (auto begin = runs.begin(); begin != runs.end();) {
+    const auto end = std::find_if(begin, runs.end(), [&](const NonceRun& run) { return run.sender != begin->sender; });
+    if (end - begin > 1) sort_by_integer_key(std::span(begin, end), [](const NonceRun& run) { return run.last_nonce; });
+    begin = end;
+  }
 }
 
 std::optional<ChunkLocation> BlockSummary::find_chunk(AccountId sender, Nonce nonce) const {

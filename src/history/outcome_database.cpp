@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/time.hpp"
+#include "history/nonce_rows.hpp"
 #include "history/outcome_keys.hpp"
 #include "storage/record_log.hpp"
 
@@ -24,7 +25,9 @@ extern "C" const char* __tsan_default_suppressions() {
 namespace proofledger {
 namespace {
 
-constexpr FileFormat index_format{{'P', 'L', 'O', 'U', 'T', 'I', 'D', 'X'}, 2};
+constexpr FileFormat index_format{{'P', 'L', 'O', 'U', 'T', 'I', 'D', 'X'}, 3};
+/// Version 2 differs only in having no page rows.
+constexpr uint32_t oldest_index_version = 2;
 constexpr std::string_view corruption_marker_name = "CORRUPT";
 constexpr std::string_view staged_table_name = "staged.table";
 constexpr std::string_view staged_pruning_table_name = "staged-pruning.table";
@@ -54,6 +57,7 @@ class PruningFilter final : public rocksdb::CompactionFilter {
     const Height pruned_height = pruned_height_;
     if (pruned_height == 0) return false;
     if (const auto account_key = parse_key<AccountKey>(key)) return account_key->height <= pruned_height;
+    if (const auto page_key = parse_key<PageKey>(key)) return page_key->last_height <= pruned_height;
     if (const auto outline_key = parse_key<OutlineKey>(key)) return outline_key->height <= pruned_height;
     return parse_key<RunKey>(key) &&
            Reader(as_byte_span(value.ToStringView())).read<RunValue>().height <= pruned_height;
@@ -147,16 +151,6 @@ rocksdb::Status ingest_rows(rocksdb::DB& database, const std::filesystem::path& 
   return database.IngestExternalFile({staged_path}, options);
 }
 
-std::vector<NonceRun> merge_runs(std::span<const BlockSummaryPtr> blocks) {
-  size_t run_count = 0;
-  for (const BlockSummaryPtr& block : blocks) run_count += block->runs.size();
-  std::vector<NonceRun> runs;
-  runs.reserve(run_count);
-  for (const BlockSummaryPtr& block : blocks) runs.insert(runs.end(), block->runs.begin(), block->runs.end());
-  sort_runs(runs);
-  return runs;
-}
-
 /// The marker goes last, so that a crash in between cannot leave a part of the database in use.
 void remove_database_files(const std::filesystem::path& directory) {
   const auto marker_path = directory / corruption_marker_name;
@@ -222,7 +216,7 @@ Status OutcomeDatabase::load() {
   const auto metadata = Reader(as_byte_span(value)).read<Metadata>();
   recovered_height_ = metadata.height;
   account_rows_ = AccountRowBuilder(metadata.height);
-  return check_file_identity(metadata.identity, {index_format, chain_id_}, directory_);
+  return check_file_identity(metadata.identity, {index_format, chain_id_}, directory_, oldest_index_version);
 }
 
 void OutcomeDatabase::ingest_blocks(std::span<const BlockSummaryPtr> blocks) {
@@ -241,9 +235,15 @@ rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> b
     Metadata metadata{.identity = {index_format, chain_id_}};
     if (!blocks.empty()) metadata.height = blocks.back()->height;
     table.add_row(metadata_key, metadata);
-    for (const NonceRun& run : merge_runs(blocks)) {
+    const NonceRows nonce_rows = build_nonce_rows(blocks);
+    for (const NonceRun& run : nonce_rows.runs) {
       table.add_row(as_slice(RunKey{.sender = run.sender, .last_nonce = run.last_nonce}),
                     RunValue{run.last_nonce - run.first_nonce, static_cast<uint16_t>(run.chunk_index), run.height});
+    }
+    for (const PageRow& page : nonce_rows.pages) {
+      table.add_row(
+          as_slice(PageKey{.sender = page.sender, .page_index = page.page_index, .last_height = page.last_height}),
+          page.entries);
     }
     for (const BlockSummaryPtr& block : blocks)
       table.add_row(as_slice(OutlineKey{.height = block->height}), block->outline);

@@ -52,6 +52,8 @@ class OutcomeDatabase {
  private:
   class AccountCursor;
 
+  std::optional<ChunkLocation> find_chunk_in_runs(AccountId sender, Nonce nonce) const;
+  std::optional<ChunkLocation> find_chunk_in_pages(AccountId sender, Nonce nonce) const;
   /// Fails like open(), or with "corrupt".
   Status load();
   rocksdb::Status ingest_table(std::span<const BlockSummaryPtr> blocks);

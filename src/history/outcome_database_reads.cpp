@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 
+#include "history/nonce_rows.hpp"
 #include "history/outcome_database.hpp"
 #include "history/outcome_keys.hpp"
 
@@ -57,6 +58,25 @@ class OutcomeDatabase::AccountCursor {
 };
 
 std::optional<ChunkLocation> OutcomeDatabase::find_chunk(AccountId sender, Nonce nonce) const {
+  const std::optional<ChunkLocation> location = find_chunk_in_runs(sender, nonce);
+  return location ? location : find_chunk_in_pages(sender, nonce);
+}
+
+std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_pages(AccountId sender, Nonce nonce) const {
+  const uint64_t page_index = nonce / index_page_nonce_count;
+  const std::unique_ptr<rocksdb::Iterator> row(database_->NewIterator({}));
+  for (row->Seek(as_slice(PageKey{.sender = sender, .page_index = page_index})); row->Valid(); row->Next()) {
+    const auto key = parse_key<PageKey>(row->key());
+    if (!key || key->sender != sender || key->page_index != page_index) break;
+    PageRow page{.last_height = key->last_height};
+    throw_if_failed(decode_value(row->value(), page.entries));
+    if (const auto location = page.find_chunk(nonce)) return location;
+  }
+  throw_if_failed(row->status());
+  return std::nullopt;
+}
+
+std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_runs(AccountId sender, Nonce nonce) const {
   const RunKey limit_key{.sender = sender, .last_nonce = nonce_max + 1};
   const rocksdb::Slice limit = as_slice(limit_key);
   rocksdb::ReadOptions options;

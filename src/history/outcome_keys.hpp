@@ -36,6 +36,14 @@ struct RunValue {
   Height height = 0;
 };
 
+/// Its value is PageRow::entries.
+struct PageKey {
+  char prefix = 'o';
+  boost::endian::big_uint32_t sender{};
+  boost::endian::big_uint64_t page_index{};
+  boost::endian::big_uint64_t last_height{};
+};
+
 struct OutlineKey {
   char prefix = 'r';
   boost::endian::big_uint64_t height{};

@@ -417,5 +417,32 @@ TEST_F(RocksOutcomeIndexDeathTest, KilledProcessLeavesAnExactPrefix) {
   }
 }
 
+TEST(OutcomeIndexPageTest, FindsShuffledNoncesInPagesAndRuns) {
+  // The ranges have one to three nonces, so some cross a page boundary. Every tenth one stays unused.
+  constexpr Nonce first_nonce = nonce_max - 6000;
+  SeededRandom random(1);
+  std::vector<std::vector<OutcomeRecord>> blocks(40);
+  std::map<Nonce, ChunkLocation> expected;
+  for (Nonce first = first_nonce, last = 0; first <= nonce_max; first = last + 1) {
+    last = first + std::min<Nonce>(random.draw_index(3), nonce_max - first);
+    if (random.draw_index(10) == 0) continue;
+    const size_t block_index = random.draw_index(1 + random.draw_index(blocks.size()));
+    const ChunkLocation location{block_index + 1,
+                                 static_cast<uint32_t>(blocks[block_index].size() / chunk_record_count)};
+    for (Nonce nonce = first; nonce <= last; ++nonce) expected[nonce] = location;
+    blocks[block_index].push_back({.sender = 7, .first_nonce = first, .last_nonce = last});
+  }
+  const TemporaryDirectory directory;
+  const auto index = open_outcome_index(directory.get_path(), make_test_hash(1), {.batch_block_count_max = 3}).value();
+  for (const auto& records : blocks) index->add_block(make_block(index->get_indexed_height() + 1, records));
+  index->flush();
+
+  for (Nonce nonce = first_nonce - 1; nonce <= nonce_max; ++nonce) {
+    ASSERT_EQ(index->find_chunk(7, nonce), expected.contains(nonce) ? std::optional(expected[nonce]) : std::nullopt)
+        << "nonce " << nonce;
+    ASSERT_FALSE(index->find_chunk(6, nonce)) << "nonce " << nonce;
+  }
+}
+
 }  // namespace
 }  // namespace proofledger

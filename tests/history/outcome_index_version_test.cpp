@@ -9,18 +9,34 @@
 namespace proofledger {
 namespace {
 
+void write_metadata(const std::filesystem::path& directory, const Hash& chain_id, uint32_t version, Height height) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory, &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  Writer metadata;
+  metadata.write(FileIdentity{{{'P', 'L', 'O', 'U', 'T', 'I', 'D', 'X'}, version}, chain_id});
+  metadata.write(height);
+  metadata.write(uint64_t{0});
+  ASSERT_TRUE(database->Put({}, "m", as_string_view(metadata.get_bytes())).ok());
+}
+
+TEST(OutcomeIndexVersionTest, Version2KeepsItsBlocksAndTakesNewOnes) {
+  const TemporaryDirectory directory;
+  write_metadata(directory.get_path(), make_test_hash(1), /*version=*/2, /*height=*/5);
+  for (const Height height : {5, 6}) {
+    const auto index = open_outcome_index(directory.get_path(), make_test_hash(1)).value();
+    ASSERT_EQ(index->get_indexed_height(), height);
+    index->add_block(make_skipped_block(height + 1));
+    index->flush();
+  }
+}
+
 TEST(OutcomeIndexVersionTest, NewerVersionIsRefusedAndNotDiscarded) {
   const TemporaryDirectory directory;
   const Hash chain_id = make_test_hash(1);
-  {
-    rocksdb::Options options;
-    options.create_if_missing = true;
-    rocksdb::DB* opened = nullptr;
-    ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened).ok());
-    const std::unique_ptr<rocksdb::DB> database(opened);
-    const Bytes metadata = encode(FileIdentity{{{'P', 'L', 'O', 'U', 'T', 'I', 'D', 'X'}, 1000}, chain_id});
-    ASSERT_TRUE(database->Put({}, "m", as_string_view(metadata)).ok());
-  }
+  write_metadata(directory.get_path(), chain_id, /*version=*/1000, /*height=*/0);
   EXPECT_EQ(get_error_code(open_outcome_index(directory.get_path(), chain_id)), "format_version_unsupported");
   EXPECT_EQ(get_error_code(open_outcome_index(directory.get_path(), chain_id)), "format_version_unsupported");
 }
