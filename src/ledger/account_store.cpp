@@ -55,7 +55,7 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
   const std::span<const Transaction> transactions = block.transactions;
   std::vector<ExecutionResult> results(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
-    prefetch_records(find_prefetch_batch(transactions, index));
+    prefetch_both_versions(find_prefetch_batch(transactions, index));
     results[index] = evaluate(transactions[index], context);
     if (const auto* outcome = std::get_if<Outcome>(&results[index])) {
       apply_transaction(transactions[index], *outcome, block.descriptor);
@@ -67,7 +67,7 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
 
 void AccountStore::apply(ExecutedSpan executed) {
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
-    prefetch_records(find_prefetch_batch(executed.transactions, index));
+    prefetch_both_versions(find_prefetch_batch(executed.transactions, index));
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome, executed.descriptor);
   }

@@ -17,6 +17,12 @@ void append_siblings(std::vector<Hash> leaves, uint32_t index, std::vector<Hash>
 FinalizedTree::Update FinalizedTree::create_update(const StateTree& tree, const ExecutedBlock& executed) {
   const std::span<const Hash> roots = tree.get_level(subtree_level);
   Update update{.subtree_count = roots.size()};
+  // A large block changes most subtrees, and copying all roots is cheaper than reading its transactions again.
+  if (executed.block->transactions.size() > roots.size() / 2) {
+    update.changed_roots.resize(roots.size());
+    for (uint32_t index = 0; index < roots.size(); ++index) update.changed_roots[index] = {index, roots[index]};
+    return update;
+  }
   std::vector<bool> is_listed(roots.size());
   const auto list_subtree = [&](AccountId account_id) {
     const uint32_t index = account_id / subtree_account_count;

@@ -1,10 +1,10 @@
 #include "ledger/state_tree.hpp"
 
 #include <bit>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
 #include "base/assert.hpp"
+#include "base/radix_sort.hpp"
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
@@ -113,7 +113,7 @@ void StateTree::update_paths_in_parallel(const std::vector<uint32_t>& buckets) {
 }
 
 void StateTree::update_paths(std::vector<uint32_t>& indexes, uint32_t top_level) {
-  boost::sort::pdqsort(indexes.begin(), indexes.end());
+  sort_by_integer_key(std::span(indexes), std::identity());
   remove_adjacent_duplicates(indexes);
   update_buckets(indexes);
   update_ancestors(indexes, bucket_level, top_level);
@@ -171,20 +171,21 @@ std::vector<Hash> StateTree::create_multiproof(std::span<const AccountId> accoun
   buckets.reserve(account_ids.size());
   for (const AccountId account_id : account_ids) buckets.push_back(account_id >> bucket_level);
   remove_adjacent_duplicates(buckets);
+  prefetch_buckets(store_, buckets);
   BucketNodes nodes;
   nodes.compute_nodes(store_, buckets);
 
   const std::vector<MerklePosition> positions = list_sibling_positions(store_.get_account_count(), account_ids);
-  std::vector<Hash> siblings;
-  siblings.reserve(positions.size());
-  for (const MerklePosition position : positions) {
-    if (position.level >= bucket_level) {
-      siblings.push_back(levels_[position.level][position.index]);
-    } else {
-      const auto bucket = std::ranges::lower_bound(buckets, position.index >> (bucket_level - position.level));
-      siblings.push_back(nodes.get_node(bucket - buckets.begin(), position));
+  std::vector<Hash> siblings(positions.size());
+  // The positions ascend by level, and within a level by index.
+  size_t index = 0;
+  for (uint32_t level = 0; level < bucket_level; ++level) {
+    for (size_t bucket_offset = 0; index < positions.size() && positions[index].level == level; ++index) {
+      while (buckets[bucket_offset] < positions[index].index >> (bucket_level - level)) ++bucket_offset;
+      siblings[index] = nodes.get_node(bucket_offset, positions[index]);
     }
   }
+  for (; index < positions.size(); ++index) siblings[index] = levels_[positions[index].level][positions[index].index];
   return siblings;
 }
 

@@ -6,10 +6,10 @@
 namespace proofledger {
 
 /// The Merkle tree over the current version of an AccountStore. It stores the levels from bucket_level up. The nodes
-/// below are recomputed from a bucket's adjacent records, which saves seven eighths of the memory.
+/// below are recomputed from a bucket's adjacent records, which saves three quarters of the memory.
 class StateTree {
  public:
-  static constexpr uint32_t bucket_level = 3;
+  static constexpr uint32_t bucket_level = 2;
   /// Unpaired nodes are promoted, so this level holds the root for every account count.
   static constexpr uint32_t root_level = 32;
 
