@@ -11,7 +11,10 @@ constexpr uint32_t chunk_account_count = 16384;
 constexpr Duration chunk_interval = 4ms;
 constexpr size_t retained_snapshot_count = 2;
 constexpr uint64_t derived_interval_min = 1'000'000;
-/// Far above the peak rate, snapshots would otherwise follow each other directly, and slow the producer throughout.
+/// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
+/// holders write at the same time, and take disk bandwidth just when the block log needs it.
+constexpr Duration transaction_duration_min = 5us;
+/// On a slow disk, snapshots would otherwise follow each other directly.
 constexpr int pause_to_duration_ratio = 3;
 constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
@@ -50,9 +53,12 @@ void SnapshotTaker::draw_interval() {
 }
 
 void SnapshotTaker::handle_finalized_block(const BlockHeader& header) {
-  remaining_cost_ -= static_cast<int64_t>(estimate_replay_cost(header));
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  if (remaining_cost_ > 0 || current_ || now < next_start_time_) return;
+  const int64_t cost = std::min(static_cast<int64_t>(estimate_replay_cost(header)), remaining_cost_);
+  remaining_cost_ -= cost;
+  if (dependencies_.interval_transactions == 0)
+    paced_time_ = std::max(paced_time_, now) + cost * transaction_duration_min;
+  if (remaining_cost_ > 0 || current_ || now < std::max(next_start_time_, paced_time_)) return;
   start_snapshot(header.height);
 }
 

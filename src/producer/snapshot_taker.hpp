@@ -46,6 +46,8 @@ class SnapshotTaker {
   JobQueue& queue_;
   /// Replay cost, in transactions, that remains until the next snapshot.
   int64_t remaining_cost_ = 0;
+  /// When the cost counted so far would have accrued at the highest counted rate.
+  TimePoint paced_time_ = TimePoint::min();
   TimePoint start_time_;
   TimePoint next_request_time_ = TimePoint::min();
   TimePoint next_start_time_;
