@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "base/radix_sort.hpp"
+#include "ledger/flat_array.hpp"
 
 namespace proofledger {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 /// Bounds the work of a seek. Only busy accounts have more than one row in a batch.
 constexpr size_t row_entry_count_max = 128;
 constexpr size_t page_account_count = 65536;
+/// In postings.
+constexpr size_t prefetch_distance = 16;
 constexpr uint32_t chunk_index_bit_count = 10;
 static_assert(block_transaction_count_max <= chunk_record_count << chunk_index_bit_count);
 
@@ -113,6 +116,8 @@ void AccountRowBuilder::build_rows(std::span<const BlockSummaryPtr> blocks, cons
   Bytes value;
   for (std::span<const BatchPosting> remaining = postings; !remaining.empty();) {
     const AccountId account_id = remaining.front().get_account_id();
+    if (remaining.size() > prefetch_distance)
+      prefetch_address(&get_total(remaining[prefetch_distance].get_account_id()));
     BalanceChange& total = get_total(account_id);
     value.clear();
     append_varint(value, base_height_);

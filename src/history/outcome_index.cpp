@@ -37,9 +37,11 @@ class BufferedOutcomeIndex {
   }
 
   void flush() {
-    const std::lock_guard write_lock(write_mutex_);
+    wait_for_ingestion();
+    std::unique_lock write_lock(write_mutex_);
     start_ingestion();
-    ingestion_.get();
+    write_lock.unlock();
+    wait_for_ingestion();
   }
 
   void prune_through(Height height) {
@@ -108,6 +110,14 @@ class BufferedOutcomeIndex {
     auto buffer = std::make_shared<Buffer>(*buffer_);
     update(*buffer);
     buffer_ = std::move(buffer);
+  }
+
+  /// Waits without write_mutex_, so that add_block() continues meanwhile.
+  void wait_for_ingestion() {
+    std::unique_lock write_lock(write_mutex_);
+    const std::shared_future<void> ingestion = ingestion_;
+    write_lock.unlock();
+    if (ingestion.valid()) ingestion.get();
   }
 
   /// Waits for the previous ingestion. If that failed, this and every later call rethrow, so no batch is skipped.

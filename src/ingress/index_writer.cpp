@@ -12,6 +12,7 @@ IndexWriter::IndexWriter(const ClientService::Dependencies& dependencies, Timest
     : scheduler_(dependencies.runtime.scheduler),
       index_(dependencies.outcome_index),
       job_queue_(scheduler_.create_job_queue("index", 1)),
+      flush_queue_(scheduler_.create_job_queue("index-flush", 1)),
       timestamps_(timestamps),
       timestamp_queue_(scheduler_.create_job_queue("timestamps", 1)) {}
 
@@ -44,7 +45,9 @@ void IndexWriter::add_block(const CommittedBlockPtr& block) {
 }
 
 void IndexWriter::flush_index(Callback on_done) {
-  job_queue_.submit([this] { index_.flush(); }, std::move(on_done));
+  // The empty job waits for the blocks that were added before this call.
+  job_queue_.submit([] {},
+                    [this, on_done = std::move(on_done)] { flush_queue_.submit([this] { index_.flush(); }, on_done); });
 }
 
 void IndexWriter::wait_for_backlog(Duration timeout, Callback on_done) {

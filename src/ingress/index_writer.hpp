@@ -29,6 +29,7 @@ class IndexWriter {
   Scheduler& scheduler_;
   OutcomeIndex& index_;
   JobQueue& job_queue_;
+  JobQueue& flush_queue_;
   TimestampIndex& timestamps_;
   JobQueue& timestamp_queue_;
   /// The first block at or above this height starts a scan. It is UINT64_MAX during one.

@@ -6,7 +6,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration tick_interval = 20ms;
-/// One update executes about this many transactions before other events get their turn.
+/// One update executes and finalizes about this many transactions each before other events get their turn.
 constexpr uint64_t update_transaction_count_max = 32768;
 /// Bounds the memory of a producer that replays final blocks faster than it can commit or index them.
 constexpr uint64_t replay_transaction_count_max = 500'000;
@@ -385,8 +385,13 @@ void ProducerNode::report_pending_blocks() {
 
 void ProducerNode::finalize_blocks() {
   const Height last_height = std::min(pipeline_.get_committed_height(), ordering_.get_tree().get_durable_height());
+  // Receipts need no index, so they wait for it only when its backlog takes as much memory as a full tail.
+  const uint64_t index_backlog_max =
+      std::max(replay_transaction_count_max, has_current_state() ? options_.producer.unproven_transfers_max : 0);
+  const uint64_t initial_count = finalized_transaction_count_;
   while (const BlockHeader* next = final_headers_.peek_header()) {
-    if (next->height > last_height || clients_->get_index_backlog() > replay_transaction_count_max) return;
+    if (next->height > last_height || clients_->get_index_backlog() > index_backlog_max) return;
+    if (finalized_transaction_count_ - initial_count >= update_transaction_count_max) return request_update();
     // Until the hand-over is stored, a restart must execute this block again to find its delta.
     if (ordering_.get_context().awaits_next_epoch(*pipeline_.get_block(next->height).executed)) return;
     const BlockHeader header = *next;
