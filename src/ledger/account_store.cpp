@@ -10,6 +10,8 @@ namespace {
 constexpr size_t prefetch_batch_size = 64;
 /// Number of allocations by which the prefetch of a free finalized record precedes its use.
 constexpr size_t prefetch_distance = 12;
+/// This many finalized records are faulted in while the state loads, and not during the first second of a high load.
+constexpr size_t initial_finalized_record_count_max = size_t{1} << 20;
 
 /// Returns the batch that starts at `index`, or nothing if `index` is inside a batch.
 std::span<const Transaction> find_prefetch_batch(std::span<const Transaction> transactions, size_t index) {
@@ -42,6 +44,10 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
                      accounts.size());
   for (const Account& account : accounts) records_.push_back(nonce_table_.create_record(account));
   finalized_account_count_ = get_account_count();
+  while (finalized_records_.size() < std::min(records_.size() / 32, initial_finalized_record_count_max)) {
+    free_finalized_indexes_.push_back(static_cast<uint32_t>(finalized_records_.size()));
+    finalized_records_.push_back({});
+  }
 }
 
 ExecutionResult AccountStore::evaluate(const Transaction& transaction, TransitionContext& context) const {

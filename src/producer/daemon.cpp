@@ -48,12 +48,14 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
 
 }  // namespace
 
-int run_producer_daemon(int argc, const char* const* argv, const TransportDecorator& decorate_transport) {
+int run_producer_daemon(int argc, const char* const* argv, const TransportDecorator& decorate_transport,
+                        void (*reserve_heap)(uint32_t genesis_account_count)) {
   ProducerOptions options;
   // The threads must stay busy while the protocol thread handles a large block.
   if (get_instruction_set() == InstructionSet::avx2) options.ingress.verifier_batch_size = 256;
   if (get_instruction_set() == InstructionSet::avx512_ifma) options.ingress.verifier_batch_size = 512;
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
+    if (reserve_heap != nullptr) std::exchange(reserve_heap, nullptr)(environment.chain.genesis.account_count);
     return create_producer_node(runtime, environment, options);
   };
   return run_daemon(argc, argv,

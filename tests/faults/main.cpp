@@ -46,8 +46,9 @@ int run_faulty_node(int argc, const char* const* argv) {
   };
   std::vector arguments{argv[0], "--config", config_path.c_str()};
   if (is_checking) arguments.push_back("--check");
-  const auto run = fault.role == NodeRole::producer ? run_producer_daemon : run_validator_daemon;
-  return run(static_cast<int>(arguments.size()), arguments.data(), decorate_transport);
+  const auto argument_count = static_cast<int>(arguments.size());
+  return fault.role == NodeRole::producer ? run_producer_daemon(argument_count, arguments.data(), decorate_transport)
+                                          : run_validator_daemon(argument_count, arguments.data(), decorate_transport);
 }
 
 }  // namespace
