@@ -15,6 +15,7 @@ if(NOT PROOFLEDGER_TESTED_MODULES OR "simulation" IN_LIST PROOFLEDGER_TESTED_MOD
   add_test(NAME RandomScenarios.FixedSeeds COMMAND proofledger-simulate --seeds 1..24 --jobs 2)
 endif()
 
+add_subdirectory(degradation)
 add_subdirectory(proving_benchmark)
 add_subdirectory(real_crypto)
 add_subdirectory(scenarios)

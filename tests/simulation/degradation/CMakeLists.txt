@@ -1,0 +1,1 @@
+add_module_tests(degradation fast_crypto simulation proofledger_client)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "chain/chain_context.hpp"
+#include "ledger/transaction.hpp"
+#include "simulator/simulator.hpp"
+
+namespace proofledger {
+
+struct TimedTransfer {
+  TimePoint submit_time;
+  std::optional<TimePoint> receipt_time;
+};
+
+/// Open-loop transfers through the shipped client library, whose failover is part of the latency under a fault.
+class ClientLoad {
+ public:
+  /// Adds one client host for each failure domain.
+  ClientLoad(Simulator& simulator, const ChainContext& chain, uint32_t failure_domain_count);
+
+  void schedule_transfers(uint32_t transfers_per_second, Duration duration);
+  bool is_complete() const;
+  const HostList& get_hosts() const { return hosts_; }
+
+  /// Returns a percentile of the latency of the transfers that were submitted since `start_time`. Requires
+  /// is_complete().
+  Duration get_latency(size_t percentile, TimePoint start_time = {}) const;
+  /// Returns the longest interval between two receipts. Requires is_complete().
+  Duration get_finality_gap() const;
+
+ private:
+  void submit_transfer(size_t transfer_index);
+
+  Simulator& simulator_;
+  const ChainContext& chain_;
+  HostList hosts_;
+  std::vector<Nonce> next_nonces_;
+  std::vector<TimedTransfer> transfers_;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,102 @@
+// Each test prints its figures, which are in virtual time.
+
+#include <gmock/gmock.h>
+
+#include "simulation/degradation/reference_cluster.hpp"
+
+namespace proofledger {
+namespace {
+
+struct HostFault {
+  std::string name;
+  std::function<void(ReferenceCluster&, SimulatedHost&)> inject;
+  /// A name from faults/faults.hpp, if the fault is a lie.
+  std::string_view behavior;
+};
+
+struct Victims {
+  std::string name;
+  /// Producer 0 leads the first view.
+  std::vector<uint32_t> indexes;
+};
+
+HostFault make_link_fault(int percent) {
+  return {fmt::format("link_at_{}_percent", percent), [percent](auto& cluster, auto& host) {
+            cluster.get_bottleneck().limit_uplink(host, percent);
+            cluster.get_bottleneck().limit_downlink(host, percent);
+          }};
+}
+
+HostFault make_disk_fault(Duration duration) {
+  return {fmt::format("syncs_of_{}_ms", duration / 1ms),
+          [duration](auto&, auto& host) { host.settings.sync_duration = {duration / 2, duration * 3 / 2}; }};
+}
+
+HostFault make_lie(std::string name, std::string_view behavior) {
+  return {std::move(name), [](auto&, auto& host) { ReferenceCluster::trigger_fault(host); }, behavior};
+}
+
+const HostFault throttling{"throttled", [](auto& cluster, auto& host) { cluster.throttle_host(host, 90ms, 100ms); }};
+const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {1ms, 4ms}; }};
+const HostFault high_latency{"high_latency", [](auto& cluster, auto& host) { cluster.add_latency(host, 100ms); }};
+
+const std::vector<HostFault> host_faults{
+    {"crashed", [](auto&, auto& host) { host.crash(); }},
+    {"paused", [](auto&, auto& host) { host.pause(); }},
+    {"isolated", [](auto& cluster, auto& host) { cluster.get_network().isolate({&host}); }},
+    make_link_fault(75),
+    make_link_fault(10),
+    {"slow_uplink", [](auto& cluster, auto& host) { cluster.get_bottleneck().limit_uplink(host, 50); }},
+    {"slow_downlink", [](auto& cluster, auto& host) { cluster.get_bottleneck().limit_downlink(host, 50); }},
+    high_latency,
+    make_disk_fault(400ms),
+    make_disk_fault(5s),
+    throttling,
+    slow_jobs,
+    make_lie("withholding", "withhold-data"),
+    make_lie("forging", "forge-proof"),
+    make_lie("equivocating", "equivocate")};
+
+const std::vector<Victims> victim_sets{{"leader", {0}},
+                                       {"successor", {1}},
+                                       {"leader_domain", {0, 4, 8, 12}},
+                                       {"successor_domain", {1, 5, 9, 13}}};
+
+class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFault>> {};
+
+TEST_P(DegradationTest, TransfersStayFast) {
+  const auto& [victims, fault] = GetParam();
+  ReferenceCluster cluster(fault.behavior, victims.indexes);
+  ASSERT_EQ(cluster.get_view(), 1);
+  TimePoint fault_time;
+  const auto inject_fault = [&] {
+    fault_time = cluster.get_simulator().get_time();
+    for (const uint32_t index : victims.indexes) fault.inject(cluster, cluster.get_member(make_producer_id(index)).host);
+  };
+  cluster.run_load(inject_fault, 7s);
+  const ClientLoad& load = cluster.get_load();
+  const int64_t gap_ms = load.get_finality_gap() / 1ms;
+  const int64_t slowest_ms = load.get_latency(100) / 1ms;
+  const int64_t late_p99_ms = load.get_latency(99, fault_time + 5s) / 1ms;
+  fmt::print("{} {}: gap {} ms, slowest {} ms, p99 after 5 s {} ms, view {}\n", victims.name, fault.name, gap_ms,
+             slowest_ms, late_p99_ms, cluster.get_view());
+  EXPECT_LE(gap_ms, 1000);
+  EXPECT_LE(slowest_ms, 2000);
+  EXPECT_LE(late_p99_ms, 1000);
+}
+
+std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamType>& test) {
+  return std::get<Victims>(test.param).name + "_" + std::get<HostFault>(test.param).name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, DegradationTest,
+                         testing::Combine(testing::ValuesIn(victim_sets), testing::ValuesIn(host_faults)),
+                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(ConsecutiveLeaders, DegradationTest,
+                         testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
+                                          testing::Values(make_link_fault(50), throttling,
+                                                          make_lie("colluding", "collude-withholding"))),
+                         get_test_name);
+
+}  // namespace
+}  // namespace proofledger

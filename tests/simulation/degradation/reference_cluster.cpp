@@ -1,0 +1,94 @@
+#include "simulation/degradation/reference_cluster.hpp"
+
+#include "faults/triggered_fault.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint32_t transfers_per_second = 400;
+/// Above the 40 to 120 ms of home links, so that a vote round takes about 230 ms, as with 4,000 validators.
+constexpr DurationRange home_round_trip{90ms, 120ms};
+constexpr const char* trigger_directory = "/fault-trigger";
+
+ClusterOptions make_options() {
+  const char* seed = std::getenv("PROOFLEDGER_SIMULATOR_SEED");  // NOLINT(concurrency-mt-unsafe): never modified.
+  ClusterOptions options{.seed = seed != nullptr ? std::stoull(seed) : 1,
+                         .chain = {.producer_count = 16,
+                                   .prover_count = 16,
+                                   .validator_count = 24,
+                                   .relay_indexes = {0, 1, 2, 3},
+                                   .proof_profile = find_proof_profile("reference").value()},
+                         .client_count = 0};
+  // As at peak, a block needs the provers of most producers.
+  options.chain.proof_profile.transfer_cpu_us = 12000;
+  options.settings.prover.thread_count = 1;
+  // Of thousands of validators, too few for a quorum have direct links.
+  options.settings.consensus.direct_validator_count_max = 0;
+  return options;
+}
+
+}  // namespace
+
+ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes)
+    : SimulatedCluster(make_options()) {
+  set_latencies();
+  for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes) {
+    const NodeId id = make_producer_id(index);
+    SimulatedHost& host = get_member(id).host;
+    get_member(id).is_byzantine = true;
+    host.settings.decorate_transport = [this, id, fault = find_fault(fault_name).value()](Runtime& runtime) {
+      return create_triggered_fault(fault, {runtime, get_chain(), id, make_test_key_seed(id)}, trigger_directory);
+    };
+    host.restart();
+  }
+  wait_until_ready();
+}
+
+void ReferenceCluster::set_latencies() {
+  const HostList hosts = get_simulator().get_hosts();
+  std::vector<Duration> home_round_trips;
+  for (const SimulatedHost* host : hosts) {
+    const bool is_validator = host->get_id().role == NodeRole::validator;
+    home_round_trips.push_back(is_validator ? get_simulator().get_random().draw_duration(home_round_trip) : 0ms);
+  }
+  for (size_t first = 0; first < hosts.size(); ++first) {
+    for (size_t second = 0; second < first; ++second) {
+      Duration round_trip = home_round_trips[first] + home_round_trips[second];
+      if (home_round_trips[first] > 0ms && home_round_trips[second] > 0ms) round_trip /= 2;
+      const uint32_t index_distance = hosts[first]->get_id().index - hosts[second]->get_id().index;
+      if (round_trip == 0ms) round_trip = index_distance % failure_domain_count == 0 ? 1ms : 20ms;
+      get_network().set_link_settings(*hosts[first], *hosts[second],
+                                      {.latency = {round_trip / 2, round_trip / 2 + 1ms}});
+    }
+  }
+}
+
+void ReferenceCluster::run_load(const Callback& inject_fault, Duration duration) {
+  constexpr Duration warm_up_duration = 2s;
+  bottleneck_.emplace(get_simulator());
+  load_.schedule_transfers(transfers_per_second, warm_up_duration + duration);
+  run_for(warm_up_duration);
+  get_leader().host.get_logger().info("simulator: the fault begins");
+  inject_fault();
+  run_for(duration);
+  wait_until("every transfer has a receipt", [this] { return load_.is_complete(); });
+}
+
+void ReferenceCluster::trigger_fault(SimulatedHost& host) {
+  host.get_file_system().create_directories(trigger_directory);
+}
+
+void ReferenceCluster::throttle_host(SimulatedHost& host, Duration pause_duration, Duration period) {
+  host.pause();
+  get_simulator().schedule(pause_duration, [&host] { host.resume(); });
+  get_simulator().schedule(period, [=, this, &host] { throttle_host(host, pause_duration, period); });
+}
+
+void ReferenceCluster::add_latency(const SimulatedHost& host, Duration delay) {
+  for (const SimulatedHost* peer : get_simulator().get_hosts()) {
+    const DurationRange latency = get_network().get_link_settings(host, *peer).latency;
+    get_network().set_link_settings(host, *peer, {.latency = {latency.minimum + delay, latency.maximum + delay}});
+  }
+}
+
+}  // namespace proofledger

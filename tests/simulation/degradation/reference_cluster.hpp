@@ -1,0 +1,37 @@
+#pragma once
+
+#include "simulation/degradation/client_load.hpp"
+#include "simulation/degradation/link_bottleneck.hpp"
+#include "simulation/simulated_cluster.hpp"
+
+namespace proofledger {
+
+/// The shape of the reference deployment at a fraction of its peak load: 16 producers in four failure domains, and
+/// validators behind relays on home links. The environment variable PROOFLEDGER_SIMULATOR_SEED selects the seed.
+class ReferenceCluster : public SimulatedCluster {
+ public:
+  static constexpr uint32_t failure_domain_count = 4;
+
+  /// `faulty_indexes` are the producers that have the behavior `fault_name` after trigger_fault().
+  explicit ReferenceCluster(std::string_view fault_name = {}, const std::vector<uint32_t>& faulty_indexes = {});
+
+  /// Runs the load for two seconds, then calls `inject_fault`, and waits for the receipts of `duration` more of it.
+  void run_load(const Callback& inject_fault, Duration duration);
+  const ClientLoad& get_load() const { return load_; }
+  /// Requires a running load.
+  LinkBottleneck& get_bottleneck() { return bottleneck_.value(); }
+
+  static void trigger_fault(SimulatedHost& host);
+  /// Pauses `host` for `pause_duration` of every `period`.
+  void throttle_host(SimulatedHost& host, Duration pause_duration, Duration period);
+  /// Adds `delay` in each direction to all links of `host`.
+  void add_latency(const SimulatedHost& host, Duration delay);
+
+ private:
+  void set_latencies();
+
+  ClientLoad load_{get_simulator(), get_chain(), failure_domain_count};
+  std::optional<LinkBottleneck> bottleneck_;
+};
+
+}  // namespace proofledger
