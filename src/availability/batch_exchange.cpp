@@ -27,6 +27,7 @@ BatchExchange::BatchExchange(Dependencies dependencies)
       evidence_store_(dependencies.evidence_store),
       pooled_transaction_count_max_(dependencies.pooled_transaction_count_max),
       on_block_response_(std::move(dependencies.on_block_response)),
+      on_probe_(std::move(dependencies.on_probe)),
       check_queue_(context_.runtime.scheduler.create_job_queue("batch-check", 2)),
       queued_sizes_(producer_count_max) {
   reset_signers();
@@ -185,7 +186,10 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     const CheckedBatch checked{.batch = batch, .signer = find_signer(*signers.chain, *batch), .invalid_index = index};
     return [this, checked] { record_evidence(checked); };
   };
-  return std::visit(Overloaded{check_lane_batch, check_block_response, check_evidence}, *message);
+  const auto pass_probe = [&](DelayProbe& probe) -> Continuation {
+    return [this, sender_index, probe] { on_probe_(sender_index, probe); };
+  };
+  return std::visit(Overloaded{check_lane_batch, check_block_response, check_evidence, pass_probe}, *message);
 }
 
 BatchExchange::CheckedBatch BatchExchange::check_transactions(BatchPtr batch, const Signers& signers) {

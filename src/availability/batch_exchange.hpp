@@ -21,6 +21,7 @@ class BatchExchange {
     /// Batches from a holder are dropped while the pool has this many transactions from it.
     size_t pooled_transaction_count_max = 0;
     std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response;
+    std::function<void(uint32_t sender_index, const DelayProbe&)> on_probe;
   };
 
   explicit BatchExchange(Dependencies dependencies);
@@ -77,6 +78,7 @@ class BatchExchange {
   EvidenceStore& evidence_store_;
   size_t pooled_transaction_count_max_;
   std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response_;
+  std::function<void(uint32_t sender_index, const DelayProbe&)> on_probe_;
   FairJobQueue check_queue_;
   /// For each holder, the bytes of its messages in check_queue_.
   std::vector<size_t> queued_sizes_;

@@ -60,9 +60,11 @@ struct HolderStatus {
   HistoryClaim history;
   /// The epoch of `custody`, and of the attestations and certificates that follow this message.
   Epoch epoch = 0;
-  /// The sender is about to stop. Another producer takes over its provers, and it gets no more leases.
+  /// The sender is about to stop, or degraded. Another producer takes over its provers, and it gets no more leases.
   bool is_draining = false;
   uint64_t wall_time_ms = 0;
+  /// By producer index: how much slower than its peers the sender finds it. See DelayMeter.
+  std::vector<uint16_t> excess_delays_ms;
 };
 
 /// The leader of `view` makes this block its head.
@@ -146,6 +148,12 @@ struct InvalidBatchEvidence {
   uint32_t transaction_index = 0;
 };
 
-using BulkMessage = std::variant<LaneBatch, BlockResponse, InvalidBatchEvidence>;
+/// The receiver returns it with `is_response` set.
+struct DelayProbe {
+  uint64_t id = 0;
+  bool is_response = false;
+};
+
+using BulkMessage = std::variant<LaneBatch, BlockResponse, InvalidBatchEvidence, DelayProbe>;
 
 }  // namespace proofledger

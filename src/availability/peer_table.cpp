@@ -21,6 +21,11 @@ bool PeerTable::is_live(uint32_t index) const {
   return index == self_index_ || (status_time && runtime_.scheduler.get_time() - *status_time < liveness_timeout);
 }
 
+Duration PeerTable::get_excess_delay(uint32_t index) const {
+  const std::vector<uint16_t>& delays_ms = get_status(self_index_).excess_delays_ms;
+  return index < delays_ms.size() ? delays_ms[index] * 1ms : 0ms;
+}
+
 bool PeerTable::send(uint32_t index, Channel channel, SharedBytes message) const {
   return is_connected(index) && runtime_.transport.send(make_producer_id(index), channel, std::move(message));
 }

@@ -30,7 +30,8 @@ std::optional<uint32_t> SourceSelector::find_fastest_holder(const Attempts& atte
     if (index == context_.self_index || attempts.asked_holders.contains(index)) continue;
     const std::optional<Duration> penalty = find_penalty(index);
     if (!penalty) continue;
-    if (const int64_t rank = (estimate_delay(index) + *penalty) / delay_resolution; rank < best_rank) {
+    const Duration delay = std::max(estimate_delay(index), context_.peers.get_excess_delay(index));
+    if (const int64_t rank = (delay + *penalty) / delay_resolution; rank < best_rank) {
       best_rank = rank;
       best_index = index;
     }

@@ -13,6 +13,9 @@ constexpr Duration suspicion_lifetime = 300ms;
 /// Keeps views from changing as fast as messages travel while every leader fails at once.
 constexpr Duration view_duration_min = 100ms;
 
+/// This fraction of the silence timeout suffices while most other producers are heard.
+constexpr int relative_silence_divisor = 3;
+
 /// In multiples of estimate_relay_delay(): two for the leader's pacing, and one for the next proposal's transfer.
 constexpr int relay_delay_count = 3;
 
@@ -47,6 +50,7 @@ void Pacemaker::inherit_state(const Pacemaker& previous) {
   is_draining_ = previous.is_draining_;
   silence_timeout_ = previous.silence_timeout_;
   progress_timeout_ = previous.progress_timeout_;
+  replacement_interval_ = previous.replacement_interval_;
   for (NodeId peer = make_producer_id(0); peer.index < peers_.size(); ++peer.index) {
     const ChainContext& previous_chain = previous.context_.chain;
     const bool is_continuing = previous_chain.is_member(peer) &&
@@ -64,7 +68,7 @@ Status Pacemaker::handle_status(uint32_t producer_index, const ProducerStatus& s
     }
     PROOFLEDGER_RETURN_IF_ERROR(verify_view_request(context_.chain, *status.view_request));
   }
-  peer = {context_.get_time(), status};
+  peer = {context_.get_time(), status, peer.status_time};
   raise_refused_view(status.refused_view);
   return {};
 }
@@ -111,8 +115,25 @@ void Pacemaker::suspect_leader(std::string_view reason, bool is_permanent) {
 bool Pacemaker::is_live(uint32_t producer_index) const {
   const std::optional<TimePoint>& status_time = peers_[producer_index].status_time;
   const TimePoint now = context_.get_time();
-  return producer_index == context_.self.index ||
-         (status_time && now < *status_time + silence_timeout_.get_duration(now));
+  if (producer_index == context_.self.index) return true;
+  const Duration timeout = silence_timeout_.get_duration(now);
+  if (!status_time || now >= *status_time + timeout) return false;
+  if (now < *status_time + timeout / relative_silence_divisor || peers_[producer_index].status.view == 0) return true;
+  // After a pause of this process or of all, the first statuses arrive in any order. So each peer must send two.
+  const size_t heard_count = std::ranges::count_if(context_.chain.leader_candidates, [&](uint32_t index) {
+    return peers_[index].previous_status_time > status_time;
+  });
+  return 2 * heard_count < context_.chain.leader_candidates.size();
+}
+
+void Pacemaker::set_preference(LeaderPreference preference) {
+  preference_ = std::move(preference);
+  std::vector<uint32_t>& indexes = preference_.skipped_indexes;
+  indexes.resize(std::min(indexes.size(), get_view_request_threshold(context_.chain) - 1));
+}
+
+bool Pacemaker::is_preferred(uint32_t producer_index) const {
+  return can_lead(producer_index) && std::ranges::count(preference_.skipped_indexes, producer_index) == 0;
 }
 
 bool Pacemaker::can_lead(uint32_t producer_index) const {
@@ -151,12 +172,18 @@ std::optional<Pacemaker::Suspicion> Pacemaker::find_suspicion(const Progress& pr
   if (progress.is_certified && progress.waiting_since && now >= *progress.waiting_since + timeout) {
     return Suspicion{"finality has stalled", &progress_timeout_};
   }
+  if (progress.is_certified && std::ranges::count(preference_.slow_indexes, leader) != 0 &&
+      !replacement_interval_.is_running(now) && is_preferred(context_.chain.get_leader(find_next_live_view()))) {
+    return Suspicion{"the leader is slower than its peers", &replacement_interval_};
+  }
   return std::nullopt;
 }
 
 View Pacemaker::find_next_live_view() const {
-  for (View step = 1; step <= context_.chain.leader_candidates.size(); ++step) {
-    if (can_lead(context_.chain.get_leader(view_ + step))) return view_ + step;
+  for (const auto is_eligible : {&Pacemaker::is_preferred, &Pacemaker::can_lead}) {
+    for (View step = 1; step <= context_.chain.leader_candidates.size(); ++step) {
+      if ((this->*is_eligible)(context_.chain.get_leader(view_ + step))) return view_ + step;
+    }
   }
   // An archive leads no view itself, so it may know of no live leader.
   return view_ + 1;

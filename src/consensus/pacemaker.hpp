@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "consensus/consensus_context.hpp"
+#include "consensus/leader_preference.hpp"
 #include "consensus/view_limiter.hpp"
 
 namespace proofledger {
@@ -15,6 +16,8 @@ class AdaptiveTimeout {
 
   Duration get_duration(TimePoint now) const { return base_ * (1 << get_exponent(now)); }
   void back_off(TimePoint now);
+  /// Returns true if back_off() was called less than get_duration() ago.
+  bool is_running(TimePoint now) const { return exponent_ > 0 && now < change_time_ + get_duration(now); }
 
  private:
   int get_exponent(TimePoint now) const;
@@ -52,6 +55,7 @@ class Pacemaker {
   bool is_draining() const { return is_draining_; }
   /// Gives up the current view, if this producer leads it, and all later ones.
   void start_draining() { is_draining_ = true; }
+  void set_preference(LeaderPreference preference);
 
   Status handle_status(uint32_t producer_index, const ProducerStatus& status);
   void handle_disconnection(uint32_t producer_index);
@@ -71,6 +75,8 @@ class Pacemaker {
     /// Nothing while the link is down.
     std::optional<TimePoint> status_time;
     ProducerStatus status;
+    /// Of the status before the latest.
+    std::optional<TimePoint> previous_status_time;
   };
 
   struct Suspicion {
@@ -82,6 +88,8 @@ class Pacemaker {
   bool is_live(uint32_t producer_index) const;
   /// Returns true if the producer is live and not draining.
   bool can_lead(uint32_t producer_index) const;
+  /// Returns true if the producer can lead and is not skipped.
+  bool is_preferred(uint32_t producer_index) const;
   std::optional<Suspicion> find_suspicion(const Progress& progress);
   View find_next_live_view() const;
   bool may_skip_rotations() const;
@@ -99,6 +107,9 @@ class Pacemaker {
   ViewLimiter view_limiter_;
   AdaptiveTimeout silence_timeout_;
   AdaptiveTimeout progress_timeout_;
+  /// The shortest interval between two replacements of a slow leader. It grows if leading is what makes them slow.
+  AdaptiveTimeout replacement_interval_{2s};
+  LeaderPreference preference_;
   View view_ = 0;
   TimePoint view_time_;
   std::vector<ViewRequest> view_requests_;

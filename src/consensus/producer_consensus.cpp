@@ -29,6 +29,9 @@ class EngineSequence final : public ProducerConsensus {
   void add_executed_header(const BlockHeader& header) override { engine_->add_executed_header(header); }
   void suspect_leader(std::string_view reason) override { engine_->suspect_leader(reason); }
   void start_draining() override { engine_->start_draining(); }
+  void set_leader_preference(LeaderPreference preference) override {
+    engine_->set_leader_preference(std::move(preference));
+  }
   bool is_slot_outdated() const override { return epochs_.is_slot_outdated(); }
 
   void add_membership_delta(const BlockHeader& header, MembershipDelta delta) override {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "chain/certificate.hpp"
+#include "consensus/leader_preference.hpp"
 #include "consensus/settings.hpp"
 #include "membership/handover_store.hpp"
 #include "proof/proof.hpp"
@@ -80,6 +81,8 @@ class ProducerConsensus : public TransportHandler {
   virtual void add_status(NodeStatus& status) const = 0;
   /// Asks the other producers to move to a view with another leader, and to skip this one from now on.
   virtual void start_draining() = 0;
+  /// Holds until the next call or epoch.
+  virtual void set_leader_preference(LeaderPreference preference) = 0;
   /// See Node.
   virtual bool is_slot_outdated() const = 0;
 };

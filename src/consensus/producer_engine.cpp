@@ -72,6 +72,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     schedule_update(0ms);
   }
 
+  void set_leader_preference(LeaderPreference preference) override { pacemaker_.set_preference(std::move(preference)); }
+
   void start_draining() override {
     pacemaker_.start_draining();
     next_status_time_ = TimePoint::min();
@@ -103,6 +105,11 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
  private:
+  struct PeerState {
+    SyncState state;
+    TimePoint time;
+  };
+
   void add_stake_status(NodeStatus& status) const {
     const VoteAttendance& attendance = follower_.get_aggregator().get_attendance();
     const SignerSet voters = attendance.get_voters(context_.get_time());
@@ -168,15 +175,21 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       PROOFLEDGER_RETURN_IF_ERROR(
           follower_.get_aggregator().get_attendance().set_peer_voters(peer.index, *status.voters, context_.get_time()));
     }
-    // What the peer had one status ago is no longer in flight.
-    const SyncState previous_state = std::exchange(peer_states_[peer.index], status.state);
+    request_missed_state(peer, status.state);
+    if (status.view_request || !status.is_leading || status.is_draining) update_engine();
+    return {};
+  }
+
+  void request_missed_state(NodeId peer, const SyncState& state) {
+    // What the peer had about one status_interval ago is no longer in flight.
+    PeerState& peer_state = peer_states_[peer.index];
+    if (context_.get_time() < peer_state.time + status_interval - tick_interval) return;
+    const SyncState previous_state = std::exchange(peer_state, {state, context_.get_time()}).state;
     if (context_.get_time() >= next_sync_time_ && follower_.is_behind(previous_state)) {
       // The jitter keeps a peer that advertises what it does not have from winning every turn.
       next_sync_time_ = context_.get_time() + Duration(context_.runtime.random.draw_uint64() % status_interval.count());
       follower_.request_sync(peer);
     }
-    if (status.view_request || !status.is_leading || status.is_draining) update_engine();
-    return {};
   }
 
   void set_overdue_challenges(NodeId peer, const std::vector<Hash>& challenges) {
@@ -315,7 +328,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
 
   void send_status() {
     if (context_.get_time() < next_status_time_ && pacemaker_.get_own_request() == sent_request_) return;
-    next_status_time_ = context_.get_time() + status_interval;
+    // A leader sends one at every tick, so that a short silence is significant.
+    next_status_time_ = context_.get_time() + (leader_ ? tick_interval * 4 / 5 : status_interval);
     sent_request_ = pacemaker_.get_own_request();
     ProducerStatus status = make_status();
     if (context_.get_time() >= next_voter_report_time_) {
@@ -339,8 +353,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   std::optional<Leader> leader_;
   StallDetector stall_detector_;
   std::optional<TimePoint> waiting_since_;
-  /// The state in each producer's latest status.
-  std::vector<SyncState> peer_states_;
+  /// The state in a recent status of each producer.
+  std::vector<PeerState> peer_states_;
 
   /// Of a halt recovery. Nobody leads that view, so the next one is requested at once.
   View view_floor_ = 0;

@@ -24,6 +24,7 @@ class ProducerEngine : public ConsensusEngine {
   virtual void notify_extension_available() = 0;
   virtual void add_executed_header(const BlockHeader& header) = 0;
   virtual void suspect_leader(std::string_view reason) = 0;
+  virtual void set_leader_preference(LeaderPreference preference) = 0;
 };
 
 }  // namespace proofledger

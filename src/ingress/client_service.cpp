@@ -119,6 +119,7 @@ class ClientServiceImplementation final : public ClientService {
   size_t get_index_backlog() const override { return index_writer_.get_backlog_transaction_count(); }
 
   bool has_open_submissions() const override { return delivery_.has_unsent_receipts(); }
+  void refuse_open_submissions() override { delivery_.refuse_all_subscriptions(); }
 
   void add_status(NodeStatus& status) const override {
     status.numbers["indexed_height"] = outcome_index_.get_indexed_height();

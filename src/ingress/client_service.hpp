@@ -88,6 +88,8 @@ class ClientService : public TransportHandler {
 
   /// Returns true if an admitted transaction still awaits its receipt or refusal.
   virtual bool has_open_submissions() const = 0;
+  /// Refuses those transactions as not_ready, so that their clients ask another producer. They may still execute.
+  virtual void refuse_open_submissions() = 0;
   virtual void add_status(NodeStatus& status) const = 0;
 };
 

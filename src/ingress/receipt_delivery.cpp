@@ -219,6 +219,16 @@ void ReceiptDelivery::refuse_dropped_nonces() {
   });
 }
 
+void ReceiptDelivery::refuse_all_subscriptions() {
+  for (size_t shard_index = 0; shard_index < SubscriptionTable::shard_count; ++shard_index) {
+    table_.scan_shard(shard_index, [&](const TransactionKey& key, const Subscription& subscription) {
+      sessions_.send_refusal(subscription.client, {key, subscription.transaction_hash}, RefusalReason::not_ready);
+      return true;
+    });
+  }
+  pending_keys_.clear();
+}
+
 void ReceiptDelivery::expire_next_shard() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   NonceStateReader nonces(dependencies_.host.get_executor());

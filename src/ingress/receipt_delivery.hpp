@@ -29,6 +29,7 @@ class ReceiptDelivery {
 
   void handle_pending_block(const ExecutedBlock& executed);
   void handle_rollback();
+  void refuse_all_subscriptions();
   void handle_final_block(const CommittedBlockPtr& committed);
 
   bool has_unsent_receipts() const { return table_.get_quota().get_total_count() + unsent_receipt_count_ > 0; }

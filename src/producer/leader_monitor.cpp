@@ -6,6 +6,9 @@ namespace proofledger {
 namespace {
 
 constexpr Duration custody_timeout = 800ms;
+/// The data of a block is overdue after this fraction of leader_timeout, plus this many round trips.
+constexpr int data_timeout_divisor = 3;
+constexpr int data_round_trip_count = 4;
 constexpr Duration ordering_timeout = 2s;
 constexpr Duration forward_timeout = 300ms;
 constexpr Duration forward_interval_max = 10s;
@@ -40,6 +43,8 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const Duration block_wait =
       ordering_timer_.update(awaits_block ? std::optional(tree.get_final_height()) : std::nullopt, now);
 
+  is_data_overdue_ = is_data_overdue(leader_head);
+  if (is_data_overdue_) return "no holder delivers the data of its block";
   if (custody_wait > custody_timeout) return "its blocks get no custody certificate";
   if (is_any_lane_stalled) return "it does not order a lane";
   const Duration block_interval_max = std::max(context_.settings.idle_block_interval, context_.get_block_interval());
@@ -47,6 +52,27 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   // An honest leader drops blocks when it takes over, and for producers that sign invalid transactions.
   if (rollback_count_ > 2 * lanes_.size()) return "it keeps dropping its own blocks";
   return std::nullopt;
+}
+
+bool LeaderMonitor::is_data_overdue(const std::optional<BlockKey>& leader_head) {
+  const BlockTree& tree = context_.tree;
+  const Height height = context_.pipeline.get_executed_height() + 1;
+  const bool is_uncertified = leader_head && height <= leader_head->height && tree.is_on_chain(*leader_head) &&
+                              height > context_.custody.get_available_height();
+  const BlockTree::Entry* entry = is_uncertified ? tree.find_entry(tree.get_key(height)) : nullptr;
+  const Duration wait = data_timer_.update(entry != nullptr && !entry->data ? std::optional(height) : std::nullopt,
+                                           context_.holder.get_time());
+  return wait > context_.leader_timeout / data_timeout_divisor +
+                    data_round_trip_count * context_.delay_meter.get_usual_round_trip();
+}
+
+std::vector<uint32_t> LeaderMonitor::list_withholders() const {
+  if (!is_data_overdue_) return {};
+  std::vector<uint32_t> indexes = context_.holder.chain->leader_candidates;
+  std::erase_if(indexes, [this](uint32_t index) {
+    return context_.holder.peers.get_status(index).durable_height <= context_.pipeline.get_executed_height();
+  });
+  return indexes;
 }
 
 bool LeaderMonitor::is_lane_stalled(uint32_t source_index) {

@@ -12,6 +12,8 @@ class LeaderMonitor {
   /// Returns why the leader should be replaced, if it should. Also forwards the batches that it has not ordered.
   std::optional<std::string_view> find_stall(const std::optional<BlockKey>& leader_head);
   void count_rollback() { ++rollback_count_; }
+  /// Returns the holders that claim to have a block whose data is overdue.
+  std::vector<uint32_t> list_withholders() const;
 
  private:
   /// Measures how long a condition has held for an unchanged value.
@@ -36,11 +38,15 @@ class LeaderMonitor {
   };
 
   bool is_lane_stalled(uint32_t source_index);
+  /// Returns true if no holder has delivered the next block in several round trips. No disk takes part in that.
+  bool is_data_overdue(const std::optional<BlockKey>& leader_head);
 
   const ProducerContext& context_;
   ActiveView view_;
   StallTimer<Height> ordering_timer_;
   StallTimer<Height> custody_timer_;
+  StallTimer<Height> data_timer_;
+  bool is_data_overdue_ = false;
   std::vector<LaneState> lanes_;
   /// The last time that the tail had no room for more batches.
   TimePoint full_tail_time_;

@@ -51,7 +51,8 @@ std::optional<BlockKey> LeaderRole::select_tail() {
 bool LeaderRole::have_holders_reported() const {
   const PeerTable& peers = context_.holder.peers;
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
-    if (peers.is_live(index) && peers.get_status(index).view < view_.view) return false;
+    const bool is_expected = peers.is_live(index) && peers.get_excess_delay(index) < report_timeout;
+    if (is_expected && peers.get_status(index).view < view_.view) return false;
   }
   return true;
 }

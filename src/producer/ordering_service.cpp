@@ -39,7 +39,8 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                  .on_block_response =
                      [this](const Manifest& manifest, const std::vector<BatchPtr>& batches) {
                        fetcher_.handle_batches(manifest, batches);
-                     }}),
+                     },
+                 .on_probe = std::bind_front(&DelayMeter::handle_probe, &delay_meter_)}),
       custody_(holder_, tree_),
       lane_(holder_.runtime, {.chain_id = holder_.chain->chain_id,
                               .producer_index = holder_.self_index,
@@ -51,8 +52,17 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                                     exchange_.publish_batch(std::move(batch));
                                   }}),
       clock_(holder_, tree_, dependencies.pipeline),
-      context_{holder_,  dependencies.settings, tree_, pool_, writer_, exchange_,
-               custody_, dependencies.pipeline, clock_},
+      context_{holder_,
+               dependencies.settings,
+               tree_,
+               pool_,
+               writer_,
+               exchange_,
+               custody_,
+               dependencies.pipeline,
+               clock_,
+               delay_meter_,
+               dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
 void OrderingService::start_epoch(const ChainContext& previous) {
@@ -127,6 +137,7 @@ void OrderingService::restore_forks() {
 void OrderingService::broadcast_status(HolderStatus status) {
   status.epoch = holder_.get_epoch();
   status.wall_time_ms = holder_.runtime.scheduler.get_wall_time_ms();
+  status.excess_delays_ms = delay_meter_.measure_excess_delays();
   status.view = view_ ? view_->view : 0;
   status.durable_height = tree_.get_durable_height();
   if (is_leading()) status.head = tree_.get_tip();

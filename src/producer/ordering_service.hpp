@@ -23,6 +23,7 @@ class OrderingService {
     /// The height of the last header in the header store.
     Height final_height = 0;
     StageTimer& stage_timer;
+    Duration leader_timeout;
   };
 
   explicit OrderingService(const Dependencies& dependencies);
@@ -38,6 +39,10 @@ class OrderingService {
   bool order_block() { return leader_ && leader_->order_block(); }
   /// Returns why the leader should be replaced, if it should.
   std::optional<std::string_view> find_leader_stall();
+  /// See LeaderMonitor.
+  std::vector<uint32_t> list_withholders() const {
+    return monitor_ ? monitor_->list_withholders() : std::vector<uint32_t>();
+  }
   /// Fetches the missing blocks of certified forks. The chain must end with all blocks known to be final.
   void restore_forks();
   /// Adds the fields about the chain to `status`, and sends it.
@@ -69,6 +74,7 @@ class OrderingService {
   const BlockTree& get_tree() const { return tree_; }
   FreshnessMonitor& get_freshness() { return freshness_; }
   const FreshnessMonitor& get_freshness() const { return freshness_; }
+  DelayMeter& get_delay_meter() { return delay_meter_; }
   Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
   BlockFetcher& get_fetcher() { return fetcher_; }
@@ -97,6 +103,7 @@ class OrderingService {
   BatchExchange exchange_;
   CustodyTracker custody_;
   FreshnessMonitor freshness_{holder_};
+  DelayMeter delay_meter_{holder_};
   Lane lane_;
   BlockClock clock_;
   ProducerContext context_;

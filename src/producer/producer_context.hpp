@@ -3,6 +3,7 @@
 #include "availability/batch_exchange.hpp"
 #include "availability/block_writer.hpp"
 #include "availability/custody_tracker.hpp"
+#include "availability/delay_meter.hpp"
 #include "consensus/producer_consensus.hpp"
 #include "execution/pipeline.hpp"
 #include "producer/block_clock.hpp"
@@ -21,6 +22,8 @@ struct ProducerContext {
   const CustodyTracker& custody;
   const Pipeline& pipeline;
   BlockClock& clock;
+  const DelayMeter& delay_meter;
+  Duration leader_timeout;
 
   bool is_tip_executed() const { return pipeline.get_key(pipeline.get_executed_height()) == tree.get_tip(); }
 

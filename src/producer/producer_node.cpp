@@ -36,7 +36,8 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .pipeline = pipeline_,
                  .evidence_directory = options_.data_directory / "evidence",
                  .final_height = header_store_->get_last_header().height,
-                 .stage_timer = stage_timer_}),
+                 .stage_timer = stage_timer_,
+                 .leader_timeout = options_.consensus.leader_timeout}),
       final_headers_(holder_, *header_store_, ordering_.get_tree()),
       proving_({.context = holder_,
                 .costs = costs_,
@@ -315,6 +316,7 @@ void ProducerNode::update() {
 void ProducerNode::handle_tick() {
   proving_.handle_tick();
   update();
+  monitor_degradation();
   // A producer that is catching up cannot tell whose fault a stall is.
   if (!pipeline_.has_state() ||
       pipeline_.get_finalized_height() + finality_lag_max < final_headers_.get_final_height()) {
@@ -325,6 +327,18 @@ void ProducerNode::handle_tick() {
   } else if (!is_leading_ && proving_.is_leader_stalling()) {
     consensus_->suspect_leader("it does not have the oldest block proven");
   }
+}
+
+void ProducerNode::monitor_degradation() {
+  ordering_.get_delay_meter().update(final_headers_.get_final_height());
+  const bool was_degraded = degradation_.is_degraded();
+  degradation_.update(tick_interval);
+  if (degradation_.is_degraded() && !was_degraded) clients_->refuse_open_submissions();
+  LeaderPreference preference = degradation_.compute_leader_preference();
+  for (const uint32_t index : ordering_.list_withholders()) {
+    if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
+  }
+  consensus_->set_leader_preference(std::move(preference));
 }
 
 void ProducerNode::roll_back_to_chain() {
@@ -422,12 +436,13 @@ bool ProducerNode::is_drained() const {
 }
 
 void ProducerNode::broadcast_status() {
-  ordering_.broadcast_status({.prover_thread_count = is_draining_ ? 0 : proving_.count_preferred_threads(),
+  const bool is_draining = is_draining_ || degradation_.is_degraded();
+  ordering_.broadcast_status({.prover_thread_count = is_draining ? 0 : proving_.count_preferred_threads(),
                               .snapshot_height = recovery_.get_served_height(),
                               .indexed_height = outcome_index_.get_indexed_height(),
                               .pruned_height = header_store_->get_pruned_height(),
                               .history = recovery_.get_history_claim(),
-                              .is_draining = is_draining_});
+                              .is_draining = is_draining});
 }
 
 }  // namespace proofledger

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "producer/degradation_monitor.hpp"
 #include "producer/final_header_queue.hpp"
 #include "producer/ordering_service.hpp"
 #include "producer/producer.hpp"
@@ -47,7 +48,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
   bool has_caught_up() const override;
-  bool is_ready() const override { return has_caught_up() && ordering_.get_freshness().is_fresh(); }
+  bool is_ready() const override {
+    return has_caught_up() && ordering_.get_freshness().is_fresh() && !degradation_.is_degraded();
+  }
   void confirm_state(std::function<void(bool)> on_done) override {
     ordering_.get_freshness().request_confirmation(std::move(on_done));
   }
@@ -74,6 +77,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void request_update();
   void update();
   void handle_tick();
+  void monitor_degradation();
   void roll_back_to_chain();
   /// Returns how many transactions the tail may hold before the block at `height` is executed.
   uint64_t get_tail_limit(Height height) const;
@@ -94,6 +98,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   PeerTable peers_;
   HolderContext holder_;
   EpochVerifier verifier_{holder_.chain, holder_.runtime.cpu_burner};
+  DegradationMonitor degradation_{holder_, options_.consensus.leader_timeout};
   CostModel costs_;
   Pipeline pipeline_;
   StageTimer stage_timer_{holder_.runtime.scheduler};

@@ -26,6 +26,8 @@ NodeStatus ProducerNode::get_status() const {
   status.numbers["unproven_transfers_max"] = options_.producer.unproven_transfers_max;
   status.numbers["attesting"] = can_attest() && has_history;
   status.numbers["attesting_new_blocks"] = can_attest();
+  status.numbers["degraded"] = degradation_.is_degraded();
+  status.numbers["excess_delay_ms"] = degradation_.get_average_delay() / 1ms;
   status.numbers["committed_height"] = pipeline_.get_committed_height();
   status.numbers["available_height"] = pending_height_;
   status.numbers["executed_height"] = pipeline_.get_executed_height();

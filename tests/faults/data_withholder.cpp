@@ -30,7 +30,9 @@ class DataWithholder final : public ForwardingTransport {
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    if ((channel == Channel::bulk || channel == Channel::snapshot) && !colluders_.contains(peer)) return true;
+    // It answers probes, or it would count as slow and never lead.
+    const bool is_data = channel == Channel::bulk && !has_alternative_tag<BulkMessage, DelayProbe>(*message);
+    if ((is_data || channel == Channel::snapshot) && !colluders_.contains(peer)) return true;
     if (channel == Channel::consensus && !observe_consensus_message(*message)) return true;
     return ForwardingTransport::send(peer, channel, std::move(message));
   }

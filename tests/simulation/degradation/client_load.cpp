@@ -26,10 +26,10 @@ void ClientLoad::schedule_transfers(uint32_t transfers_per_second, Duration dura
 void ClientLoad::submit_transfer(size_t transfer_index) {
   SeededRandom& random = simulator_.get_random();
   const auto sender = static_cast<AccountId>(random.draw_chance(50) ? 0 : random.draw_index(next_nonces_.size()));
-  const Submission submission{
-      .transaction = sign_test_transaction(
-          chain_.chain_id,
-          {.sender = sender, .nonce = next_nonces_[sender]++, .expiry_height = UINT64_MAX, .operation = Transfer{1, 1}})};
+  const Submission submission{.transaction = sign_test_transaction(chain_.chain_id, {.sender = sender,
+                                                                                     .nonce = next_nonces_[sender]++,
+                                                                                     .expiry_height = UINT64_MAX,
+                                                                                     .operation = Transfer{1, 1}})};
   const auto record_receipt = [this, transfer_index](std::span<const SubmissionResult> results) {
     PROOFLEDGER_CHECK(results.front().status == SubmissionStatus::finalized, "transfer {} ended as {}", transfer_index,
                       get_submission_status_name(results.front().status));

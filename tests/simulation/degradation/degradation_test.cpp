@@ -57,10 +57,8 @@ const std::vector<HostFault> host_faults{
     make_lie("forging", "forge-proof"),
     make_lie("equivocating", "equivocate")};
 
-const std::vector<Victims> victim_sets{{"leader", {0}},
-                                       {"successor", {1}},
-                                       {"leader_domain", {0, 4, 8, 12}},
-                                       {"successor_domain", {1, 5, 9, 13}}};
+const std::vector<Victims> victim_sets{
+    {"leader", {0}}, {"successor", {1}}, {"leader_domain", {0, 4, 8, 12}}, {"successor_domain", {1, 5, 9, 13}}};
 
 class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFault>> {};
 
@@ -71,7 +69,8 @@ TEST_P(DegradationTest, TransfersStayFast) {
   TimePoint fault_time;
   const auto inject_fault = [&] {
     fault_time = cluster.get_simulator().get_time();
-    for (const uint32_t index : victims.indexes) fault.inject(cluster, cluster.get_member(make_producer_id(index)).host);
+    for (const uint32_t index : victims.indexes)
+      fault.inject(cluster, cluster.get_member(make_producer_id(index)).host);
   };
   cluster.run_load(inject_fault, 7s);
   const ClientLoad& load = cluster.get_load();

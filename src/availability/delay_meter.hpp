@@ -1,0 +1,34 @@
+#pragma once
+
+#include "availability/peer_table.hpp"
+#include "availability/response_timer.hpp"
+
+namespace proofledger {
+
+/// Measures by how much each leader candidate is slower than its peers, as this holder sees it. A probe on
+/// Channel::bulk waits for the same links and threads as a batch does. The finalized height waits for execution and
+/// the disk too. See journal/degraded-producers.md.
+class DelayMeter {
+ public:
+  explicit DelayMeter(const HolderContext& context);
+
+  void handle_probe(uint32_t sender_index, const DelayProbe& probe);
+  /// Call it periodically, with the highest height that is known to be final.
+  void update(Height final_height);
+
+  /// Returns the value for HolderStatus::excess_delays_ms.
+  std::vector<uint16_t> measure_excess_delays() const;
+  /// Returns the time within which two-thirds of the candidates answer a probe.
+  Duration get_usual_round_trip() const { return get_usual_latency(probe_timer_); }
+
+ private:
+  void send_probe();
+  Duration get_usual_latency(const ResponseTimer& timer) const;
+
+  const HolderContext& context_;
+  ResponseTimer probe_timer_{producer_count_max};
+  ResponseTimer finalization_timer_{producer_count_max};
+  uint64_t probe_id_ = 0;
+};
+
+}  // namespace proofledger

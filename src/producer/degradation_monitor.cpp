@@ -1,0 +1,76 @@
+#include "producer/degradation_monitor.hpp"
+
+#include <algorithm>
+
+namespace proofledger {
+namespace {
+
+/// The time constant of the moving average. Its product with the default leader_delay_max_, 0.06 square seconds, is the
+/// integral of a leader's delay that costs the transfers about as much as a view change does.
+constexpr Duration averaging_duration = 4s;
+constexpr int leader_delay_divisor = 40;
+constexpr int serving_delay_divisor = 3;
+/// The average is limited to this multiple of leader_delay_max_, so that it is below that 5.5 s after any fault.
+constexpr int average_delay_factor_max = 4;
+constexpr Duration grace_duration = 500ms;
+
+}  // namespace
+
+DegradationMonitor::DegradationMonitor(const HolderContext& context, Duration leader_timeout)
+    : context_(context),
+      leader_delay_max_(leader_timeout / leader_delay_divisor),
+      serving_delay_max_(leader_timeout / serving_delay_divisor),
+      producers_(producer_count_max) {}
+
+Duration DegradationMonitor::compute_median_delay(uint32_t producer_index) const {
+  const std::vector<uint32_t>& candidates = context_.chain->leader_candidates;
+  std::vector<uint16_t> delays_ms;
+  for (const uint32_t reporter_index : candidates) {
+    const std::vector<uint16_t>& report = context_.peers.get_status(reporter_index).excess_delays_ms;
+    if (reporter_index != producer_index && producer_index < report.size() && report[producer_index] != 0 &&
+        context_.peers.is_live(reporter_index)) {
+      delays_ms.push_back(report[producer_index]);
+    }
+  }
+  std::ranges::sort(delays_ms, std::greater());
+  const size_t reporter_count_min = std::max<size_t>(candidates.size() / 2, 2);
+  return delays_ms.size() < reporter_count_min ? 0ms : delays_ms[reporter_count_min - 1] * 1ms;
+}
+
+void DegradationMonitor::update(Duration interval) {
+  const TimePoint now = context_.get_time();
+  for (const uint32_t index : context_.chain->leader_candidates) {
+    ProducerState& producer = producers_[index];
+    if (context_.peers.get_status(index).history.state == HistoryState::catching_up) {
+      producer = {.grace_end_time = now + grace_duration};
+    }
+    const Duration delay = now < producer.grace_end_time ? 0s : compute_median_delay(index);
+    producer.average_delay += (delay - producer.average_delay) * interval.count() / averaging_duration.count();
+    producer.average_delay = std::min(producer.average_delay, average_delay_factor_max * leader_delay_max_);
+    if (index != context_.self_index) continue;
+    const bool is_degraded = delay > serving_delay_max_ || (is_degraded_ && producer.average_delay > leader_delay_max_);
+    if (std::exchange(is_degraded_, is_degraded) == is_degraded) continue;
+    context_.runtime.logger.warn("{}: the other producers report an excess delay of {} ms",
+                                 is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded",
+                                 delay / 1ms);
+  }
+}
+
+LeaderPreference DegradationMonitor::compute_leader_preference() const {
+  std::vector<std::pair<Duration, uint32_t>> ranking;
+  for (const uint32_t index : context_.chain->leader_candidates) {
+    ranking.emplace_back(producers_[index].average_delay, index);
+  }
+  std::ranges::sort(ranking, std::greater());
+  // If all producers take turns in being slow, a view change gains nothing.
+  const Duration common_delay = 2 * ranking[(ranking.size() - 1) / 3].first;
+  LeaderPreference preference;
+  for (const auto& [delay, index] : ranking) {
+    // The lower limit keeps the lead from a producer whose delay has the same cause, but has grown less so far.
+    if (delay > common_delay + leader_delay_max_ / 4) preference.skipped_indexes.push_back(index);
+    if (delay > common_delay + leader_delay_max_) preference.slow_indexes.push_back(index);
+  }
+  return preference;
+}
+
+}  // namespace proofledger

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "availability/peer_table.hpp"
+#include "consensus/leader_preference.hpp"
+
+namespace proofledger {
+
+/// Decides from the reports of all leader candidates which producers are slower than their peers. A producer's delay is
+/// the median of the reports about it, so neither liars nor slow observers decide. See journal/degraded-producers.md.
+class DegradationMonitor {
+ public:
+  DegradationMonitor(const HolderContext& context, Duration leader_timeout);
+
+  /// Call it every `interval`.
+  void update(Duration interval);
+
+  /// Returns true while other producers would serve this one's clients and leases much sooner.
+  bool is_degraded() const { return is_degraded_; }
+  Duration get_average_delay() const { return producers_[context_.self_index].average_delay; }
+  LeaderPreference compute_leader_preference() const;
+
+ private:
+  struct ProducerState {
+    Duration average_delay{};
+    /// Until then, reports may describe the time in which the producer was catching up.
+    TimePoint grace_end_time;
+  };
+
+  Duration compute_median_delay(uint32_t producer_index) const;
+
+  const HolderContext& context_;
+  /// A leader whose average delay is higher is replaced.
+  Duration leader_delay_max_;
+  /// A producer whose current delay is higher becomes degraded.
+  Duration serving_delay_max_;
+  std::vector<ProducerState> producers_;
+  bool is_degraded_ = false;
+};
+
+}  // namespace proofledger
