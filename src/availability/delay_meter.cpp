@@ -6,8 +6,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration probe_interval = 100ms;
-/// A late response counts for about one status, so that a single one is not taken for a lasting delay.
-constexpr Duration response_lifetime = 150ms;
+/// A late response counts for this long, so that a single one is not taken for a lasting delay.
+constexpr Duration response_lifetime = 250ms;
 /// A latency is in excess by as much as it is above twice the usual one, and above the usual one plus this margin.
 constexpr Duration probe_margin = 20ms;
 constexpr Duration finalization_margin = holder_status_interval + 50ms;

@@ -7,6 +7,8 @@ namespace {
 
 /// An older number counts as started with the oldest of these.
 constexpr size_t start_count_max = 1024;
+/// For this long, a faster response does not replace a slower one. Responses arrive in bursts after a pause.
+constexpr Duration peak_duration = 150ms;
 
 }  // namespace
 
@@ -17,8 +19,9 @@ void ResponseTimer::start_number(uint64_t number, TimePoint now) {
 
 void ResponseTimer::record_response(uint32_t producer_index, uint64_t number, TimePoint now) {
   ProducerState& producer = producers_[producer_index];
-  if (number > producer.number) {
-    producer.latency = get_wait(producer, now);
+  const Duration latency = get_wait(producer, now);
+  if (number > producer.number && (latency >= producer.latency || now >= producer.response_time + peak_duration)) {
+    producer.latency = latency;
     producer.response_time = now;
   }
   producer.number = number;

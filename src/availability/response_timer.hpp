@@ -18,8 +18,8 @@ class ResponseTimer {
   void record_response(uint32_t producer_index, uint64_t number, TimePoint now);
   /// Discards a producer's latency, and counts no time before `now` against it.
   void reset_producer(uint32_t producer_index, TimePoint now);
-  /// Returns the age of the oldest number that a producer has not reached or, if longer, the latency of its last
-  /// response, unless that arrived before `response_time_min`.
+  /// Returns the age of the oldest number that a producer has not reached or, if longer, the latency of its slowest
+  /// recent response, unless that arrived before `response_time_min`.
   Duration get_latency(uint32_t producer_index, TimePoint now, TimePoint response_time_min = TimePoint::min()) const;
 
  private:

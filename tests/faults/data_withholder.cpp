@@ -27,6 +27,10 @@ class DataWithholder final : public ForwardingTransport {
         identity_key_(context.key_seed),
         is_colluding_(is_colluding) {
     context_.runtime.scheduler.schedule_periodic(proposal_poll_interval, [this] { request_headers(); });
+    // A colluder whose fault is triggered later has missed the first marker.
+    context_.runtime.scheduler.schedule_periodic(proposal_poll_interval, [this] {
+      for (const NodeId peer : peers_) send_collusion_marker(peer);
+    });
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
@@ -39,10 +43,7 @@ class DataWithholder final : public ForwardingTransport {
 
   void on_connected(NodeId peer) override {
     if (peer.role == NodeRole::producer || peer.role == NodeRole::validator) peers_.insert(peer);
-    if (is_colluding_ && peer.role == NodeRole::producer) {
-      ForwardingTransport::send(peer, Channel::ordering,
-                                encode_shared<OrderingMessage>(BlockMissing{collusion_marker}));
-    }
+    send_collusion_marker(peer);
     ForwardingTransport::on_connected(peer);
   }
 
@@ -77,6 +78,11 @@ class DataWithholder final : public ForwardingTransport {
     QuorumCertificate justify;
     bool has_diverged = false;
   };
+
+  void send_collusion_marker(NodeId peer) {
+    if (!is_colluding_ || peer.role != NodeRole::producer) return;
+    ForwardingTransport::send(peer, Channel::ordering, encode_shared<OrderingMessage>(BlockMissing{collusion_marker}));
+  }
 
   bool is_leader(View view) const { return context_.chain.get_leader(view) == context_.self.index; }
 

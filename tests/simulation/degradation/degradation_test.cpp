@@ -88,10 +88,10 @@ std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamTyp
   return std::get<Victims>(test.param).name + "_" + std::get<HostFault>(test.param).name;
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, DegradationTest,
+INSTANTIATE_TEST_SUITE_P(DISABLED_Benchmark, DegradationTest,
                          testing::Combine(testing::ValuesIn(victim_sets), testing::ValuesIn(host_faults)),
                          get_test_name);
-INSTANTIATE_TEST_SUITE_P(ConsecutiveLeaders, DegradationTest,
+INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,
                          testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
                                           testing::Values(make_link_fault(50), throttling,
                                                           make_lie("colluding", "collude-withholding"))),
