@@ -59,6 +59,8 @@ const std::vector<CatalogEntry> catalog{
     {"dropped_blocks_total", "Unfinalized blocks that were rolled back"},
     {"index_backlog_transactions", "Final transactions that await indexing"},
     {"index_discards_total", "Corrupt outcome indexes that were discarded"},
+    {"degraded", "1 while the producer is much slower than its peers, and sends its clients elsewhere"},
+    {"excess_delay_ms", "Moving average of how much slower than its peers the other producers find this one"},
     {"attesting_new_blocks", "1 if the holder signs custody attestations"},
     {"attesting", "1 if the holder signs custody attestations and has its history"},
     {"missing_blocks", "Final blocks that this holder must keep and lacks"},

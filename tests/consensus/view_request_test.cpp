@@ -47,7 +47,7 @@ TEST(AdaptiveTimeoutTest, DoublesUpToALimitAndDecays) {
   EXPECT_EQ(timeout.get_duration(start + 7s), 2s);
   EXPECT_EQ(timeout.get_duration(start + 8s), 1s);
   for (int count = 0; count < 10; ++count) timeout.back_off(start);
-  EXPECT_EQ(timeout.get_duration(start), 16s);
+  EXPECT_EQ(timeout.get_duration(start), 64s);
 }
 
 }  // namespace
