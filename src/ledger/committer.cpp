@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <map>
 
 #include "base/assert.hpp"
 #include "ledger/block_progress.hpp"
@@ -101,7 +100,9 @@ class CursorCommitter final : public Committer {
     witness.account_count = store_.get_account_count();
     witness.account_ids = list_witness_accounts(witness.transactions, witness.account_count);
     witness.state_siblings = tree_.create_multiproof(witness.account_ids);
-    witness.accounts = export_witness_accounts(witness);
+    witness.accounts = export_witness_accounts(
+        witness, store_.get_nonce_table(),
+        [this](AccountId account_id) -> const AccountRecord& { return store_.get_record(account_id); });
     return witness;
   }
 
@@ -131,24 +132,6 @@ class CursorCommitter final : public Committer {
                        "height {} is outside the unfinalized heights ({}, {}]", height, finalized_header_.height,
                        get_last_height());
     return tail_[height - finalized_header_.height - 1];
-  }
-
-  std::vector<Account> export_witness_accounts(const SegmentWitness& witness) const {
-    std::map<AccountId, std::vector<NonceRange>> revealed_nonces;
-    for (const Transaction& transaction : witness.transactions) {
-      if (transaction.sender >= witness.account_count || !store_.get_record(transaction.sender).has_nonce_set) continue;
-      std::vector<NonceRange>& ranges = revealed_nonces[transaction.sender];
-      ranges.push_back({transaction.nonce, transaction.nonce});
-      if (const Nonce last = get_last_nonce(transaction); last != transaction.nonce) ranges.push_back({last, last});
-    }
-    std::vector<Account> accounts;
-    accounts.reserve(witness.account_ids.size());
-    for (const AccountId account_id : witness.account_ids) {
-      const AccountRecord& record = store_.get_record(account_id);
-      const auto ranges = record.has_nonce_set ? std::span(revealed_nonces[account_id]) : std::span<NonceRange>();
-      accounts.push_back(store_.get_nonce_table().export_account(record, ranges));
-    }
-    return accounts;
   }
 
   uint32_t get_transaction_count(Height height) {

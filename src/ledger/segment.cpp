@@ -1,10 +1,12 @@
 #include "ledger/segment.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "base/assert.hpp"
 #include "ledger/block_progress.hpp"
 #include "ledger/currency_totals.hpp"
+#include "ledger/partial_tree.hpp"
 #include "ledger/state_hash.hpp"
 #include "ledger/transition.hpp"
 
@@ -50,11 +52,37 @@ class PartialState {
     if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash());
     const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
     const std::optional<Hash> tree_root = compute_multiproof_root({account_count_, account_ids_, leaves, siblings_});
-    if (!tree_root) {
-      return make_error("witness_invalid", "{} siblings are not a multiproof of {} among {} accounts", siblings_.size(),
-                        account_ids_.size(), account_count_);
-    }
+    if (!tree_root) return make_multiproof_error();
     return hash_state_root(account_count_, *tree_root);
+  }
+
+  Result<PartialTree> create_tree() const {
+    const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
+    std::optional<PartialTree> tree = PartialTree::create({account_count_, account_ids_, leaves, siblings_});
+    if (!tree) return make_multiproof_error();
+    return std::move(*tree);
+  }
+
+  /// Sets the accounts of `segment`, whose transactions execute next. `tree` is up to date.
+  void export_accounts(const PartialTree& tree, SegmentWitness& segment) {
+    segment.account_count = account_count_;
+    segment.account_ids = list_witness_accounts(segment.transactions, account_count_);
+    segment.state_siblings = tree.create_multiproof(segment.account_ids);
+    segment.accounts = export_witness_accounts(
+        segment, nonce_table_,
+        [this](AccountId account_id) -> const AccountRecord& { return *find_record(account_id); });
+  }
+
+  /// Brings `tree` up to date after the transactions of `segment` have executed.
+  void update_tree(const SegmentWitness& segment, PartialTree& tree) {
+    std::vector<AccountId> account_ids = segment.account_ids;
+    for (AccountId opened = segment.account_count; opened < account_count_; ++opened) account_ids.push_back(opened);
+    std::vector<const AccountRecord*> records;
+    records.reserve(account_ids.size());
+    for (const AccountId account_id : account_ids) records.push_back(find_record(account_id));
+    std::vector<Hash> leaves(records.size());
+    hash_account_records(records, nonce_table_, leaves);
+    tree.update_leaves(account_ids, leaves);
   }
 
   CurrencyTotals compute_totals() const {
@@ -64,6 +92,11 @@ class PartialState {
   }
 
  private:
+  tl::unexpected<Error> make_multiproof_error() const {
+    return make_error("witness_invalid", "{} siblings are not a multiproof of {} among {} accounts", siblings_.size(),
+                      account_ids_.size(), account_count_);
+  }
+
   /// Only account_count_, which the root binds, decides whether an account exists.
   AccountRecord* find_record(AccountId account_id) {
     if (account_id >= account_count_) return nullptr;
@@ -149,7 +182,17 @@ Status check_signatures(const ChainContext& chain, const SegmentWitness& witness
                     witness.data_frontier.leaf_count + invalid_indexes.front(), witness.descriptor.height);
 }
 
-/// Executes the transactions of `witness` on `state` and advances `progress` past them.
+Status check_revealed_nonces(const SegmentWitness& witness, PartialState& state) {
+  for (const Transaction& transaction : witness.transactions) {
+    if (!state.are_nonces_revealed(transaction)) {
+      return make_error("witness_invalid", "the nonce_tree of account {} omits the nonces from {}", transaction.sender,
+                        transaction.nonce);
+    }
+  }
+  return {};
+}
+
+/// Executes the transactions of `witness` on `state` and advances `progress` past them, apart from its state_root.
 Status execute_segment(const ChainContext& chain, const SegmentWitness& witness, PartialState& state,
                        BlockProgress& progress) {
   // Inside a block, the initial root is only a claim, so its balances may be ones that execution never produces.
@@ -164,10 +207,6 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
                             .rules_version = witness.descriptor.rules_version};
   for (const Transaction& transaction : witness.transactions) {
     context.membership = progress.next_membership_hash == chain.membership_hash ? &chain.membership : nullptr;
-    if (!state.are_nonces_revealed(transaction)) {
-      return make_error("witness_invalid", "the nonce_tree of account {} omits the nonces from {}", transaction.sender,
-                        transaction.nonce);
-    }
     results.results.push_back(state.execute(transaction, witness.descriptor, context));
     if (changes_membership(transaction, results.results.back())) {
       progress.next_membership_hash = hash_membership(derive_next_membership(chain.membership, transaction));
@@ -179,7 +218,7 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
   const std::vector<Hash> hashes = hash_transactions(witness.transactions);
   progress.data_frontier.append(hashes);
   progress.outcome_frontier.append(hash_outcome_records(list_outcome_records(witness.transactions, hashes, results)));
-  return state.compute_root().map([&](const Hash& state_root) { progress.state_root = state_root; });
+  return {};
 }
 
 Result<Checkpoint> derive_end_checkpoint(const ChainContext& chain, const SegmentWitness& witness,
@@ -204,7 +243,8 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
     account_ids.push_back(transaction.sender);
     if (const auto* transfer = std::get_if<Transfer>(&transaction.operation))
       account_ids.push_back(transfer->recipient);
-    if (std::holds_alternative<OpenAccount>(transaction.operation)) account_ids.push_back(account_count - 1);
+    if (std::holds_alternative<OpenAccount>(transaction.operation) || transaction.sender >= account_count)
+      account_ids.push_back(account_count - 1);
     visit_salted_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
   }
   std::erase_if(account_ids, [&](AccountId account_id) { return account_id >= account_count; });
@@ -212,6 +252,63 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
   std::ranges::sort(account_ids);
   account_ids.erase(std::ranges::unique(account_ids).begin(), account_ids.end());
   return account_ids;
+}
+
+std::vector<Account> export_witness_accounts(const SegmentWitness& witness, const NonceTable& nonce_table,
+                                             const std::function<const AccountRecord&(AccountId)>& get_record) {
+  std::map<AccountId, std::vector<NonceRange>> revealed_nonces;
+  for (const Transaction& transaction : witness.transactions) {
+    if (transaction.sender >= witness.account_count || !get_record(transaction.sender).has_nonce_set) continue;
+    std::vector<NonceRange>& ranges = revealed_nonces[transaction.sender];
+    ranges.push_back({transaction.nonce, transaction.nonce});
+    if (const Nonce last = get_last_nonce(transaction); last != transaction.nonce) ranges.push_back({last, last});
+  }
+  std::vector<Account> accounts;
+  accounts.reserve(witness.account_ids.size());
+  for (const AccountId account_id : witness.account_ids) {
+    const AccountRecord& record = get_record(account_id);
+    const auto ranges = record.has_nonce_set ? std::span(revealed_nonces[account_id]) : std::span<NonceRange>();
+    accounts.push_back(nonce_table.export_account(record, ranges));
+  }
+  return accounts;
+}
+
+size_t estimate_witness_size(const SegmentWitness& witness) {
+  size_t size = witness.transactions.size() * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
+  for (const Account& account : witness.accounts)
+    size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
+  return size;
+}
+
+Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, const SegmentWitness& witness,
+                                                  uint32_t segment_count) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
+  PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
+  PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
+  PartialState state(witness);
+  PROOFLEDGER_RETURN_IF_ERROR(check_revealed_nonces(witness, state));
+  Result<PartialTree> tree = state.create_tree();
+  PROOFLEDGER_RETURN_IF_ERROR(tree);
+
+  BlockProgress progress{witness.data_frontier, witness.outcome_frontier, Hash(), witness.next_membership_hash};
+  const auto get_boundary = [&](int64_t index) {
+    return witness.transactions.begin() + index * std::ssize(witness.transactions) / segment_count;
+  };
+  std::vector<SegmentWitness> segments;
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    if (index > 0) {
+      PROOFLEDGER_RETURN_IF_ERROR(execute_segment(chain, segments.back(), state, progress));
+      state.update_tree(segments.back(), *tree);
+    }
+    segments.push_back({.parent_header = witness.parent_header,
+                        .descriptor = witness.descriptor,
+                        .data_frontier = progress.data_frontier,
+                        .outcome_frontier = progress.outcome_frontier,
+                        .next_membership_hash = progress.next_membership_hash,
+                        .transactions = {get_boundary(index), get_boundary(index + 1)}});
+    state.export_accounts(*tree, segments.back());
+  }
+  return segments;
 }
 
 Result<Statement> replay_segment(const ChainContext& chain, const SegmentWitness& witness) {
@@ -223,7 +320,9 @@ Result<Statement> replay_segment(const ChainContext& chain, const SegmentWitness
   PROOFLEDGER_RETURN_IF_ERROR(progress);
   PROOFLEDGER_RETURN_IF_ERROR(check_signatures(chain, witness));
   const Checkpoint begin = derive_checkpoint(witness.parent_header, witness.descriptor, *progress);
+  PROOFLEDGER_RETURN_IF_ERROR(check_revealed_nonces(witness, state));
   PROOFLEDGER_RETURN_IF_ERROR(execute_segment(chain, witness, state, *progress));
+  PROOFLEDGER_RETURN_IF_ERROR(state.compute_root().map([&](const Hash& root) { progress->state_root = root; }));
   return derive_end_checkpoint(chain, witness, *progress).map([&](const Checkpoint& end) {
     return Statement{make_proof_context(chain), begin, end};
   });

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <functional>
+
 #include "ledger/account.hpp"
 #include "ledger/block.hpp"
 #include "proof/statement.hpp"
 
 namespace proofledger {
+
+struct AccountRecord;
+class NonceTable;
 
 /// Everything that a prover needs to execute consecutive transactions of one block. The segment seals the block if it
 /// includes the last transaction. Only the one segment of an empty block has no transactions.
@@ -26,9 +31,21 @@ struct SegmentWitness {
 };
 
 /// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing sender,
-/// recipient and salted account, and the last account if a transaction may open one or the list would otherwise be
-/// empty. The last account's path holds every sibling that appended leaves need.
+/// recipient and salted account, and the last account if a transaction may open one or has no existing sender, or if
+/// there is no transaction. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
+
+/// Returns the accounts with witness.account_ids, whose nonce trees reveal what witness.transactions read.
+std::vector<Account> export_witness_accounts(const SegmentWitness& witness, const NonceTable& nonce_table,
+                                             const std::function<const AccountRecord&(AccountId)>& get_record);
+
+/// Returns about the bytes of memory that `witness` occupies.
+size_t estimate_witness_size(const SegmentWitness& witness);
+
+/// Returns the witnesses of `segment_count` nearly equal parts of the untrusted `witness`, which has at least that many
+/// transactions. No proof depends on the result: replay_segment() checks each part anew.
+Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, const SegmentWitness& witness,
+                                                  uint32_t segment_count);
 
 /// The program that a segment proof attests. It trusts nothing in `witness`: it derives the initial state root from the
 /// multiproof, verifies every signature, executes, checks conservation and, when it seals the block, checks the data

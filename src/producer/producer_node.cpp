@@ -297,7 +297,8 @@ void ProducerNode::update() {
   if (has_epoch_base && has_all_final_blocks() && ordering_.order_block()) execute_blocks();
   // Proving requests its witnesses before any block is committed, so that the state tree only moves forward.
   proving_.update();
-  pipeline_.commit_through(std::max(certified_height_, final_headers_.get_final_height()));
+  pipeline_.commit_through(
+      std::max({proving_.get_commit_target(), certified_height_, final_headers_.get_final_height()}));
   report_pending_blocks();
   track_initial_tail();
   if (catch_up_height_) {

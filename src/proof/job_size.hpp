@@ -9,7 +9,13 @@
 namespace proofledger {
 
 /// What the real checks of a transfer or a merged child cost, whatever the profile says.
-inline constexpr Duration proving_cost_min = 50us;
+inline constexpr Duration proving_cost_min = 25us;
+/// Most children of one merge step.
+inline constexpr uint32_t merge_child_count_max = 16;
+/// Bounds the part of a job that runs on one thread, and the growth of a witness that is split.
+inline constexpr uint32_t job_segment_count_max = 16;
+/// Most proofs that one job merges, in several steps.
+inline constexpr uint32_t job_proof_count_max = 64;
 
 inline Duration compute_transfer_cost(const ProofProfile& profile) {
   return std::max(Duration(profile.transfer_cpu_us), proving_cost_min);
@@ -19,9 +25,9 @@ inline Duration compute_merged_child_cost(const ProofProfile& profile) {
   return std::max(Duration(profile.merged_child_cpu_us), proving_cost_min);
 }
 
-/// Returns the most transactions in a segment. Jobs are not preempted, so a prover refuses a longer one.
+/// Returns the most transactions in a segment. Segments are not preempted, so a prover refuses a longer one.
 inline uint32_t compute_segment_size_max(const ProofProfile& profile) {
-  // With a backlog of shorter jobs, a producer would handle too many messages.
+  // With a backlog of shorter segments, a producer would handle too many messages.
   constexpr Duration duration_min = 24ms;
   // A full segment costs this many merged children, which keeps merging under 5% of the proving of a backlog.
   constexpr int64_t segment_to_child_cost_ratio = 32;

@@ -5,11 +5,10 @@
 #include <variant>
 
 #include "ledger/segment.hpp"
+#include "proof/job_size.hpp"
 #include "proof/proof.hpp"
 
 namespace proofledger {
-
-inline constexpr size_t merge_child_count_max = 16;
 
 struct MergeInput {
   /// Two or more adjacent proofs, in order.
@@ -18,12 +17,16 @@ struct MergeInput {
 
 using JobInput = std::variant<SegmentWitness, MergeInput>;
 
+/// Asks for one proof of all of `input`.
 struct JobRequest {
   uint64_t job_id = 0;
   JobInput input;
+  /// The prover splits a witness into this many segments, which it proves in parallel and merges.
+  uint32_t segment_count = 1;
+  uint32_t merge_arity = merge_child_count_max;
 };
 
-/// Drops a job that has not started. It is not answered.
+/// Drops the steps of a job that have not started. It is not answered.
 struct JobCancellation {
   uint64_t job_id = 0;
 };
@@ -38,8 +41,6 @@ struct ProverCapacity {
 struct JobResult {
   uint64_t job_id = 0;
   std::variant<Proof, Error> result;
-  /// From the start of the job on a thread to its end, excluding the time in the queue.
-  uint64_t run_time_us = 0;
 };
 
 using ProverResponse = std::variant<ProverCapacity, JobResult>;

@@ -2,51 +2,26 @@
 
 #include <map>
 
-#include "base/overloaded.hpp"
 #include "membership/epoch_tracker.hpp"
-#include "proof/job_size.hpp"
-#include "prover/messages.hpp"
 #include "prover/proof_system.hpp"
+#include "prover/step_queue.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr size_t queued_size_max_per_producer = size_t{128} << 20;
+/// A producer may queue this many bytes, or a few full segments for each thread if that is more.
+constexpr size_t queued_size_min = size_t{128} << 20;
+constexpr size_t queued_size_per_transaction = 4096;
 /// While several producers wait, the home producer gets this many threads for each one of another.
 constexpr uint32_t home_share_factor = 16;
 
-/// Merges run first, because they are short and finish work that is already paid for; then the oldest segment.
-struct JobPriority {
-  bool is_segment = false;
-  Height height = 0;
-  uint64_t job_id = 0;
-
-  auto operator<=>(const JobPriority&) const = default;
-};
-
-struct QueuedJob {
-  JobInput input;
-  size_t encoded_size = 0;
-};
-
 struct ProducerQueue {
-  std::map<JobPriority, QueuedJob> jobs;
-  std::map<uint64_t, JobPriority> priority_by_job_id;
-  size_t queued_size = 0;
-  /// Includes the jobs of earlier links.
+  StepQueue steps;
+  /// Includes the steps of earlier links.
   uint32_t running_count = 0;
-  /// Job ids are unique within one link only, so results for an earlier link are dropped.
-  uint64_t link_generation = 0;
-
-  JobInput remove_job(std::map<JobPriority, QueuedJob>::iterator position) {
-    auto node = jobs.extract(position);
-    priority_by_job_id.erase(node.key().job_id);
-    queued_size -= node.mapped().encoded_size;
-    return std::move(node.mapped().input);
-  }
 };
 
-/// Running jobs keep it alive across a hand-over.
+/// Running steps keep it alive across a hand-over.
 struct EpochState {
   std::shared_ptr<const ChainContext> chain;
   std::unique_ptr<ProofSystem> proof_system;
@@ -57,8 +32,14 @@ bool is_of_later_epoch(const ChainContext& chain, const JobInput& input) {
   if (const auto* witness = std::get_if<SegmentWitness>(&input)) {
     return witness->parent_header.epoch > chain.membership.epoch || is_last_of_epoch(chain, witness->parent_header);
   }
-  const std::vector<Proof>& children = std::get<MergeInput>(input).children;
-  return !children.empty() && children.front().statement.context.epoch > chain.membership.epoch;
+  return std::get<MergeInput>(input).children.front().statement.context.epoch > chain.membership.epoch;
+}
+
+Result<StepOutput> run_step(const EpochState& epoch, const Step& step) {
+  if (step.kind == StepKind::merge) return epoch.proof_system->merge_proofs(std::get<MergeInput>(step.input).children);
+  const auto& witness = std::get<SegmentWitness>(step.input);
+  if (step.kind == StepKind::segment) return epoch.proof_system->prove_segment(witness);
+  return split_witness(*epoch.chain, witness, step.segment_count);
 }
 
 class Prover final : public Node {
@@ -86,7 +67,7 @@ class Prover final : public Node {
     queues_.resize(chain->membership.producers.size());
     auto proof_system = create_stand_in_proof_system(*chain, prover_index_, key_, runtime_.cpu_burner);
     epoch_ = std::make_shared<const EpochState>(EpochState{std::move(chain), std::move(proof_system)});
-    start_jobs();
+    start_steps();
   }
 
   bool is_slot_outdated() const override { return tracker_.is_slot_outdated(); }
@@ -98,9 +79,7 @@ class Prover final : public Node {
 
   void on_disconnected(NodeId peer) override {
     tracker_.on_disconnected(peer);
-    if (peer.role != NodeRole::producer) return;
-    ProducerQueue& queue = queues_[peer.index];
-    queue = {.running_count = queue.running_count, .link_generation = queue.link_generation + 1};
+    if (peer.role == NodeRole::producer) queues_[peer.index].steps.cancel_all_jobs();
   }
 
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
@@ -111,7 +90,7 @@ class Prover final : public Node {
     auto request = decode<ProverRequest>(message);
     PROOFLEDGER_RETURN_IF_ERROR(request);
     if (auto* job = std::get_if<JobRequest>(&*request)) return enqueue_job(peer.index, std::move(*job), message.size());
-    cancel_job(queues_[peer.index], std::get<JobCancellation>(*request).job_id);
+    queues_[peer.index].steps.cancel_job(std::get<JobCancellation>(*request).job_id);
     return {};
   }
 
@@ -120,8 +99,9 @@ class Prover final : public Node {
     is_draining_ = true;
     for (uint32_t index = 0; index < queues_.size(); ++index) {
       send_response(index, ProverCapacity{0});
-      for (ProducerQueue& queue = queues_[index]; !queue.jobs.empty(); queue.remove_job(queue.jobs.begin())) {
-        return_job(index, queue.jobs.begin()->first.job_id);
+      for (const uint64_t job_id : queues_[index].steps.list_unstarted_jobs()) {
+        queues_[index].steps.cancel_job(job_id);
+        return_job(index, job_id, "the prover is stopping");
       }
     }
   }
@@ -134,60 +114,48 @@ class Prover final : public Node {
     status.numbers["thread_count"] = thread_count_;
     status.numbers["running_jobs"] = running_count_;
     uint64_t& queued_count = status.numbers["queued_jobs"];
-    for (const ProducerQueue& queue : queues_) queued_count += queue.jobs.size();
+    for (const ProducerQueue& queue : queues_) queued_count += queue.steps.count_waiting_steps();
     return status;
   }
 
  private:
-  void return_job(uint32_t producer_index, uint64_t job_id) const {
-    send_response(producer_index, JobResult{job_id, Error{"overloaded", "the prover is stopping"}});
+  void return_job(uint32_t producer_index, uint64_t job_id, std::string reason) const {
+    send_response(producer_index, JobResult{job_id, Error{"overloaded", std::move(reason)}});
   }
 
   Status enqueue_job(uint32_t producer_index, JobRequest job, size_t encoded_size) {
+    PROOFLEDGER_RETURN_IF_ERROR(validate_job_size(job, epoch_->chain->genesis.proof_profile));
+    const uint64_t job_id = job.job_id;
     if (is_draining_) {
-      return_job(producer_index, job.job_id);
+      return_job(producer_index, job_id, "the prover is stopping");
       return {};
     }
-    ProducerQueue& queue = queues_[producer_index];
-    const size_t charged_size = encoded_size + sizeof(QueuedJob);
-    if (queue.queued_size + charged_size > queued_size_max_per_producer) {
-      send_response(
-          producer_index,
-          JobResult{job.job_id, Error{"overloaded", fmt::format("{} bytes of jobs are queued", queue.queued_size)}});
-      return {};
-    }
-    const auto* witness = std::get_if<SegmentWitness>(&job.input);
-    const uint32_t segment_size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
-    if (witness != nullptr && witness->transactions.size() > segment_size_max) {
-      return make_error("segment_too_large", "segment has {} transactions, expected at most {}",
-                        witness->transactions.size(), segment_size_max);
-    }
-    const JobPriority priority{witness != nullptr, witness != nullptr ? witness->descriptor.height : 0, job.job_id};
-    // A producer may resend a job that timed out.
-    if (!queue.priority_by_job_id.emplace(job.job_id, priority).second) return {};
-    queue.jobs.emplace(priority, QueuedJob{std::move(job.input), charged_size});
-    queue.queued_size += charged_size;
-    start_jobs();
+    queues_[producer_index].steps.add_job(std::move(job), encoded_size);
+    return_job_if_over_quota(producer_index, job_id);
+    start_steps();
     return {};
   }
 
-  static void cancel_job(ProducerQueue& queue, uint64_t job_id) {
-    const auto found = queue.priority_by_job_id.find(job_id);
-    if (found != queue.priority_by_job_id.end()) queue.remove_job(queue.jobs.find(found->second));
+  void return_job_if_over_quota(uint32_t producer_index, uint64_t job_id) {
+    StepQueue& steps = queues_[producer_index].steps;
+    const size_t wave_size = size_t{thread_count_} * compute_segment_size_max(epoch_->chain->genesis.proof_profile);
+    if (steps.get_size() <= std::max(queued_size_min, wave_size * queued_size_per_transaction)) return;
+    return_job(producer_index, job_id, fmt::format("{} bytes of jobs are queued", steps.get_size()));
+    steps.cancel_job(job_id);
   }
 
-  void start_jobs() {
+  void start_steps() {
     while (const std::optional<uint32_t> producer_index = select_producer()) {
-      // A merge shares the cores with running segments, because each level of merges would otherwise wait for one.
-      const bool is_segment = queues_[*producer_index].jobs.begin()->first.is_segment;
-      if ((is_segment ? running_count_ : merging_count_) >= thread_count_) return;
+      // Other steps share the cores with running segments, because each level of merges would otherwise wait for one.
+      const bool is_segment = queues_[*producer_index].steps.find_next_step()->kind == StepKind::segment;
+      if ((is_segment ? running_count_ : running_count_ - running_segment_count_) >= thread_count_) return;
       last_served_index_ = *producer_index;
-      start_job(*producer_index);
+      start_step(*producer_index);
     }
   }
 
   /// Returns the waiting producer that is farthest below its share of the threads. Ties are served round-robin. Shares
-  /// count running jobs, so long jobs and low heights gain a producer nothing.
+  /// count running steps, so long jobs and low heights gain a producer nothing.
   std::optional<uint32_t> select_producer() const {
     const uint32_t home_index = epoch_->chain->membership.provers[prover_index_].home_producer;
     const auto compute_usage = [&](uint32_t index) {
@@ -196,51 +164,45 @@ class Prover final : public Node {
     std::optional<uint32_t> selected;
     for (size_t step = 1; step <= queues_.size(); ++step) {
       const auto index = static_cast<uint32_t>((last_served_index_ + step) % queues_.size());
-      const auto& jobs = queues_[index].jobs;
+      const Step* next = queues_[index].steps.find_next_step();
       // A producer can start an epoch before its hand-over has arrived here.
-      if (jobs.empty() || is_of_later_epoch(*epoch_->chain, jobs.begin()->second.input)) continue;
+      if (next == nullptr || is_of_later_epoch(*epoch_->chain, next->input)) continue;
       if (!selected || compute_usage(index) < compute_usage(*selected)) selected = index;
     }
     return selected;
   }
 
-  void start_job(uint32_t producer_index) {
-    ProducerQueue& queue = queues_[producer_index];
-    const uint64_t job_id = queue.jobs.begin()->first.job_id;
-    auto input = std::make_shared<const JobInput>(queue.remove_job(queue.jobs.begin()));
+  void start_step(uint32_t producer_index) {
+    auto step = std::make_shared<const Step>(queues_[producer_index].steps.take_next_step());
     ++running_count_;
-    ++queue.running_count;
-    merging_count_ += std::holds_alternative<MergeInput>(*input);
+    ++queues_[producer_index].running_count;
+    running_segment_count_ += step->kind == StepKind::segment;
     run_job(
-        workers_, [epoch = epoch_, input] { return create_proof(*epoch->proof_system, *input); },
-        [this, input, producer_index, job_id, generation = queue.link_generation,
-         start_time = runtime_.scheduler.get_time()](Result<Proof> proof) {
-          --running_count_;
-          --queues_[producer_index].running_count;
-          merging_count_ -= std::holds_alternative<MergeInput>(*input);
-          start_jobs();
-          count_job(*input, proof.has_value());
-          if (generation != queues_[producer_index].link_generation) return;
-          JobResult result = proof ? JobResult{job_id, std::move(*proof)} : JobResult{job_id, proof.error()};
-          result.run_time_us = (runtime_.scheduler.get_time() - start_time) / 1us;
-          send_response(producer_index, std::move(result));
+        workers_, [epoch = epoch_, step] { return run_step(*epoch, *step); },
+        [this, step, producer_index](Result<StepOutput> output) {
+          finish_step(producer_index, *step, std::move(output));
         });
   }
 
-  static Result<Proof> create_proof(const ProofSystem& proof_system, const JobInput& input) {
-    return std::visit(Overloaded{[&](const SegmentWitness& witness) { return proof_system.prove_segment(witness); },
-                                 [&](const MergeInput& merge) { return proof_system.merge_proofs(merge.children); }},
-                      input);
+  void finish_step(uint32_t producer_index, const Step& step, Result<StepOutput> output) {
+    --running_count_;
+    --queues_[producer_index].running_count;
+    running_segment_count_ -= step.kind == StepKind::segment;
+    if (output) count_step(step);
+    if (std::optional<JobResult> result = queues_[producer_index].steps.finish_step(step, std::move(output))) {
+      counters_["rejected_jobs_total"] += std::holds_alternative<Error>(result->result);
+      send_response(producer_index, std::move(*result));
+    }
+    return_job_if_over_quota(producer_index, step.job_id);
+    start_steps();
   }
 
-  void count_job(const JobInput& input, bool is_proven) {
-    if (!is_proven) {
-      ++counters_["rejected_jobs_total"];
-    } else if (const auto* witness = std::get_if<SegmentWitness>(&input)) {
+  void count_step(const Step& step) {
+    if (step.kind == StepKind::segment) {
       ++counters_["proven_segments_total"];
-      counters_["proven_transfers_total"] += witness->transactions.size();
-    } else {
-      counters_["merged_children_total"] += std::get<MergeInput>(input).children.size();
+      counters_["proven_transfers_total"] += std::get<SegmentWitness>(step.input).transactions.size();
+    } else if (step.kind == StepKind::merge) {
+      counters_["merged_children_total"] += std::get<MergeInput>(step.input).children.size();
     }
   }
 
@@ -260,8 +222,7 @@ class Prover final : public Node {
   bool is_draining_ = false;
   uint32_t last_served_index_ = 0;
   uint32_t running_count_ = 0;
-  /// The merges among the running jobs.
-  uint32_t merging_count_ = 0;
+  uint32_t running_segment_count_ = 0;
   std::map<std::string, uint64_t> counters_{{"rejected_jobs_total", 0},
                                             {"proven_segments_total", 0},
                                             {"proven_transfers_total", 0},

@@ -1,7 +1,6 @@
 #include "proving/cost_model.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "proof/job_size.hpp"
 
@@ -17,8 +16,10 @@ constexpr Duration window_delay_max = 400ms;
 /// A level of merges costs a round trip, so a cheap merge takes as many children as fit in about that time.
 constexpr Duration merge_duration_target = 8ms;
 constexpr int64_t merge_arity_min = 4;
-constexpr Duration delay_step_max = 100ms;
-constexpr Duration delay_averaging_time = 500ms;
+
+int64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return static_cast<int64_t>((dividend + divisor - 1) / divisor);
+}
 
 }  // namespace
 
@@ -39,17 +40,31 @@ uint32_t CostModel::clamp_segment_size(uint64_t size) const {
 }
 
 uint32_t CostModel::select_segment_size(uint64_t transaction_count, uint64_t thread_count) const {
-  const uint64_t divisor = std::max<uint64_t>(thread_count, 1);
-  return clamp_segment_size((transaction_count + divisor - 1) / divisor);
+  return clamp_segment_size(divide_rounding_up(transaction_count, std::max<uint64_t>(thread_count, 1)));
 }
 
 uint32_t CostModel::fit_segment_size(Duration duration) const {
   return clamp_segment_size((std::max(duration, Duration()) + transfer_cost_ - 1us) / transfer_cost_);
 }
 
-Duration CostModel::estimate_job(const JobInput& input) const {
-  if (const auto* merge = std::get_if<MergeInput>(&input)) return merged_child_cost_ * std::ssize(merge->children);
-  return transfer_cost_ * std::max<int64_t>(std::ssize(std::get<SegmentWitness>(input).transactions), 1);
+uint32_t CostModel::count_segments(uint64_t transaction_count, uint32_t segment_size) const {
+  return static_cast<uint32_t>(
+      std::max<int64_t>(divide_rounding_up(transaction_count, clamp_segment_size(segment_size)), 1));
+}
+
+WorkEstimate CostModel::estimate_work(const WorkSize& size, uint32_t thread_count) const {
+  thread_count = std::max(thread_count, 1U);
+  WorkEstimate estimate{.busy_time = estimate_busy_time(size.transaction_count, thread_count),
+                        .duration = transfer_cost_ * divide_rounding_up(size.transaction_count, size.leaf_count) *
+                                    divide_rounding_up(size.leaf_count, thread_count)};
+  for (int64_t child_count = size.leaf_count; child_count > 1;) {
+    const int64_t parent_count = divide_rounding_up(child_count, merge_arity_);
+    estimate.busy_time += merged_child_cost_ * child_count / thread_count;
+    estimate.duration += merged_child_cost_ * divide_rounding_up(child_count, parent_count) *
+                         divide_rounding_up(parent_count, thread_count);
+    child_count = parent_count;
+  }
+  return estimate;
 }
 
 Duration CostModel::estimate_busy_time(uint64_t transaction_count, uint32_t thread_count) const {
@@ -57,17 +72,11 @@ Duration CostModel::estimate_busy_time(uint64_t transaction_count, uint32_t thre
 }
 
 Duration CostModel::estimate_range(uint64_t transaction_count, uint64_t queued_count, uint32_t thread_count) const {
-  const uint64_t segment_size = select_segment_size(transaction_count, thread_count);
+  const uint32_t segment_count =
+      count_segments(transaction_count, select_segment_size(transaction_count, thread_count));
   const uint64_t serial_count = (queued_count + transaction_count) / std::max(thread_count, 1U);
-  return dispatch_duration + estimate_busy_time(serial_count, 1) + estimate_tree(transaction_count, segment_size);
-}
-
-Duration CostModel::estimate_tree(uint64_t transaction_count, uint64_t segment_size) const {
-  Duration duration = estimate_busy_time(std::min(transaction_count, segment_size), 1);
-  for (uint64_t merged_count = segment_size; merged_count < transaction_count; merged_count *= merge_arity_) {
-    duration += merged_child_cost_ * merge_arity_;
-  }
-  return duration;
+  return dispatch_duration + estimate_busy_time(serial_count, 1) +
+         estimate_work({transaction_count, segment_count}, segment_count).duration;
 }
 
 uint64_t CostModel::get_window_size(uint32_t thread_count, Duration delay) const {
@@ -75,30 +84,6 @@ uint64_t CostModel::get_window_size(uint32_t thread_count, Duration delay) const
   const Duration duration =
       estimate_range(lease_size, 0, thread_count) + std::clamp(delay - dispatch_duration, Duration(), window_delay_max);
   return lease_size + thread_count * static_cast<uint64_t>(duration / transfer_cost_);
-}
-
-void TimeoutEstimator::record_duration(Duration expected, Duration measured) {
-  // One sample has bounded weight, so that one paused or lying node cannot inflate all timeouts.
-  const double sample =
-      std::min(static_cast<double>(measured.count()) / static_cast<double>(expected.count()), 4 * slowdown_);
-  slowdown_ = std::max(1.0, slowdown_ + (sample - slowdown_) / 8);
-}
-
-Duration TimeoutEstimator::get_timeout(Duration expected) const {
-  return 100ms + std::chrono::duration_cast<Duration>(expected * (2.5 * slowdown_));
-}
-
-void DelayEstimator::record_delay(Duration delay, TimePoint now) {
-  // A producer that gets only probes is measured rarely, and would stay unused for long after one pause if each sample
-  // had the same weight.
-  const double age_weight =
-      std::chrono::duration<double>(now - std::exchange(sample_time_, now)) / delay_averaging_time;
-  const double weight = std::clamp(age_weight, 1.0 / 8, 3.0 / 4);
-  const Duration error = std::clamp(delay, Duration(), 2 * mean_ + delay_step_max) - mean_;
-  mean_ += std::chrono::duration_cast<Duration>(error * weight);
-  // One sample says little about the spread, so it may lower the deviation quickly, but raise it only slowly.
-  const Duration deviation_error = 2 * std::max(error, Duration()) - deviation_;
-  deviation_ += std::chrono::duration_cast<Duration>(deviation_error * (deviation_error < 0s ? weight : 1.0 / 8));
 }
 
 }  // namespace proofledger

@@ -6,6 +6,21 @@
 
 namespace proofledger {
 
+/// Work that ends in one proof.
+struct WorkSize {
+  /// 0 for a merge.
+  uint64_t transaction_count = 0;
+  /// The number of segments, or of proofs to merge.
+  uint32_t leaf_count = 1;
+};
+
+struct WorkEstimate {
+  /// How long the work occupies all threads of its worker.
+  Duration busy_time{};
+  /// From its start on idle threads to its proof.
+  Duration duration{};
+};
+
 /// Sizes and expected durations of proving work under one proof profile.
 class CostModel {
  public:
@@ -25,16 +40,15 @@ class CostModel {
   uint32_t select_segment_size(uint64_t transaction_count, uint64_t thread_count) const;
   /// Returns the permitted size of a segment that takes closest to `duration`, rounded up.
   uint32_t fit_segment_size(Duration duration) const;
+  /// Returns the number of segments of `transaction_count` transactions, whose size is nearest to `segment_size`.
+  uint32_t count_segments(uint64_t transaction_count, uint32_t segment_size) const;
 
-  Duration estimate_job(const JobInput& input) const;
+  WorkEstimate estimate_work(const WorkSize& size, uint32_t thread_count) const;
   /// Returns how long the segments of `transaction_count` transactions occupy all of `thread_count` threads.
   Duration estimate_busy_time(uint64_t transaction_count, uint32_t thread_count) const;
   /// Returns the time to prove `transaction_count` transactions and merge them, on `thread_count` threads that must
   /// also prove `queued_count` earlier ones.
   Duration estimate_range(uint64_t transaction_count, uint64_t queued_count, uint32_t thread_count) const;
-  /// Returns the time to prove `transaction_count` transactions in segments of at most `segment_size` and merge them,
-  /// with a thread for each segment.
-  Duration estimate_tree(uint64_t transaction_count, uint64_t segment_size) const;
   /// Returns how many transactions must be outstanding to keep `thread_count` threads busy, if their leases spend
   /// `delay` outside the provers.
   uint64_t get_window_size(uint32_t thread_count, Duration delay = {}) const;
@@ -44,33 +58,6 @@ class CostModel {
   Duration merged_child_cost_;
   uint32_t segment_size_;
   uint32_t merge_arity_;
-};
-
-/// Turns an expected duration into a timeout. It follows the measured durations, so that provers which are all slow
-/// are not taken for stragglers, and their work is not repeated.
-class TimeoutEstimator {
- public:
-  void record_duration(Duration expected, Duration measured);
-  Duration get_timeout(Duration expected) const;
-
- private:
-  /// Moving average of measured / expected.
-  double slowdown_ = 1;
-};
-
-/// What a lessee adds to the time that its provers compute: round trips, witnesses, and waiting for a core.
-class DelayEstimator {
- public:
-  void record_delay(Duration delay, TimePoint now);
-  Duration get_mean() const { return mean_; }
-  /// A block waits for its slowest lessee, so an erratic one counts as slower than its mean.
-  Duration get_bound() const { return mean_ + deviation_; }
-
- private:
-  Duration mean_{};
-  /// Only delays above the mean count.
-  Duration deviation_{};
-  TimePoint sample_time_;
 };
 
 }  // namespace proofledger

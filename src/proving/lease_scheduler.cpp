@@ -9,14 +9,6 @@ namespace {
 
 /// A producer whose last status is farther behind a block than this is still catching up.
 constexpr Height durable_lag_max = 20;
-/// Smaller differences between lessees are noise.
-constexpr Duration excess_delay_min = 5ms;
-constexpr Duration stall_age_min = 80ms;
-/// Another lessee must move its state tree back over these transactions, so an early repeat pays only if they are few.
-constexpr uint64_t stall_tail_count_max = 32768;
-constexpr Duration probe_interval = 400ms;
-/// A probe that takes longer would repeat too much work.
-constexpr Duration probe_duration_max = 100ms;
 
 }  // namespace
 
@@ -25,14 +17,19 @@ void LeaseScheduler::update(Height proven_height) {
     const Block& block = context_.get_block(height);
     LeaseGrant grant{.view = view_, .block = block.get_key()};
     const bool is_leased = schedule_block(block, height == proven_height + 1, grant.leases);
-    if (is_leased && !grant.leases.empty()) probe_slow_producer(grant.block, grant.leases);
     if (!grant.leases.empty()) {
+      // For an older block, a probed producer would have to move its state tree back.
+      if (!table_.has_leases_above(height)) add_probes(grant.block, grant.leases);
       grant.leased_height = is_leased ? height : height - 1;
       context_.holder.peers.broadcast(Channel::proving, encode_shared<ProvingMessage>(grant));
       apply_grant_(grant);
     }
-    if (!is_leased) break;
+    if (!is_leased) {
+      has_backlog_ = true;
+      return;
+    }
   }
+  has_backlog_ = false;
 }
 
 bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases) {
@@ -62,6 +59,7 @@ bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vec
     if (!candidate) return false;
     leases.push_back(create_lease(block, {index, gap_end}, *candidate));
     table_.add_lease(key, leases.back());
+    lease_duration_ = table_.estimate_lease(leases.back()).duration;
     index = leases.back().range.end;
   }
   if (is_proven && pieces.size() > 1) merger_.merge_block(key, pieces);
@@ -71,24 +69,23 @@ bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vec
 void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest,
                                           std::vector<Lease>& leases) {
   const BlockKey key = block.get_key();
-  const auto has_range = [&](const LeaseTable::Record& record) { return record.lease.range == range; };
-  if (std::ranges::any_of(table_.get_records(key), [&](const auto& record) {
-        return has_range(record) && !table_.is_overdue(record) && !is_lessee_stalled(key.height, record);
-      })) {
-    return;
-  }
+  const auto should_repeat = [&](std::optional<uint32_t> target_index) {
+    return std::ranges::all_of(table_.get_records(key), [&](const LeaseTable::Record& record) {
+      return record.lease.range != range || table_.get_lessees().should_repeat(record.assignment, target_index);
+    });
+  };
+  if (!should_repeat(std::nullopt)) return;
   std::vector<uint32_t> lessees;
   for (const auto& record : table_.get_records(key)) {
-    if (!has_range(record)) continue;
-    lessees.push_back(record.lease.producer_index);
-    table_.suspend_producer(record.lease.producer_index);
+    if (record.lease.range == range) lessees.push_back(record.lease.producer_index);
   }
   // The number of lessees doubles, so that a few rounds reach a producer that works. Only the oldest block holds up
   // finality, so only its repeats may exceed a producer's capacity.
-  for (size_t remaining_count = lessees.size(); remaining_count > 0; --remaining_count) {
+  for (const size_t late_count = lessees.size(); lessees.size() < 2 * late_count;) {
     const auto candidate =
         find_candidate(key.height, [&](uint32_t index) { return std::ranges::count(lessees, index) != 0; });
     if (!candidate || (!is_oldest && !has_capacity(*candidate))) return;
+    if (lessees.size() == late_count && !should_repeat(candidate->producer_index)) return;
     lessees.push_back(candidate->producer_index);
     leases.push_back({range, candidate->producer_index,
                       context_.costs.select_segment_size(range.get_size(), candidate->thread_count)});
@@ -97,28 +94,16 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
   }
 }
 
-bool LeaseScheduler::is_lessee_stalled(Height height, const LeaseTable::Record& record) const {
-  const HolderContext& holder = context_.holder;
-  const uint32_t lessee_index = record.lease.producer_index;
-  if (lessee_index == holder.self_index || holder.peers.get_status(lessee_index).durable_height >= height ||
-      holder.get_time() - record.grant_time < stall_age_min || record.proving_duration > stall_age_min ||
-      context_.pipeline.count_transactions() - context_.pipeline.count_transactions(height) > stall_tail_count_max) {
-    return false;
-  }
-  const auto& indexes = holder.chain->leader_candidates;
-  return 2 * std::ranges::count_if(
-                 indexes, [&](uint32_t index) { return holder.peers.get_status(index).durable_height > height; }) >
-         std::ssize(indexes);
-}
-
 Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const {
   const CostModel& costs = context_.costs;
+  const WorkerTracker& lessees = table_.get_lessees();
   const auto make_lease = [&](uint64_t segment_count, uint32_t segment_size) {
     const auto size = static_cast<uint32_t>(std::min<uint64_t>(gap.get_size(), segment_count * segment_size));
     return Lease{{gap.begin, gap.begin + size}, candidate.producer_index, segment_size};
   };
   // Behind a queue, small segments would only add merges.
-  if (table_.estimate_queue_time(candidate.producer_index) >= costs.estimate_busy_time(costs.get_segment_size(), 1)) {
+  if (has_backlog_ ||
+      lessees.estimate_queue_time(candidate.producer_index) >= costs.estimate_busy_time(costs.get_segment_size(), 1)) {
     return make_lease(candidate.thread_count, costs.get_segment_size());
   }
   // For a small block, more lessees would save less than their round trip and the merge of their proofs.
@@ -126,86 +111,52 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
   if (2 * block_size <= uint64_t{candidate.thread_count} * costs.get_segment_size()) {
     return make_lease(candidate.thread_count, costs.select_segment_size(block_size, candidate.thread_count));
   }
-  const std::vector<Candidate> lessees = list_candidates(block.descriptor.height);
-  const auto make_group = [&](const Candidate& lessee) {
-    return ThreadGroup{table_.estimate_queue_time(lessee.producer_index) + lessee.excess_delay,
-                       count_segment_threads(lessee, lessees.size())};
-  };
-  const ThreadGroup own_group = make_group(candidate);
-  std::vector<ThreadGroup> groups{own_group};
-  for (const Candidate& lessee : lessees) {
-    if (lessee.producer_index != candidate.producer_index && !table_.is_suspended(lessee.producer_index))
-      groups.push_back(make_group(lessee));
+  std::vector<ThreadGroup> groups{{candidate.delay, candidate.thread_count}};
+  for (const Candidate& other : list_candidates(block.descriptor.height)) {
+    if (other.producer_index != candidate.producer_index && !lessees.is_late(other.producer_index))
+      groups.push_back({other.delay, other.thread_count});
   }
   const Duration finish_time = compute_finish_time(std::move(groups), costs.estimate_busy_time(gap.get_size(), 1),
                                                    costs.get_segment_duration_min());
-  return make_lease(own_group.thread_count, costs.fit_segment_size(finish_time - own_group.delay));
+  return make_lease(candidate.thread_count, costs.fit_segment_size(finish_time - candidate.delay));
 }
 
-void LeaseScheduler::probe_slow_producer(const BlockKey& block, std::vector<Lease>& leases) {
-  const CostModel& costs = context_.costs;
-  // The last lease is the smallest, and went to the slowest lessee.
-  Lease probe = leases.back();
-  if (costs.estimate_tree(probe.range.get_size(), probe.segment_size) > probe_duration_max) return;
-  const std::vector<Candidate> candidates = list_candidates(block.height);
-  const auto slow = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
-    const uint32_t index = candidate.producer_index;
-    return candidate.excess_delay > 0s && table_.get_leased_count(index) == 0 && !table_.is_suspended(index) &&
-           context_.holder.get_time() - table_.get_last_grant_time(index) >= probe_interval;
-  });
-  if (slow == candidates.end()) return;
-  probe.producer_index = slow->producer_index;
-  leases.push_back(probe);
-  table_.add_lease(block, probe);
-}
-
-// The fastest lessees get no larger shares than the median, which would keep their threads busy into the next block.
-void LeaseScheduler::set_excess_delays(std::vector<Candidate>& candidates) const {
-  if (candidates.empty()) return;
-  std::vector<Duration> delays;
-  delays.reserve(candidates.size());
-  for (const Candidate& candidate : candidates) delays.push_back(table_.estimate_delay(candidate.producer_index));
-  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
-  std::ranges::nth_element(delays, median);
-  for (Candidate& candidate : candidates) {
-    const Duration excess = table_.estimate_delay(candidate.producer_index) - *median;
-    candidate.excess_delay = excess > excess_delay_min ? excess : Duration();
+void LeaseScheduler::add_probes(const BlockKey& block, std::vector<Lease>& leases) {
+  const ProofRange range = leases.back().range;
+  for (const Candidate& candidate : list_candidates(block.height)) {
+    if (!table_.get_lessees().is_probe_due(candidate.producer_index, has_backlog_)) continue;
+    const uint32_t segment_size = context_.costs.select_segment_size(range.get_size(), candidate.thread_count);
+    leases.push_back({range, candidate.producer_index, segment_size, /*is_probe=*/true});
+    table_.add_lease(block, leases.back());
   }
-}
-
-uint32_t LeaseScheduler::count_segment_threads(const Candidate& candidate, size_t lessee_count) const {
-  // A lessee's last merges, and the leader's merges of the range proofs, overlap the segments of the next block.
-  const uint32_t arity = context_.costs.get_merge_arity();
-  uint32_t merge_count = (candidate.thread_count + (arity * arity / 2)) / (arity * arity);
-  if (candidate.producer_index == context_.holder.self_index) {
-    merge_count += static_cast<uint32_t>((lessee_count + arity - 1) / arity);
-  }
-  return candidate.thread_count - std::min(merge_count, candidate.thread_count / 2);
 }
 
 std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height height) const {
   const HolderContext& holder = context_.holder;
+  const WorkerTracker& lessees = table_.get_lessees();
   std::vector<Candidate> candidates;
   for (const uint32_t index : holder.chain->leader_candidates) {
     const HolderStatus& status = holder.peers.get_status(index);
     const bool is_following = index == holder.self_index || (holder.peers.is_live(index) && status.view == view_ &&
                                                              status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
-      candidates.push_back({index, status.prover_thread_count});
+      candidates.push_back(
+          {index, status.prover_thread_count,
+           lessees.estimate_queue_time(index) + lessees.estimate_excess_delay(index, lease_duration_)});
     }
   }
-  set_excess_delays(candidates);
   return candidates;
 }
 
 std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate(
     Height height, const std::function<bool(uint32_t)>& is_excluded) const {
   const HolderContext& holder = context_.holder;
+  const WorkerTracker& lessees = table_.get_lessees();
   const auto rank = [&](const Candidate& candidate) {
     // The leader wins ties, which saves a round trip for a lone transfer.
-    return std::tuple(table_.is_suspended(candidate.producer_index), !has_capacity(candidate),
-                      table_.estimate_queue_time(candidate.producer_index) + candidate.excess_delay,
-                      candidate.producer_index != holder.self_index, table_.estimate_delay(candidate.producer_index));
+    return std::tuple(lessees.is_late(candidate.producer_index), !has_capacity(candidate), candidate.delay,
+                      candidate.producer_index != holder.self_index,
+                      lessees.estimate_delay(candidate.producer_index, lease_duration_));
   };
   std::optional<Candidate> best;
   for (const Candidate& candidate : list_candidates(height)) {
@@ -214,7 +165,7 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate(
   }
   // Any prover serves any producer, so the leader can use the provers of producers that it cannot lease to.
   const uint32_t connected_thread_count = context_.provers.count_connected_threads();
-  if ((!best || table_.is_suspended(best->producer_index)) && connected_thread_count > 0 &&
+  if ((!best || lessees.is_late(best->producer_index)) && connected_thread_count > 0 &&
       !is_excluded(holder.self_index)) {
     return Candidate{holder.self_index, connected_thread_count};
   }
@@ -232,7 +183,8 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate_with_cap
 bool LeaseScheduler::has_capacity(const Candidate& candidate) const {
   const uint32_t index = candidate.producer_index;
   return table_.get_leased_count(index) <
-         context_.costs.get_window_size(candidate.thread_count, table_.estimate_delay(index));
+         context_.costs.get_window_size(candidate.thread_count,
+                                        table_.get_lessees().estimate_delay(index, lease_duration_));
 }
 
 }  // namespace proofledger

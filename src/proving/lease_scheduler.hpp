@@ -21,25 +21,18 @@ class LeaseScheduler {
   struct Candidate {
     uint32_t producer_index = 0;
     uint32_t thread_count = 0;
-    /// How much longer its leases take than those of the median candidate.
-    Duration excess_delay{};
+    /// Its queue, and how much longer its leases take than those of the median candidate.
+    Duration delay{};
   };
 
   /// Returns true if every range of the block is now leased or proven.
   bool schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases);
-  /// Repeats the leases of `range` if all are overdue.
+  /// Repeats the leases of `range` if all their lessees are late.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
-  /// Returns true if the lessee has not stored the block at `height`, although most producers have the next one too.
-  /// That shows a stalled host long before the lease's timeout.
-  bool is_lessee_stalled(Height height, const LeaseTable::Record& record) const;
   /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.
   Lease create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const;
-  /// Duplicates one of the `leases` of `block` on a producer that gets none because of its delay, to measure that
-  /// again.
-  void probe_slow_producer(const BlockKey& block, std::vector<Lease>& leases);
-  void set_excess_delays(std::vector<Candidate>& candidates) const;
-  /// Returns the candidate's threads without those that stay free to merge earlier blocks.
-  uint32_t count_segment_threads(const Candidate& candidate, size_t lessee_count) const;
+  /// Adds a copy of the last of `leases` for each producer whose probe is due.
+  void add_probes(const BlockKey& block, std::vector<Lease>& leases);
   /// Returns the producers that have provers and can work on the block at `height`.
   std::vector<Candidate> list_candidates(Height height) const;
   std::optional<Candidate> find_candidate(Height height, const std::function<bool(uint32_t)>& is_excluded) const;
@@ -51,6 +44,10 @@ class LeaseScheduler {
   BlockMerger& merger_;
   View view_;
   std::function<void(const LeaseGrant&)> apply_grant_;
+  /// The expected duration of the latest lease, which scales the candidates' slowdowns.
+  Duration lease_duration_{};
+  /// True if the last update left a range without a lease.
+  bool has_backlog_ = false;
   uint64_t repeated_transaction_count_ = 0;
 };
 

@@ -1,23 +1,18 @@
 #include "proving/lease_worker.hpp"
 
+#include <numeric>
+
 namespace proofledger {
 namespace {
 
 constexpr size_t task_count_max = 4096;
-constexpr size_t witness_size_max = message_size_max / 2;
-
-size_t estimate_size(const SegmentWitness& witness) {
-  size_t size = witness.transactions.size() * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
-  for (const Account& account : witness.accounts)
-    size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
-  return size;
-}
 
 }  // namespace
 
 void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   if (tasks_.size() >= task_count_max) return;
   tasks_.try_emplace({block, lease.range}, Task{.segment_size = context_.costs.clamp_segment_size(lease.segment_size)});
+  if (lease.is_probe) probe_key_ = {block, lease.range};
 }
 
 void LeaseWorker::start_view() {
@@ -33,7 +28,7 @@ bool LeaseWorker::is_obsolete(const TaskKey& key, const Task& task) const {
   // A grant can overtake the leader's head, so this producer may still have another fork at that height.
   if (block == nullptr) return task.id != 0 || key.block.height <= context_.pipeline.get_finalized_height();
   return key.range.begin >= key.range.end || key.range.end > get_full_range(*block->ordered->block).end ||
-         context_.proofs.is_range_proven(*block->ordered->block, key.range);
+         (key != probe_key_ && context_.proofs.is_range_proven(*block->ordered->block, key.range));
 }
 
 void LeaseWorker::update() {
@@ -60,8 +55,11 @@ void LeaseWorker::update() {
 void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   task.id = context_.provers.create_task();
   task.start_time = context_.holder.get_time();
-  const uint32_t segment_count = (key.range.get_size() + task.segment_size - 1) / task.segment_size;
-  prove_range(key, task.id, key.range, segment_count, [this, key](Proof proof) { finish_task(key, std::move(proof)); });
+  const uint32_t segment_count = context_.costs.count_segments(key.range.get_size(), task.segment_size);
+  prove_range(key, task.id, key.range, context_.provers.plan_jobs(segment_count, task.segment_size),
+              [this, key, id = task.id](Result<Proof> proof) {
+                if (is_running(key, id)) finish_task(key, std::move(proof));
+              });
 }
 
 bool LeaseWorker::is_running(const TaskKey& key, TaskId id) const {
@@ -69,58 +67,36 @@ bool LeaseWorker::is_running(const TaskKey& key, TaskId id) const {
   return found != tasks_.end() && found->second.id == id && context_.pipeline.find_block(key.block) != nullptr;
 }
 
-void LeaseWorker::prove_range(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
-                              const ProofHandler& on_proven) {
-  if (segment_count == 1) return prove_segment(key, id, range, on_proven);
-
-  const uint32_t arity = context_.costs.get_merge_arity();
-  uint32_t child_segment_count_max = 1;
-  while (child_segment_count_max * arity < segment_count) child_segment_count_max *= arity;
-  const uint32_t child_count = (segment_count + child_segment_count_max - 1) / child_segment_count_max;
+void LeaseWorker::prove_range(const TaskKey& key, TaskId id, const ProofRange& range,
+                              const std::vector<uint32_t>& job_sizes, ProofCallback on_done) {
+  const std::vector<ProofCallback> callbacks = context_.provers.merge_results(id, job_sizes.size(), std::move(on_done));
+  const uint32_t segment_count = std::reduce(job_sizes.begin(), job_sizes.end());
   const auto get_boundary = [&](uint64_t segment_index) {
     return range.begin + static_cast<uint32_t>(segment_index * range.get_size() / segment_count);
   };
-  struct Merge {
-    std::vector<Proof> children;
-    uint32_t pending_count = 0;
-    ProofHandler on_proven;
-  };
-  const auto merge = std::make_shared<Merge>(Merge{std::vector<Proof>(child_count), child_count, on_proven});
-  for (uint32_t index = 0; index < child_count; ++index) {
-    const auto begin = static_cast<uint32_t>(uint64_t{index} * segment_count / child_count);
-    const auto end = static_cast<uint32_t>(uint64_t{index + 1} * segment_count / child_count);
-    prove_range(key, id, {get_boundary(begin), get_boundary(end)}, end - begin, [=, this](Proof proof) {
-      merge->children[index] = std::move(proof);
-      if (--merge->pending_count == 0)
-        submit_job(key, id, range, MergeInput{std::move(merge->children)}, merge->on_proven);
-    });
+  for (uint32_t index = 0, first_segment = 0; index < job_sizes.size(); first_segment += job_sizes[index++]) {
+    start_job(key, id, {get_boundary(first_segment), get_boundary(first_segment + job_sizes[index])}, job_sizes[index],
+              callbacks[index]);
   }
 }
 
-void LeaseWorker::prove_segment(const TaskKey& key, TaskId id, const ProofRange& segment,
-                                const ProofHandler& on_proven) {
+void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
+                            const ProofCallback& on_done) {
   const uint32_t transaction_count = context_.get_block(key.block.height).descriptor.transaction_count;
-  const SegmentRange range{key.block.height, segment.begin, std::min(segment.end, transaction_count)};
-  context_.pipeline.build_witness(range, [=, this](SegmentWitness witness) {
+  const SegmentRange witness_range{key.block.height, range.begin, std::min(range.end, transaction_count)};
+  context_.pipeline.build_witness(witness_range, [=, this](SegmentWitness witness) {
     if (!is_running(key, id)) return;
     // Senders with many nonce ranges can make a witness exceed the message size.
-    if (segment.get_size() > 1 && estimate_size(witness) > witness_size_max) {
-      return prove_range(key, id, segment, 2, on_proven);
+    if (range.get_size() > 1 && estimate_witness_size(witness) > job_input_size_max) {
+      return prove_range(key, id, range, {(segment_count + 1) / 2, std::max(segment_count / 2, 1U)}, on_done);
     }
-    submit_job(key, id, segment, std::move(witness), on_proven);
-  });
-}
-
-void LeaseWorker::submit_job(const TaskKey& key, TaskId id, const ProofRange& range, JobInput input,
-                             const ProofHandler& on_proven) {
-  context_.provers.submit_job(id, std::move(input), [=, this](Result<Proof> proof) {
-    if (!is_running(key, id)) return;
-    if (proof) return on_proven(std::move(*proof));
-    if (proof.error().code == "signature_invalid") {
-      on_invalid_signature_(context_.pipeline.get_block(key.block.height).ordered, range);
-    }
-    context_.provers.cancel_task(id);
-    finish_task(key, std::move(proof));
+    context_.provers.submit_job(id, std::move(witness), segment_count, [=, this](Result<Proof> proof) {
+      if (!is_running(key, id)) return;
+      if (!proof && proof.error().code == "signature_invalid") {
+        on_invalid_signature_(context_.pipeline.get_block(key.block.height).ordered, range);
+      }
+      on_done(std::move(proof));
+    });
   });
 }
 

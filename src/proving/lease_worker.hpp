@@ -4,8 +4,8 @@
 
 namespace proofledger {
 
-/// Proves the ranges that are leased to this producer: splits each into segments, builds their witnesses, has them
-/// proven and merged, and publishes the result.
+/// Proves the ranges that are leased to this producer: splits each into jobs for single provers, builds their
+/// witnesses, has them proven and merged, and publishes the result.
 class LeaseWorker {
  public:
   using InvalidSignatureHandler = std::function<void(OrderedBlockPtr, const ProofRange&)>;
@@ -40,24 +40,23 @@ class LeaseWorker {
     TaskId id = 0;
     TimePoint start_time;
   };
-  using ProofHandler = std::function<void(Proof)>;
 
   bool is_on_other_fork(const BlockKey& block) const;
   bool is_obsolete(const TaskKey& key, const Task& task) const;
   bool is_running(const TaskKey& key, TaskId id) const;
   void start_task(const TaskKey& key, Task& task);
-  // The next three call `on_proven` only while the task runs. A rejected job ends the task instead.
-  /// Proves a tree of `segment_count` segments, in which each merge starts as soon as its own children are proven.
-  void prove_range(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
-                   const ProofHandler& on_proven);
-  void prove_segment(const TaskKey& key, TaskId id, const ProofRange& segment, const ProofHandler& on_proven);
-  void submit_job(const TaskKey& key, TaskId id, const ProofRange& range, JobInput input,
-                  const ProofHandler& on_proven);
+  /// Calls `on_done` only while the task runs. `job_sizes` has the number of segments of each consecutive job.
+  void prove_range(const TaskKey& key, TaskId id, const ProofRange& range, const std::vector<uint32_t>& job_sizes,
+                   ProofCallback on_done);
+  void start_job(const TaskKey& key, TaskId id, const ProofRange& range, uint32_t segment_count,
+                 const ProofCallback& on_done);
   void finish_task(const TaskKey& key, Result<Proof> proof);
 
   const ProvingContext& context_;
   InvalidSignatureHandler on_invalid_signature_;
   std::map<TaskKey, Task> tasks_;
+  /// The latest probe.
+  TaskKey probe_key_;
 };
 
 }  // namespace proofledger

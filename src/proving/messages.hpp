@@ -23,6 +23,8 @@ struct Lease {
   uint32_t producer_index = 0;
   /// Most transactions in one segment of the range. The lessee keeps it within its own limits.
   uint32_t segment_size = 0;
+  /// A copy of another lease, which measures the lessee. It runs to its end even if the range is proven meanwhile.
+  bool is_probe = false;
 };
 
 /// The leader of `view` sends its leases to all producers, so that any successor knows them.

@@ -173,6 +173,7 @@ const Proof* ProofPool::confirm_block_proof(const Block& block, const BlockHeade
   if (std::ranges::all_of(entries, is_partial)) return nullptr;
   remove_entries(entries, is_partial);
   entries.front().is_confirmed = true;
+  --sources_[entries.front().source_index].proof_count;
   return &entries.front().proof;
 }
 
@@ -184,7 +185,7 @@ void ProofPool::ban_source(uint32_t producer_index, std::string_view reason) {
 void ProofPool::remove_entries(std::vector<Entry>& entries, const std::function<bool(const Entry&)>& is_removed) {
   std::erase_if(entries, [&](const Entry& entry) {
     if (!is_removed(entry)) return false;
-    --sources_[entry.source_index].proof_count;
+    if (!entry.is_confirmed) --sources_[entry.source_index].proof_count;
     return true;
   });
 }

@@ -62,7 +62,7 @@ class ProofPool {
     bool is_confirmed = false;
   };
   struct Source {
-    /// Proofs that are being verified or stored.
+    /// Proofs that are being verified or stored, apart from confirmed ones, which the length of the tail bounds.
     size_t proof_count = 0;
     bool is_banned = false;
   };

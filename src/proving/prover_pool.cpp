@@ -6,155 +6,196 @@
 namespace proofledger {
 namespace {
 
-constexpr Duration suspension_duration = 1s;
-constexpr Duration round_trip_duration = 20ms;
-constexpr Duration silence_timeout_min = 100ms;
 constexpr uint32_t prover_thread_count_max = 4096;
-/// From this ratio on, a second wave of jobs on the faster prover ends before one wave on the slower.
-constexpr double straggler_slowdown_ratio = 2;
-constexpr double slowdown_max = 16;
-/// A job of this cost has half the weight in a prover's slowdown, so the noise of short jobs counts little.
-constexpr Duration slowdown_averaging_cost = 200ms;
-constexpr Duration probe_interval_min = 1s;
-constexpr int64_t probe_interval_to_cost_ratio = 16;
+/// What a transaction adds to the witness of a large job, in a large state.
+constexpr size_t witness_size_per_transaction = 1024;
 
 }  // namespace
-
-Duration ProverPool::Prover::estimate_duration(Duration cost) const {
-  const Duration queue_time = job_count < thread_count ? Duration() : queued_cost / thread_count;
-  return std::chrono::duration_cast<Duration>((queue_time + cost) * slowdown);
-}
-
-void ProverPool::Prover::record_run_time(Duration cost, uint64_t run_time_us) {
-  const auto cost_us = static_cast<double>(cost / 1us);
-  const double sample = std::clamp(static_cast<double>(run_time_us) / cost_us, 1.0, slowdown_max);
-  slowdown += (sample - slowdown) * cost_us / static_cast<double>((cost + slowdown_averaging_cost) / 1us);
-}
 
 ProverPool::ProverPool(const HolderContext& context, const CostModel& costs)
     : context_(context),
       costs_(costs),
       verifier_(context.chain, context.runtime.cpu_burner),
       verify_queue_(context.runtime.scheduler.create_job_queue("prover-results", 1)),
-      provers_(context.chain->membership.provers.size()) {}
+      provers_(context.chain->membership.provers.size()),
+      tracker_(context.runtime.scheduler, provers_.size()) {}
 
 void ProverPool::start_epoch() {
   while (!jobs_.empty()) remove_job(jobs_.begin());
   verifier_.start_epoch(context_.chain);
   provers_.resize(context_.chain->membership.provers.size());
-  handle_tick();
+  tracker_.set_worker_count(provers_.size());
+  update_ownership();
 }
 
-void ProverPool::submit_job(TaskId task, JobInput input, ProofCallback on_done) {
-  if (get_extent(input).front().first < context_.chain->base_header.height) return;
-  const uint64_t job_id = ++job_count_;
-  Job& job = jobs_[job_id] = {.id = job_id,
-                              .task = task,
-                              .cost = costs_.estimate_job(input),
-                              .extent = get_extent(input),
-                              .on_done = std::move(on_done)};
-  const bool is_segment = std::holds_alternative<SegmentWitness>(input);
-  job.request = encode_shared<ProverRequest>(JobRequest{job_id, std::move(input)});
-  dispatch_job(job);
-  if (is_segment) send_probes(job);
-}
-
-void ProverPool::send_probes(const Job& job) {
-  const TimePoint now = context_.get_time();
-  for (uint32_t index = 0; index < provers_.size(); ++index) {
-    Prover& prover = provers_[index];
-    if (!prover.is_straggler || prover.job_count > 0 || prover.probe || now < prover.next_probe_time) continue;
-    prover.next_probe_time = now + std::max(probe_interval_min, probe_interval_to_cost_ratio * job.cost);
-    if (context_.runtime.transport.send(make_prover_id(index), Channel::proving, job.request)) {
-      prover.probe = Probe{job.id, job.cost};
+std::vector<uint32_t> ProverPool::plan_jobs(uint32_t segment_count, uint32_t segment_size) const {
+  const auto job_size_max = static_cast<uint32_t>(
+      std::clamp<size_t>(job_input_size_max / witness_size_per_transaction / segment_size, 1, job_segment_count_max));
+  std::vector<uint32_t> capacities;
+  for (const uint32_t index : list_preferred_provers()) {
+    for (uint32_t thread_count = provers_[index].thread_count; thread_count > 0; thread_count -= capacities.back()) {
+      capacities.push_back(std::min(thread_count, job_size_max));
     }
+  }
+  if (capacities.empty()) capacities.push_back(1);
+  // The largest job is dispatched first, and so gets the prover that has enough threads for it.
+  std::ranges::sort(capacities, std::greater());
+  std::vector<uint32_t> job_sizes;
+  for (; segment_count > 0; segment_count -= job_sizes.back()) {
+    job_sizes.push_back(std::min(segment_count, capacities[job_sizes.size() % capacities.size()]));
+  }
+  return job_sizes;
+}
+
+void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count, ProofCallback on_done) {
+  if (get_extent(input).front().first < context_.chain->base_header.height) return;
+  const auto* witness = std::get_if<SegmentWitness>(&input);
+  const WorkSize size = witness != nullptr
+                            ? WorkSize{witness->transactions.size(), segment_count}
+                            : WorkSize{0, static_cast<uint32_t>(std::get<MergeInput>(input).children.size())};
+  const uint64_t job_id = ++job_count_;
+  Job& job = jobs_[job_id];
+  job = {.id = job_id, .task = task, .size = size, .extent = get_extent(input), .on_done = std::move(on_done)};
+  job.request =
+      encode_shared<ProverRequest>(JobRequest{job_id, std::move(input), segment_count, costs_.get_merge_arity()});
+  const bool has_backlog = std::ranges::all_of(
+      list_preferred_provers(), [&](uint32_t index) { return tracker_.estimate_queue_time(index) > 0s; });
+  dispatch_job(job);
+  // A merge is too short to show that a prover is slow.
+  if (witness != nullptr) send_probes(job, has_backlog);
+}
+
+void ProverPool::send_probes(const Job& job, bool has_backlog) {
+  for (uint32_t index = 0; index < provers_.size(); ++index) {
+    if (!can_take_job(index, job) || !tracker_.is_probe_due(index, has_backlog)) continue;
+    Prover& prover = provers_[index];
+    if (!prover.is_owned && !tracker_.is_late(index)) continue;
+    if (prover.probe_job_id != 0) send_cancellation(index, prover.probe_job_id);
+    context_.runtime.transport.send(make_prover_id(index), Channel::proving, job.request);
+    prover.probe_job_id = job.id;
+    prover.probe_extent = job.extent;
+    tracker_.start_probe(index, job.id, costs_.estimate_work(job.size, prover.thread_count).duration);
   }
 }
 
 void ProverPool::merge_proofs(TaskId task, std::vector<Proof> proofs, ProofCallback on_done) {
   if (proofs.size() == 1) return on_done(std::move(proofs.front()));
+  const size_t proof_size = context_.chain->genesis.proof_profile.proof_size;
+  if (proofs.size() <= std::clamp<size_t>(job_input_size_max / proof_size, 2, job_proof_count_max)) {
+    return submit_job(task, MergeInput{std::move(proofs)}, 1, std::move(on_done));
+  }
+  const std::vector<ProofCallback> callbacks = merge_results(task, 2, std::move(on_done));
+  const auto middle = proofs.begin() + std::ssize(proofs) / 2;
+  merge_proofs(task, {proofs.begin(), middle}, callbacks[0]);
+  merge_proofs(task, {middle, proofs.end()}, callbacks[1]);
+}
 
-  struct Level {
-    std::vector<Proof> parents;
+std::vector<ProofCallback> ProverPool::merge_results(TaskId task, size_t part_count, ProofCallback on_done) {
+  struct Merge {
+    std::vector<Proof> parts;
     size_t pending_count = 0;
     ProofCallback on_done;
   };
-  const size_t parent_count = (proofs.size() + costs_.get_merge_arity() - 1) / costs_.get_merge_arity();
-  const auto level = std::make_shared<Level>(Level{std::vector<Proof>(parent_count), 0, std::move(on_done)});
-  for (size_t index = 0; index < parent_count; ++index) {
-    const auto first =
-        std::make_move_iterator(proofs.begin() + static_cast<ptrdiff_t>(index * proofs.size() / parent_count));
-    const auto last =
-        std::make_move_iterator(proofs.begin() + static_cast<ptrdiff_t>((index + 1) * proofs.size() / parent_count));
-    if (last - first == 1) {
-      level->parents[index] = *first;
-      continue;
-    }
-    ++level->pending_count;
-    submit_job(task, MergeInput{{first, last}}, [this, task, level, index](Result<Proof> parent) {
-      if (!parent) {
+  const auto merge = std::make_shared<Merge>(Merge{std::vector<Proof>(part_count), part_count, std::move(on_done)});
+  std::vector<ProofCallback> callbacks;
+  callbacks.reserve(part_count);
+  for (size_t index = 0; index < part_count; ++index) {
+    callbacks.emplace_back([this, task, merge, index](Result<Proof> part) {
+      if (!part) {
         cancel_task(task);
-        return level->on_done(std::move(parent));
+        return merge->on_done(std::move(part));
       }
-      level->parents[index] = std::move(*parent);
-      if (--level->pending_count == 0) merge_proofs(task, std::move(level->parents), std::move(level->on_done));
+      merge->parts[index] = std::move(*part);
+      if (--merge->pending_count == 0) merge_proofs(task, std::move(merge->parts), std::move(merge->on_done));
     });
   }
+  return callbacks;
 }
 
 void ProverPool::cancel_task(TaskId task) {
   for (auto job = jobs_.begin(); job != jobs_.end();) job = job->second.task == task ? remove_job(job) : std::next(job);
 }
 
+void ProverPool::send_cancellation(uint32_t prover_index, uint64_t job_id) const {
+  context_.runtime.transport.send(make_prover_id(prover_index), Channel::proving,
+                                  encode_shared<ProverRequest>(JobCancellation{job_id}));
+}
+
 ProverPool::JobIterator ProverPool::remove_job(JobIterator job) {
   for (const Dispatch& dispatch : job->second.dispatches) {
-    --provers_[dispatch.prover_index].job_count;
-    provers_[dispatch.prover_index].queued_cost -= job->second.cost;
-    context_.runtime.transport.send(make_prover_id(dispatch.prover_index), Channel::proving,
-                                    encode_shared<ProverRequest>(JobCancellation{job->first}));
+    tracker_.cancel_assignment(dispatch.assignment);
+    send_cancellation(dispatch.prover_index, job->first);
   }
   return jobs_.erase(job);
 }
 
-void ProverPool::dispatch_job(Job& job) {
-  const TimePoint now = context_.get_time();
-  const auto rank = [&](const Prover& prover) {
-    return std::tuple(prover.is_late || now < prover.suspended_until, !prover.is_owned,
-                      prover.estimate_duration(job.cost));
+bool ProverPool::can_take_job(uint32_t prover_index, const Job& job) const {
+  return is_connected(prover_index) && job.rejecting_index != prover_index &&
+         std::ranges::count(job.dispatches, prover_index, &Dispatch::prover_index) == 0;
+}
+
+std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
+  const auto compute_rank = [&](uint32_t index) {
+    const Duration duration = costs_.estimate_work(job.size, provers_[index].thread_count).duration;
+    return std::tuple(tracker_.is_late(index), !provers_[index].is_owned,
+                      tracker_.estimate_queue_time(index) + duration + tracker_.estimate_excess_delay(index, duration));
   };
   std::optional<uint32_t> best;
   for (uint32_t step = 0; step < provers_.size(); ++step) {
     // Starting at a varying index spreads ties, above all between provers of other producers.
-    const auto index = static_cast<uint32_t>((job_count_ + step) % provers_.size());
-    if (provers_[index].thread_count == 0 || std::ranges::count(job.dispatches, index, &Dispatch::prover_index) != 0)
-      continue;
-    if (!best || rank(provers_[index]) < rank(provers_[*best])) best = index;
+    const auto index = static_cast<uint32_t>((job.id + step) % provers_.size());
+    if (can_take_job(index, job) && (!best || compute_rank(index) < compute_rank(*best))) best = index;
   }
-  if (!best) return;
-  Prover& prover = provers_[*best];
-  if (!context_.runtime.transport.send(make_prover_id(*best), Channel::proving, job.request)) {
-    prover.suspended_until = now + suspension_duration;
-    return;
+  return best;
+}
+
+void ProverPool::dispatch_jobs() {
+  for (auto& [job_id, job] : jobs_) dispatch_job(job);
+}
+
+void ProverPool::dispatch_job(Job& job) {
+  const auto is_replaceable = [&](std::optional<uint32_t> index) {
+    return std::ranges::all_of(
+        job.dispatches, [&](const Dispatch& dispatch) { return tracker_.should_repeat(dispatch.assignment, index); });
+  };
+  if (is_replaceable(std::nullopt)) {
+    const std::optional<uint32_t> index = select_prover(job);
+    if (index && is_replaceable(index)) add_dispatch(job, *index);
+    // The prover that was to confirm a rejection has disconnected.
+    if (job.dispatches.empty()) job.rejecting_index.reset();
   }
-  if (!job.dispatches.empty()) ++repeated_job_count_;
-  job.dispatches.push_back({*best, now, round_trip_duration + prover.estimate_duration(job.cost)});
-  ++prover.job_count;
-  // The job replaces a probe with its id, because cancelling the job would leave that probe unanswered.
-  if (prover.probe && prover.probe->job_id == job.id) prover.probe.reset();
-  prover.queued_cost += job.cost;
+  for (Dispatch& dispatch : job.dispatches) {
+    if (dispatch.is_sent) continue;
+    dispatch.is_sent =
+        context_.runtime.transport.send(make_prover_id(dispatch.prover_index), Channel::proving, job.request);
+  }
+}
+
+void ProverPool::add_dispatch(Job& job, uint32_t prover_index) {
+  if (job.dispatches.empty()) {
+    job.first_dispatch_time = context_.get_time();
+  } else {
+    ++repeated_job_count_;
+  }
+  Prover& prover = provers_[prover_index];
+  // The grace period doubles the interval between the repeats of one job.
+  job.dispatches.push_back(
+      {prover_index, tracker_.add_assignment(prover_index, costs_.estimate_work(job.size, prover.thread_count),
+                                             context_.get_time() - job.first_dispatch_time)});
+  // A prover answers each job id once.
+  if (prover.probe_job_id == job.id) prover.probe_job_id = 0;
 }
 
 void ProverPool::remove_dispatch(Job& job, uint32_t prover_index) {
-  if (std::erase_if(job.dispatches, [&](const Dispatch& dispatch) { return dispatch.prover_index == prover_index; }) !=
-      0) {
-    --provers_[prover_index].job_count;
-    provers_[prover_index].queued_cost -= job.cost;
-  }
+  const auto dispatch = std::ranges::find(job.dispatches, prover_index, &Dispatch::prover_index);
+  if (dispatch == job.dispatches.end()) return;
+  tracker_.cancel_assignment(dispatch->assignment);
+  job.dispatches.erase(dispatch);
 }
 
 bool ProverPool::is_owner(const ProverMember& prover) const {
   const auto& producers = context_.chain->membership.producers;
-  // An owner in another failure domain pays its round trip for each segment and each level of merges.
+  // An owner in another failure domain pays its round trip for each job.
   for (const bool requires_same_domain : {true, false}) {
     for (uint32_t step = 0; step < producers.size(); ++step) {
       const auto index = static_cast<uint32_t>((prover.home_producer + step) % producers.size());
@@ -166,55 +207,27 @@ bool ProverPool::is_owner(const ProverMember& prover) const {
   return false;
 }
 
-void ProverPool::update_stragglers() {
-  double slowdown_min = slowdown_max;
-  for (const Prover& prover : provers_) {
-    if (prover.is_owned && prover.thread_count > 0 && !prover.is_late)
-      slowdown_min = std::min(slowdown_min, prover.slowdown);
-  }
-  for (Prover& prover : provers_) {
-    prover.is_straggler = prover.is_owned && prover.thread_count > 0 &&
-                          (prover.is_late || prover.slowdown > straggler_slowdown_ratio * slowdown_min);
+void ProverPool::update_ownership() {
+  for (uint32_t index = 0; index < provers_.size(); ++index) {
+    const ProverMember& member = context_.chain->membership.provers[index];
+    const bool is_owned = is_owner(member);
+    // A prover may be cut off together with its home, before its link here times out.
+    if (std::exchange(provers_[index].is_owned, is_owned) != is_owned && member.home_producer != context_.self_index) {
+      tracker_.set_probe_required(index, is_owned);
+    }
   }
 }
 
 void ProverPool::handle_tick() {
-  for (size_t index = 0; index < provers_.size(); ++index) {
-    provers_[index].is_owned = is_owner(context_.chain->membership.provers[index]);
-  }
-  repeat_late_jobs();
-  update_stragglers();
-}
-
-bool ProverPool::is_silent(const Dispatch& dispatch) const {
-  return provers_[dispatch.prover_index].result_time < dispatch.time &&
-         result_time_ > dispatch.time + dispatch.expected_duration &&
-         context_.get_time() - dispatch.time >= std::max(silence_timeout_min, 2 * dispatch.expected_duration);
-}
-
-void ProverPool::repeat_late_jobs() {
-  const TimePoint now = context_.get_time();
-  std::vector<bool> is_prover_silent(provers_.size());
-  for (auto& [job_id, job] : jobs_) {
-    if (!job.dispatches.empty()) {
-      const Dispatch& last = job.dispatches.back();
-      // The later jobs of a silent prover are repeated together with its oldest one, but only once.
-      const bool is_first = job.dispatches.size() == 1;
-      if (is_first && is_silent(last)) is_prover_silent[last.prover_index] = true;
-      const int backoff = 1 << std::min<size_t>(job.dispatches.size() - 1, 8);
-      const bool is_overdue = now - last.time >= backoff * timeouts_.get_timeout(last.expected_duration);
-      if (!is_overdue && !(is_first && is_prover_silent[last.prover_index])) continue;
-      provers_[last.prover_index].suspended_until = now + suspension_duration;
-      provers_[last.prover_index].is_late = true;
-    }
-    dispatch_job(job);
-  }
+  update_ownership();
+  tracker_.handle_tick(list_owned_provers());
+  dispatch_jobs();
 }
 
 void ProverPool::handle_disconnect(uint32_t prover_index) {
   for (auto& [job_id, job] : jobs_) remove_dispatch(job, prover_index);
-  provers_[prover_index] = {.suspended_until = provers_[prover_index].suspended_until};
-  handle_tick();
+  provers_[prover_index] = {.is_owned = provers_[prover_index].is_owned};
+  dispatch_jobs();
 }
 
 Status ProverPool::handle_message(uint32_t prover_index, ByteSpan message) {
@@ -222,7 +235,8 @@ Status ProverPool::handle_message(uint32_t prover_index, ByteSpan message) {
   PROOFLEDGER_RETURN_IF_ERROR(response);
   if (const auto* capacity = std::get_if<ProverCapacity>(&*response)) {
     provers_[prover_index].thread_count = std::min(capacity->thread_count, prover_thread_count_max);
-    handle_tick();
+    update_ownership();
+    dispatch_jobs();
   } else {
     handle_result(prover_index, std::get<JobResult>(std::move(*response)));
   }
@@ -246,30 +260,36 @@ ProverPool::Extent ProverPool::get_extent(const JobInput& input) {
 }
 
 void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
-  Prover& prover = provers_[prover_index];
-  prover.is_late = false;
-  prover.result_time = result_time_ = context_.get_time();
-  if (prover.probe && prover.probe->job_id == result.job_id) {
-    prover.record_run_time(prover.probe->cost, result.run_time_us);
-    return prover.probe.reset();
-  }
-  const auto found = jobs_.find(result.job_id);
-  if (found == jobs_.end()) return;
-  Job& job = found->second;
-  const auto dispatch = std::ranges::find(job.dispatches, prover_index, &Dispatch::prover_index);
-  if (dispatch == job.dispatches.end() || dispatch->is_verifying) return;
-  if (const auto* error = std::get_if<Error>(&result.result)) {
-    if (error->code != "overloaded") return finish_job(found, prover_index, tl::unexpected(*error));
-    remove_dispatch(job, prover_index);
-    prover.suspended_until = context_.get_time() + suspension_duration;
+  auto* error = std::get_if<Error>(&result.result);
+  if (Prover& prover = provers_[prover_index]; prover.probe_job_id != 0 && prover.probe_job_id == result.job_id) {
+    prover.probe_job_id = 0;
+    if (error == nullptr) verify_result(prover_index, std::move(result), prover.probe_extent);
     return;
   }
-  prover.record_run_time(job.cost, result.run_time_us);
-  timeouts_.record_duration(dispatch->expected_duration, context_.get_time() - dispatch->time);
+  const auto job = jobs_.find(result.job_id);
+  if (job == jobs_.end()) return;
+  const auto dispatch = std::ranges::find(job->second.dispatches, prover_index, &Dispatch::prover_index);
+  if (dispatch == job->second.dispatches.end() || dispatch->is_verifying) return;
+  if (error != nullptr) return handle_rejection(job, prover_index, std::move(*error));
   dispatch->is_verifying = true;
+  verify_result(prover_index, std::move(result), job->second.extent);
+}
+
+void ProverPool::handle_rejection(JobIterator job, uint32_t prover_index, Error error) {
+  remove_dispatch(job->second, prover_index);
+  if (error.code == "overloaded") return tracker_.mark_late(prover_index);
+  // A rejection counts only if a second prover confirms it, or if there is none to ask.
+  const bool is_confirmed = std::exchange(job->second.rejecting_index, prover_index).has_value();
+  const std::optional<uint32_t> next_index = select_prover(job->second);
+  if (is_confirmed || !next_index || tracker_.is_late(*next_index))
+    return finish_job(job, tl::unexpected(std::move(error)));
+  dispatch_job(job->second);
+}
+
+void ProverPool::verify_result(uint32_t prover_index, JobResult result, const Extent& extent) {
   run_job(
       verify_queue_,
-      [this, extent = job.extent, proof = std::get<Proof>(std::move(result.result))]() mutable -> Result<Proof> {
+      [this, extent, proof = std::get<Proof>(std::move(result.result))]() mutable -> Result<Proof> {
         if (get_extent(proof.statement.begin, proof.statement.end) != extent) {
           return make_error("proof_range_mismatch", "the proof covers another range than its job");
         }
@@ -279,31 +299,49 @@ void ProverPool::handle_result(uint32_t prover_index, JobResult result) {
 }
 
 void ProverPool::handle_verified_result(uint32_t prover_index, uint64_t job_id, Result<Proof> proof) {
-  const auto found = jobs_.find(job_id);
-  if (found == jobs_.end()) return;
-  if (proof) return finish_job(found, prover_index, std::move(proof));
-  context_.runtime.logger.warn("prover-{} returned an invalid proof: {}", prover_index, proof.error().message);
-  remove_dispatch(found->second, prover_index);
-  provers_[prover_index].suspended_until = context_.get_time() + suspension_duration;
+  const auto job = jobs_.find(job_id);
+  if (!proof) {
+    context_.runtime.logger.warn("prover-{} returned an invalid proof: {}", prover_index, proof.error().message);
+    if (job != jobs_.end()) remove_dispatch(job->second, prover_index);
+    return tracker_.mark_late(prover_index);
+  }
+  tracker_.finish_probe(prover_index, job_id);
+  if (job == jobs_.end()) return;
+  std::vector<Dispatch>& dispatches = job->second.dispatches;
+  if (const auto dispatch = std::ranges::find(dispatches, prover_index, &Dispatch::prover_index);
+      dispatch != dispatches.end()) {
+    tracker_.finish_assignment(dispatch->assignment);
+    dispatches.erase(dispatch);
+  }
+  if (const std::optional<uint32_t> index = job->second.rejecting_index) tracker_.mark_late(*index);
+  finish_job(job, std::move(proof));
 }
 
-void ProverPool::finish_job(JobIterator job, uint32_t prover_index, Result<Proof> result) {
-  remove_dispatch(job->second, prover_index);
+void ProverPool::finish_job(JobIterator job, Result<Proof> result) {
   const ProofCallback on_done = std::move(job->second.on_done);
   remove_job(job);
   on_done(std::move(result));
 }
 
-uint32_t ProverPool::count_owned_threads() const {
-  uint32_t count = 0;
-  for (const Prover& prover : provers_) count += prover.is_owned ? prover.thread_count : 0;
-  return count;
+std::vector<uint32_t> ProverPool::list_owned_provers() const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < provers_.size(); ++index) {
+    if (provers_[index].is_owned && is_connected(index)) indexes.push_back(index);
+  }
+  return indexes;
 }
 
-uint32_t ProverPool::count_preferred_threads() const {
+std::vector<uint32_t> ProverPool::list_preferred_provers() const {
+  std::vector<uint32_t> indexes = list_owned_provers();
+  const auto is_straggler = [&](uint32_t index) { return tracker_.is_straggler(index); };
+  if (!std::ranges::all_of(indexes, is_straggler)) std::erase_if(indexes, is_straggler);
+  return indexes;
+}
+
+uint32_t ProverPool::count_threads(const std::vector<uint32_t>& prover_indexes) const {
   uint32_t count = 0;
-  for (const Prover& prover : provers_) count += prover.is_owned && !prover.is_straggler ? prover.thread_count : 0;
-  return count > 0 ? count : count_owned_threads();
+  for (const uint32_t index : prover_indexes) count += provers_[index].thread_count;
+  return count;
 }
 
 uint32_t ProverPool::count_connected_threads() const {

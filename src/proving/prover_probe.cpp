@@ -8,7 +8,7 @@ void ProverProbe::start(Height height) {
   const SegmentRange range{height, 0, std::min(context_.get_block(height).descriptor.transaction_count, 1U)};
   context_.pipeline.build_witness(range, [this, task = *task_](SegmentWitness witness) {
     if (task_ != task) return;
-    context_.provers.submit_job(task, std::move(witness),
+    context_.provers.submit_job(task, std::move(witness), 1,
                                 [this](const Result<Proof>&) { answer_time_ = context_.holder.get_time(); });
   });
 }

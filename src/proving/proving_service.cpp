@@ -45,6 +45,7 @@ void ProvingService::note_progress() {
 
 void ProvingService::handle_tick() {
   provers_.handle_tick();
+  table_.handle_tick();
   proofs_.evict_fork_proofs([this](const BlockKey& key) { return context_.pipeline.find_block(key) != nullptr; });
   const Height oldest_height = get_proven_height() + 1;
   if (!scheduler_ && context_.holder.get_time() - progress_time_ > stall_timeout_min &&
@@ -72,7 +73,6 @@ void ProvingService::update() {
     extensions_.merge_waiting_proofs(proven_height_);
   }
   worker_.update();
-  commit_leased_blocks();
 }
 
 void ProvingService::update_proven_height() {
@@ -89,13 +89,13 @@ void ProvingService::update_proven_height() {
   }
 }
 
-void ProvingService::commit_leased_blocks() {
-  Pipeline& pipeline = context_.pipeline;
+Height ProvingService::get_commit_target() const {
+  const Pipeline& pipeline = context_.pipeline;
   const Height last_height =
       std::min(leased_height_, worker_.find_first_waiting_height().value_or(leased_height_ + 1) - 1);
   Height height = std::max(proven_height_, pipeline.get_committed_height());
   while (height < last_height && context_.is_provable(height + 1)) ++height;
-  pipeline.commit_through(height);
+  return height;
 }
 
 void ProvingService::handle_connect(NodeId peer) {
@@ -115,7 +115,9 @@ Status ProvingService::handle_message(NodeId peer, ByteSpan message) {
   auto decoded = decode<ProvingMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
   if (const auto* grant = std::get_if<LeaseGrant>(&*decoded)) return handle_grant(peer.index, *grant);
-  return proofs_.handle_announcement(peer.index, std::move(std::get<ProofAnnouncement>(*decoded).proof));
+  Proof& proof = std::get<ProofAnnouncement>(*decoded).proof;
+  table_.handle_announcement(peer.index, proof.statement.begin.sealed_block.height + 1);
+  return proofs_.handle_announcement(peer.index, std::move(proof));
 }
 
 Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& grant) {
@@ -152,8 +154,9 @@ bool ProvingService::is_leader_stalling() const {
   if (!answer_time || !context_.is_provable(get_proven_height() + 1)) return false;
   const uint32_t transaction_count = context_.get_block(get_proven_height() + 1).descriptor.transaction_count;
   const Duration expected = context_.costs.estimate_range(transaction_count, 0, provers_.count_connected_threads());
-  return context_.holder.get_time() - *answer_time > stall_lease_round_count * table_.get_timeout(expected) &&
-         worker_.get_longest_running_time() < table_.get_timeout(expected);
+  const Duration timeout = table_.get_lessees().get_timeout(expected);
+  return context_.holder.get_time() - *answer_time > stall_lease_round_count * timeout &&
+         worker_.get_longest_running_time() < timeout;
 }
 
 void ProvingService::add_status(NodeStatus& status) const {

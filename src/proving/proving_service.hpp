@@ -43,6 +43,8 @@ class ProvingService {
   }
   /// Every block up to this height is final or has a proof here.
   Height get_proven_height() const { return std::max(proven_height_, context_.pipeline.get_finalized_height()); }
+  /// Returns the height up to which no lease of this producer needs the state tree any more.
+  Height get_commit_target() const;
   uint32_t count_preferred_threads() const { return provers_.count_preferred_threads(); }
   /// Returns true if the oldest unproven block has waited far too long although a prover works, and proving is
   /// not slow here. An honest leader would have leased it to this producer.
@@ -55,7 +57,6 @@ class ProvingService {
   void apply_grant(const LeaseGrant& grant);
   void note_progress();
   void update_proven_height();
-  void commit_leased_blocks();
 
   ProverPool provers_;
   ProofPool proofs_;

@@ -20,7 +20,6 @@ class PartVerifier {
   void verify(const ViewRequest& part) const { std::ignore = verify_view_request(chain_, part); }
   void verify(const Proof& part) const { std::ignore = proof_system_->verify(part); }
   void verify(const MergeInput& part) const { std::ignore = proof_system_->merge_proofs(part.children); }
-  void verify(const SegmentWitness& part) const { std::ignore = replay_segment(chain_, part); }
   void verify(const Manifest& part) const { std::ignore = validate_manifest(part); }
   void verify(const Batch& part) const { std::ignore = verify_batch(chain_, *hash_batch(part)); }
   void verify(const BlockData& part) const { std::ignore = assemble_block(part); }
@@ -29,6 +28,11 @@ class PartVerifier {
   void verify(const Receipt& part) const { std::ignore = verify_receipt(chain_, part); }
   void verify(const Account& part) const { std::ignore = validate_account(part); }
   void verify(const AccountProof& part) const { std::ignore = verify_account_proof(part, chain_.genesis.state_root); }
+
+  void verify(const SegmentWitness& part) const {
+    std::ignore = replay_segment(chain_, part);
+    if (part.transactions.size() >= 2) std::ignore = split_witness(chain_, part, 2);
+  }
 
   void verify(const ViewCertificate& part) const {
     std::ignore = verify_quorum_signature(chain_, hash_join(chain_.chain_id, part.join), part.aggregate);

@@ -147,6 +147,16 @@ TEST_F(TreeAccountTest, AWitnessMustRevealTheNoncesOfItsTransactions) {
   EXPECT_EQ(get_error_code(validate_complete_account(first.accounts.front())), "account_invalid");
 }
 
+TEST_F(TreeAccountTest, ASplitWitnessRevealsOnlyTheNoncesOfEachSegment) {
+  const Transfer transfer{.recipient = 2, .amount = 1};
+  ledger.append_block({sign_operation(1, 200'000, transfer), sign_operation(1, 1050, transfer)});
+  SegmentWitness witness = ledger.committer->build_witness({2, 0, 2});
+  const std::vector expected{ledger.committer->build_witness({2, 0, 1}), ledger.committer->build_witness({2, 1, 2})};
+  EXPECT_EQ(encode(split_witness(chain, witness, 2).value()), encode(expected));
+  witness.accounts = expected.front().accounts;
+  EXPECT_EQ(get_error_code(split_witness(chain, witness, 2)), "witness_invalid");
+}
+
 TEST_F(TreeAccountTest, ASnapshotRestoresTheTree) {
   const std::vector<Account> saved = ledger.executor->read_snapshot_accounts(ledger.executor->begin_snapshot());
   EXPECT_EQ(get_error_code(validate_complete_account(saved[1])), "ok");

@@ -153,5 +153,24 @@ TEST(LedgerProperty, ReplayedSegmentsDeriveTheCheckpointsOfTheCommitter) {
   });
 }
 
+TEST(LedgerProperty, SplitWitnessesEqualThoseOfTheCommitter) {
+  check_random_histories({.step_count_max = 12}, [](RandomLedger& random) {
+    const std::optional<Height> height = draw_tail_height(random);
+    const uint32_t end = height ? random.get_block(*height).descriptor.transaction_count : 0;
+    if (end == 0) return;
+    Committer& committer = *random.get_ledger().committer;
+    auto begin = random.draw_integer<uint32_t>(0, end - 1);
+    const auto segments = split_witness(random.get_chain(), committer.build_witness({*height, begin, end}),
+                                        random.draw_integer<uint32_t>(1, end - begin));
+    RC_ASSERT(get_error_code(segments) == "ok");
+    for (const SegmentWitness& segment : *segments) {
+      const auto size = static_cast<uint32_t>(segment.transactions.size());
+      RC_ASSERT(encode(segment) == encode(committer.build_witness({*height, begin, begin + size})));
+      begin += size;
+    }
+    RC_ASSERT(begin == end);
+  });
+}
+
 }  // namespace
 }  // namespace proofledger

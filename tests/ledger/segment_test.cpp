@@ -28,6 +28,12 @@ class SegmentTest : public LedgerFixture {
   std::string replay_witness(const SegmentWitness& witness) const {
     return get_error_code(replay_segment(chain, witness));
   }
+  std::string replay_split_witness(const SegmentWitness& witness) const {
+    const auto segments = split_witness(chain, witness, 2);
+    if (!segments) return get_error_code(segments);
+    const std::string code = replay_witness(segments->front());
+    return code != "ok" ? code : replay_witness(segments->back());
+  }
 };
 
 TEST_F(SegmentTest, EveryRangeLeadsFromCheckpointToCheckpoint) {
@@ -108,6 +114,7 @@ TEST_F(SegmentTest, RejectsMalformedWitnesses) {
       SegmentWitness witness = build_witness(begin, transaction_count);
       mutate_witness(witness);
       EXPECT_EQ(replay_witness(witness), "witness_invalid") << name << " at transaction " << begin;
+      EXPECT_EQ(replay_split_witness(witness), "witness_invalid") << name << " at transaction " << begin;
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "prover/step_queue.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -82,6 +83,61 @@ TEST_F(ProofSystemTest, SegmentFromInventedStateDoesNotJoinTheChain) {
 TEST_F(ProofSystemTest, RefusesSegmentWithInvalidSignature) {
   witnesses[0].transactions[1].signature.bytes[3] ^= 1;
   EXPECT_EQ(get_error_code(system->prove_segment(witnesses[0])), "signature_invalid");
+}
+
+class StepQueueTest : public ProofSystemTest {
+ protected:
+  std::optional<JobResult> run_step(const Step& step) {
+    if (step.kind == StepKind::merge) return queue.finish_step(step, merge(std::get<MergeInput>(step.input).children));
+    const auto& witness = std::get<SegmentWitness>(step.input);
+    if (step.kind == StepKind::segment) return queue.finish_step(step, system->prove_segment(witness));
+    return queue.finish_step(step, split_witness(context, witness, step.segment_count));
+  }
+
+  JobRequest request{.job_id = 1, .input = ledger.committer->build_witness({1, 0, 6}), .segment_count = 6};
+  StepQueue queue;
+};
+
+TEST_F(StepQueueTest, EveryTreeShapeProvesTheBlock) {
+  for (request.segment_count = 1; request.segment_count <= 6; ++request.segment_count) {
+    for (request.merge_arity = 2; request.merge_arity <= 6; ++request.merge_arity) {
+      queue.add_job(request, 1000);
+      std::optional<JobResult> result;
+      while (queue.find_next_step() != nullptr) result = run_step(queue.take_next_step());
+      EXPECT_TRUE(result && verify_as_block_proof(std::get<Proof>(result->result)));
+      EXPECT_EQ(queue.get_size(), 0U);
+    }
+  }
+}
+
+TEST_F(StepQueueTest, StepOfACancelledJobDoesNotAffectANewJobWithItsId) {
+  queue.add_job(request, 1000);
+  const Step stale_step = queue.take_next_step();
+  queue.cancel_all_jobs();
+  queue.add_job(request, 1000);
+  EXPECT_FALSE(run_step(stale_step));
+  EXPECT_EQ(queue.count_waiting_steps(), 1U);
+
+  const size_t unsplit_size = queue.get_size();
+  run_step(queue.take_next_step());
+  EXPECT_GT(queue.get_size(), unsplit_size);
+  queue.cancel_job(1);
+  EXPECT_EQ(queue.count_waiting_steps(), 0U);
+  EXPECT_EQ(queue.get_size(), 0U);
+}
+
+TEST_F(StepQueueTest, RefusesJobsBeyondTheLimits) {
+  const auto validate = [&](JobInput input, uint32_t segment_count, uint32_t merge_arity = 4) {
+    return get_error_code(
+        validate_job_size({1, std::move(input), segment_count, merge_arity}, context.genesis.proof_profile));
+  };
+  const auto make_witness = [](size_t size) { return SegmentWitness{.transactions = std::vector<Transaction>(size)}; };
+  EXPECT_EQ(validate(make_witness(1024), 16), "ok");
+  EXPECT_EQ(validate(make_witness(1025), 16), "segment_too_large");
+  for (const uint32_t count : {0, 17}) EXPECT_EQ(validate(make_witness(64), count), "job_invalid");
+  for (const uint32_t arity : {1, 17}) EXPECT_EQ(validate(make_witness(64), 2, arity), "job_invalid");
+  EXPECT_EQ(validate(make_witness(2), 3), "job_invalid");
+  for (const size_t count : {0, 1, 65}) EXPECT_EQ(validate(MergeInput{std::vector<Proof>(count)}, 1), "job_invalid");
 }
 
 }  // namespace

@@ -32,32 +32,12 @@ TEST(CostModelTest, WindowCoversTheDurationOfALeaseAndOneMoreLease) {
             costs.estimate_range(lease_size, 0, 16));
 }
 
-TEST(TimeoutEstimatorTest, FollowsUniformSlownessButNotOneOutlier) {
-  TimeoutEstimator timeouts;
-  timeouts.record_duration(100ms, 1h);
-  EXPECT_LT(timeouts.get_timeout(100ms), 500ms);
-  for (int count = 0; count < 30; ++count) timeouts.record_duration(100ms, 2s);
-  EXPECT_GT(timeouts.get_timeout(100ms), 2s);
-}
-
-TEST(DelayEstimatorTest, ForgetsAPauseAfterAFewProbes) {
-  DelayEstimator estimator;
-  TimePoint now;
-  for (int index = 0; index < 20; ++index) estimator.record_delay(500ms, now += 50ms);
-  EXPECT_GT(estimator.get_bound(), 400ms);
-  for (int index = 0; index < 3; ++index) estimator.record_delay(60ms, now += 400ms);
-  EXPECT_LT(estimator.get_bound(), 75ms);
-}
-
-TEST(DelayEstimatorTest, ErraticLesseeCountsAsSlowerThanASteadyOneWithTheSameMean) {
-  DelayEstimator steady;
-  DelayEstimator erratic;
-  TimePoint now;
-  for (int index = 0; index < 100; ++index) {
-    steady.record_delay(60ms, now += 50ms);
-    erratic.record_delay(index % 2 == 0 ? 100ms : 20ms, now);
-  }
-  EXPECT_GT(erratic.get_bound(), steady.get_bound() + 20ms);
+TEST(CostModelTest, EstimateCountsWavesOfSegmentsAndLevelsOfMerges) {
+  const CostModel costs = make_cost_model("reference");
+  EXPECT_EQ(costs.estimate_work({240, 8}, 8).duration, 30ms + 8ms + 4ms);
+  EXPECT_EQ(costs.estimate_work({240, 8}, 4).duration, 60ms + 8ms + 4ms);
+  EXPECT_EQ(costs.estimate_work({240, 8}, 4).busy_time, (240ms + 10 * 2ms) / 4);
+  EXPECT_EQ(costs.estimate_work({0, 16}, 8).duration, 16ms);
 }
 
 }  // namespace

@@ -30,6 +30,13 @@ class LeaseSchedulerTest : public ProvingFixture {
     return segment_counts;
   }
 
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      simulator.run_for(10ms);
+      table.handle_tick();
+    }
+  }
+
   LeaseTable table{proving};
   BlockMerger merger{proving};
   std::vector<Lease> leases;
@@ -44,32 +51,30 @@ TEST_F(LeaseSchedulerTest, LeaderProvesASmallBlockItselfOnAllItsThreads) {
 
 TEST_F(LeaseSchedulerTest, AvoidsAProducerWhoseLeaseTakesLongerThanExpected) {
   EXPECT_THAT(schedule_block(1), ElementsAre(Pair(0, 1)));
-  simulator.run_for(10ms);
+  run_for(10ms);
   EXPECT_THAT(schedule_block(1), ElementsAre(Pair(0, 1)));
-  simulator.run_for(50ms);
+  run_for(50ms);
   EXPECT_THAT(schedule_block(1), ElementsAre(Pair(1, 1)));
 }
 
-TEST_F(LeaseSchedulerTest, SpreadsEachBlockAsOneWaveAndLeavesThreadsForMerges) {
-  const auto one_wave = ElementsAre(Pair(0, 14), Pair(1, 15), Pair(2, 15), Pair(3, 15));
-  EXPECT_THAT(schedule_block(59 * 30), one_wave);
-  simulator.run_for(50ms);
-  EXPECT_THAT(schedule_block(59 * 30), one_wave);
+TEST_F(LeaseSchedulerTest, SpreadsEachBlockAsOneWave) {
+  const auto one_wave = ElementsAre(Pair(0, 16), Pair(1, 16), Pair(2, 16), Pair(3, 16));
+  EXPECT_THAT(schedule_block(64 * 30), one_wave);
+  run_for(50ms);
+  EXPECT_THAT(schedule_block(64 * 30), one_wave);
 }
 
-TEST_F(LeaseSchedulerTest, RepeatsALeaseEarlyOnlyIfItsLesseeLagsBehindMostProducers) {
-  ASSERT_EQ(schedule_block(2000).size(), 4);
-  const auto stalled_lease = *std::ranges::find(leases, 3, &Lease::producer_index);
-  leases.clear();
-  simulator.run_for(90ms);
+TEST_F(LeaseSchedulerTest, RepeatsAllLeasesOfALesseeAtItsFirstTimeout) {
+  table.add_lease(append_block(400)->block->get_key(), {{0, 400}, 3, 25});
+  run_for(150ms);
+  table.add_lease(append_block(400)->block->get_key(), {{0, 400}, 3, 25});
   scheduler.update(0);
   EXPECT_THAT(leases, testing::IsEmpty());
 
-  for (const uint32_t index : {0, 1, 2}) peers.raise_durable_height(index, 2);
+  run_for(40ms);
   scheduler.update(0);
-  ASSERT_EQ(leases.size(), 1);
-  EXPECT_EQ(leases[0].range, stalled_lease.range);
-  EXPECT_NE(leases[0].producer_index, 3);
+  EXPECT_EQ(scheduler.get_repeated_transaction_count(), 800);
+  for (const Lease& lease : leases) EXPECT_EQ(lease.producer_index == 3, lease.is_probe);
 }
 
 class SlowLesseeTest : public LeaseSchedulerTest {
@@ -97,9 +102,9 @@ class SlowLesseeTest : public LeaseSchedulerTest {
 };
 
 TEST_F(SlowLesseeTest, GetsSmallerSegments) {
-  deliver_leases(9ms, 40);
+  deliver_leases(25ms, 40);
   ASSERT_EQ(schedule_block(2000).size(), 4);
-  EXPECT_NEAR(find_lease(1).segment_size - find_lease(0).segment_size, 8, 2);
+  EXPECT_NEAR(find_lease(1).segment_size - find_lease(0).segment_size, 13, 2);
 }
 
 TEST_F(SlowLesseeTest, GetsNoShareButIsProbedWithADuplicate) {
@@ -115,6 +120,7 @@ TEST_F(SlowLesseeTest, GetsNoShareButIsProbedWithADuplicate) {
   scheduler.update(0);
   ASSERT_EQ(leases.size(), 4);
   EXPECT_EQ(leases[3].producer_index, 0);
+  EXPECT_TRUE(leases[3].is_probe);
   EXPECT_EQ(leases[3].range, leases[2].range);
 }
 

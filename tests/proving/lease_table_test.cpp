@@ -18,8 +18,10 @@ class LeaseTableTest : public ProvingFixture {
     EXPECT_EQ(table.get_leased_count(lessee_index), 0);
   }
 
+  Duration estimate_delay(uint32_t index) const { return table.get_lessees().estimate_delay(index, 40ms); }
+
   LeaseTable table{proving};
-  const Duration initial_timeout = table.get_timeout(40ms);
+  const Duration initial_delay = estimate_delay(0);
 };
 
 TEST_F(LeaseTableTest, InheritedLeaseThatIsNeverProvenExpires) {
@@ -32,14 +34,15 @@ TEST_F(LeaseTableTest, InheritedLeaseThatIsNeverProvenExpires) {
   EXPECT_EQ(table.get_leased_count(0), 0);
 }
 
-TEST_F(LeaseTableTest, SlowLesseeRaisesTheTimeout) {
+TEST_F(LeaseTableTest, SlowLesseeRaisesItsDelay) {
   prove_leased_block(0);
-  EXPECT_GT(table.get_timeout(40ms), initial_timeout);
+  EXPECT_GT(estimate_delay(0), initial_delay);
 }
 
-TEST_F(LeaseTableTest, LeaseThatAnotherProducerDeliversDoesNotRaiseTheTimeout) {
+TEST_F(LeaseTableTest, LeaseThatAnotherProducerDeliversRaisesNoDelay) {
   prove_leased_block(1);
-  EXPECT_EQ(table.get_timeout(40ms), initial_timeout);
+  EXPECT_EQ(estimate_delay(0), initial_delay);
+  EXPECT_EQ(estimate_delay(1), initial_delay);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ class ProverPoolTest : public HolderFixture {
   void run_for(Duration duration) {
     for (; duration > 0s; duration -= 2ms) {
       simulator.run_for(2ms);
-      peers.set_status(1, {});
+      if (is_peer_up) peers.set_status(1, {});
       pool.handle_tick();
     }
   }
@@ -33,7 +33,7 @@ class ProverPoolTest : public HolderFixture {
     witness.descriptor.transaction_count = 100;
     run_for(2ms);
     for (size_t index = 0; index < count; ++index) {
-      pool.submit_job(1, witness, [this](const Result<Proof>& proof) { proof_count += proof ? 1 : 0; });
+      pool.submit_job(1, witness, 1, [this](const Result<Proof>& proof) { ++(proof ? proof_count : error_count); });
     }
   }
 
@@ -50,20 +50,21 @@ class ProverPoolTest : public HolderFixture {
   }
 
   /// Returns the number of jobs that the prover answered.
-  size_t answer_jobs(uint32_t prover_index, Duration run_time = job_cost) {
+  size_t answer_jobs(uint32_t prover_index) {
     Checkpoint end = make_boundary_checkpoint(genesis_header);
     end.transaction_index = job_cost / 1ms;
     const Proof proof = make_proof(make_boundary_checkpoint(genesis_header), end);
     const std::vector<uint64_t> job_ids = take_job_ids(prover_index);
-    for (const uint64_t job_id : job_ids)
-      receive(prover_index, JobResult{job_id, proof, static_cast<uint64_t>(run_time / 1us)});
+    for (const uint64_t job_id : job_ids) receive(prover_index, JobResult{job_id, proof});
     run_for(4ms);
     return job_ids.size();
   }
 
   CostModel costs{chain.get_context().genesis.proof_profile, 0, 4};
   ProverPool pool{context, costs};
+  bool is_peer_up = true;
   size_t proof_count = 0;
+  size_t error_count = 0;
 };
 
 TEST_F(ProverPoolTest, GivesEachOwnedThreadOneJobOfAWave) {
@@ -73,11 +74,13 @@ TEST_F(ProverPoolTest, GivesEachOwnedThreadOneJobOfAWave) {
   EXPECT_EQ(proof_count, 8U);
 }
 
-TEST_F(ProverPoolTest, TakesOverTheProversOfAProducerThatIsDown) {
+TEST_F(ProverPoolTest, TakesOverTheProversOfAProducerThatIsDownOnceTheyAnswerAProbe) {
   run_for(2ms);
   EXPECT_EQ(pool.count_preferred_threads(), 8U);
-  peers.set_connected(1, false);
-  pool.handle_tick();
+  peers.set_connected(1, is_peer_up = false);
+  submit_jobs(1);
+  EXPECT_EQ(pool.count_preferred_threads(), 8U);
+  EXPECT_EQ(answer_jobs(1), 1U);
   EXPECT_EQ(pool.count_preferred_threads(), 12U);
 }
 
@@ -106,12 +109,17 @@ TEST_F(ProverPoolTest, RepeatsTheJobsOfASilentProverAndReportsEachProofOnce) {
   submit_jobs(8);
   run_for(60ms);
   EXPECT_EQ(answer_jobs(4), 4U);
-  run_for(50ms);
+  run_for(110ms);
   EXPECT_EQ(pool.get_repeated_job_count(), 4U);
   EXPECT_EQ(pool.count_preferred_threads(), 4U);
   EXPECT_EQ(answer_jobs(4), 4U);
   EXPECT_EQ(answer_jobs(0), 4U);
   EXPECT_EQ(proof_count, 8U);
+
+  submit_jobs(1);
+  EXPECT_EQ(answer_jobs(4), 1U);
+  EXPECT_EQ(answer_jobs(0), 1U);
+  EXPECT_EQ(proof_count, 9U);
   EXPECT_EQ(pool.count_preferred_threads(), 8U);
 }
 
@@ -119,7 +127,7 @@ TEST_F(ProverPoolTest, RepeatsNothingWhileAllProversAreEquallySlow) {
   for (int wave = 1; wave <= 5; ++wave) {
     submit_jobs(8);
     run_for(job_cost * (wave + 2));
-    for (const uint32_t index : {0, 4}) answer_jobs(index, job_cost * (wave + 2));
+    for (const uint32_t index : {0, 4}) answer_jobs(index);
   }
   EXPECT_EQ(proof_count, 40U);
   EXPECT_EQ(pool.get_repeated_job_count(), 0U);
@@ -129,8 +137,9 @@ TEST_F(ProverPoolTest, RepeatsNothingWhileAllProversAreEquallySlow) {
 TEST_F(ProverPoolTest, AvoidsASlowProverUntilProbesShowItsRecovery) {
   for (int wave = 0; wave < 2; ++wave) {
     submit_jobs(8);
-    answer_jobs(0, 4 * job_cost);
     answer_jobs(4);
+    run_for(4 * job_cost);
+    answer_jobs(0);
   }
   ASSERT_EQ(pool.count_preferred_threads(), 4U);
   for (int wave = 0; wave < 10 && pool.count_preferred_threads() == 4; ++wave) {
@@ -140,6 +149,29 @@ TEST_F(ProverPoolTest, AvoidsASlowProverUntilProbesShowItsRecovery) {
     EXPECT_EQ(answer_jobs(0), 1U);
   }
   EXPECT_EQ(pool.count_preferred_threads(), 8U);
+}
+
+TEST_F(ProverPoolTest, BelievesOnlyARejectionThatASecondProverConfirms) {
+  const auto reject_jobs = [&](uint32_t index) {
+    for (const uint64_t job_id : take_job_ids(index)) receive(index, JobResult{job_id, Error{"witness_invalid", ""}});
+  };
+  submit_jobs(2);
+  for (const uint32_t index : {0, 4, 0}) reject_jobs(index);
+  EXPECT_EQ(error_count, 2U);
+  EXPECT_EQ(pool.count_preferred_threads(), 8U);
+
+  submit_jobs(2);
+  reject_jobs(0);
+  answer_jobs(4);
+  EXPECT_EQ(proof_count, 2U);
+  EXPECT_EQ(pool.count_preferred_threads(), 4U);
+}
+
+TEST_F(ProverPoolTest, PlansJobsThatFitOneProverAndOneMessage) {
+  receive(4, ProverCapacity{20});
+  run_for(2ms);
+  EXPECT_EQ(pool.plan_jobs(24, 64), (std::vector<uint32_t>{16, 4, 4}));
+  EXPECT_EQ(pool.plan_jobs(5, 4096), (std::vector<uint32_t>{2, 2, 1}));
 }
 
 TEST_F(ProverPoolTest, IgnoresTheResultsOfACancelledTask) {

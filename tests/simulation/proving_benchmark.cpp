@@ -1,6 +1,10 @@
 #include "simulation/proving_benchmark.hpp"
 
+#include <ranges>
+
 #include "api/messages.hpp"
+#include "faults/forwarding_transport.hpp"
+#include "proving/messages.hpp"
 #include "simulation/check.hpp"
 #include "simulation/cluster_member.hpp"
 #include "support/test_ledger.hpp"
@@ -10,7 +14,6 @@ namespace {
 
 constexpr uint32_t producer_count = 16;
 constexpr uint32_t prover_count = 32;
-constexpr uint32_t prover_thread_count = 8;
 constexpr uint32_t failure_domain_count = 4;
 constexpr uint32_t accounts_per_client = 64;
 constexpr Duration send_interval = 5ms;
@@ -55,6 +58,20 @@ class LoadClient final : public TransportHandler {
   uint32_t sent_count_ = 0;
 };
 
+class GrantFilter final : public ForwardingTransport {
+ public:
+  GrantFilter(Transport& inner, const bool& drops_grants) : ForwardingTransport(inner), drops_grants_(drops_grants) {}
+
+  Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
+    if (drops_grants_ && channel == Channel::proving && decode_alternative<ProvingMessage, LeaseGrant>(message))
+      return {};
+    return ForwardingTransport::on_message(peer, channel, message);
+  }
+
+ private:
+  const bool& drops_grants_;
+};
+
 /// Running totals of transactions at the observed producer.
 struct Sample {
   uint64_t ordered_count = 0;
@@ -76,7 +93,7 @@ TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
 }
 
 NodeSettings make_node_settings(const ProvingBenchmarkOptions& options) {
-  NodeSettings settings{.producer = options.producer, .prover = {.thread_count = prover_thread_count}};
+  NodeSettings settings{.producer = options.producer, .prover = {.thread_count = options.prover_thread_count}};
   settings.producer.segment_size = (settings.producer.segment_size + options.scale - 1) / options.scale;
   settings.producer.unproven_transfers_max /= options.scale;
   return settings;
@@ -104,6 +121,16 @@ class ProvingBenchmark {
         members_.emplace_back(simulator_.add_host({role, index}), deployment_).restart();
       }
     }
+    if (options.fault == ProvingFault::idle_lessee) {
+      get_faulty_lessee().settings.decorate_transport = [this](Runtime& runtime) {
+        return std::make_unique<GrantFilter>(runtime.transport, is_fault_started_);
+      };
+      get_faulty_lessee().restart();
+    }
+    simulator_.get_network().add_observer([this](const SentMessage& message) {
+      const NodeId receiver = message.receiver.get_id();
+      if (receiver.role == NodeRole::validator) validator_byte_counts_[receiver.index] += message.bytes->size();
+    });
     for (uint32_t index = 0; index < producer_count; ++index) {
       simulator_.add_host({NodeRole::client, index}).start([this, index](Runtime& runtime) {
         return std::make_unique<LoadClient>(runtime, deployment_.chain, index, client_rate_);
@@ -127,7 +154,7 @@ class ProvingBenchmark {
                          [](const ClusterMember& member) { return member.get_status().is_ready; });
     });
     client_rate_ = static_cast<double>(options_.transfers_per_second) / options_.scale / producer_count;
-    run_for(500ms);
+    run_for(options_.warm_up_duration);
     const size_t first_index = samples_.size() - 1;
     ProvingBenchmarkReport report = measure_interval();
     const size_t last_index = samples_.size() - 1;
@@ -140,6 +167,8 @@ class ProvingBenchmark {
     PROOFLEDGER_CHECK(!latencies.empty(), "no transfer was ordered in {} ms", options_.duration / 1ms);
     report.latency_p50_ms = latencies[latencies.size() / 2];
     report.latency_p99_ms = latencies[latencies.size() * 99 / 100];
+    report.delayed_load_ms = static_cast<double>(latencies.end() - std::ranges::upper_bound(latencies, 230.0)) * 1000 *
+                             options_.scale / options_.transfers_per_second;
     const std::vector<double> finality = compute_sorted_latencies(first_index, last_index, &Sample::finalized_count);
     report.finality_p50_ms = finality[finality.size() / 2];
     report.finality_p99_ms = finality[finality.size() * 99 / 100];
@@ -182,30 +211,61 @@ class ProvingBenchmark {
   }
 
   void run_until(std::string_view description, const std::function<bool()>& predicate) {
-    for (const TimePoint deadline = simulator_.get_time() + 120s; !predicate(); run_for(10ms)) {
+    for (const TimePoint deadline = simulator_.get_time() + 120s + options_.warm_up_duration; !predicate();
+         run_for(10ms)) {
       PROOFLEDGER_CHECK(simulator_.get_time() < deadline, "timeout while waiting until {}", description);
     }
   }
 
+  SimulatedHost& get_faulty_lessee() { return members_[(leader_index_ + 6) % producer_count].host; }
+
+  void start_fault() {
+    using enum ProvingFault;
+    is_fault_started_ = true;
+    const ProvingFault fault = options_.fault;
+    SimulatedHost& lessee = get_faulty_lessee();
+    SimulatedNetwork& network = simulator_.get_network();
+    if (fault == killed_leader) members_[leader_index_].host.crash();
+    if (fault == paused_prover || fault == slow_and_paused_provers) get_prover(leader_index_ + 10).host.pause();
+    if (fault == paused_lessee) lessee.pause();
+    if (fault == slow_lessee) lessee.settings.job_duration = {5ms, 15ms};
+    HostList domain;
+    for (ClusterMember& member : members_) {
+      const NodeId id = member.get_id();
+      if (fault == slow_link && id.role == NodeRole::prover) {
+        LinkSettings settings = network.get_link_settings(lessee, member.host);
+        settings.bytes_per_second = 150 * options_.transfers_per_second / options_.scale / prover_count;
+        network.set_link_settings(lessee, member.host, settings);
+      }
+      if (id.role != NodeRole::validator && (id.index - lessee.get_id().index) % failure_domain_count == 0)
+        domain.push_back(&member.host);
+    }
+    if (fault == isolated_domain) network.isolate(domain);
+  }
+
   ProvingBenchmarkReport measure_interval() {
+    validator_byte_counts_.clear();
+    const uint64_t initial_finalized_count = samples_.back().finalized_count;
     const double initial_seconds = sum_prover_time(0, 1).get_total_seconds();
     const double initial_leader_seconds = sum_prover_time(leader_index_, producer_count).get_total_seconds();
     const uint64_t initial_count = samples_.back().proven_count;
     run_for(options_.duration / 4);
-    if (options_.fault == ProvingFault::killed_leader) members_[leader_index_].host.crash();
-    if (options_.fault == ProvingFault::paused_prover || options_.fault == ProvingFault::slow_and_paused_provers) {
-      get_prover(leader_index_ + 10).host.pause();
-    }
+    start_fault();
     run_for(options_.duration * 3 / 4);
 
     const double seconds = std::chrono::duration<double>(options_.duration).count();
     const double busy_seconds = sum_prover_time(0, 1).get_total_seconds() - initial_seconds;
     const double leader_seconds =
         sum_prover_time(leader_index_, producer_count).get_total_seconds() - initial_leader_seconds;
-    const double thread_seconds = seconds * prover_count * prover_thread_count;
-    return {.utilization_percent = 100 * busy_seconds / thread_seconds,
-            .goodput = static_cast<double>((samples_.back().proven_count - initial_count) * options_.scale) / seconds,
-            .leader_utilization_percent = 100 * leader_seconds * producer_count / thread_seconds};
+    const double thread_seconds = seconds * prover_count * options_.prover_thread_count;
+    return {
+        .utilization_percent = 100 * busy_seconds / thread_seconds,
+        .goodput = static_cast<double>((samples_.back().proven_count - initial_count) * options_.scale) / seconds,
+        .leader_utilization_percent = 100 * leader_seconds * producer_count / thread_seconds,
+        .finalized_rate =
+            static_cast<double>((samples_.back().finalized_count - initial_finalized_count) * options_.scale) / seconds,
+        .validator_mbit_s =
+            8e-6 * static_cast<double>(std::ranges::max(std::views::values(validator_byte_counts_))) / seconds};
   }
 
   /// Returns the milliseconds until `end_count` includes it, for each transaction that was ordered between the two
@@ -234,6 +294,8 @@ class ProvingBenchmark {
   /// Producers, then provers, then validators.
   std::deque<ClusterMember> members_;
   double client_rate_ = 0;
+  bool is_fault_started_ = false;
+  std::map<uint32_t, size_t> validator_byte_counts_;
   std::vector<Sample> samples_{Sample()};
 };
 

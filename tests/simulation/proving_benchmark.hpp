@@ -1,7 +1,7 @@
 #pragma once
 
 // Measures the proving pipeline of the reference deployment in virtual time: 16 producers in four failure domains
-// 20 ms apart, 32 provers of 8 threads, and four validators.
+// 20 ms apart, 32 provers, and four validators.
 
 #include <cstdint>
 #include <string>
@@ -10,7 +10,22 @@
 
 namespace proofledger {
 
-enum class ProvingFault : uint8_t { none, slow_prover, paused_prover, slow_and_paused_provers, killed_leader };
+enum class ProvingFault : uint8_t {
+  none,
+  slow_prover,
+  paused_prover,
+  slow_and_paused_provers,
+  killed_leader,
+  paused_lessee,
+  /// It stays responsive, but ignores its leases.
+  idle_lessee,
+  /// Each job on its worker threads takes 5 to 15 ms.
+  slow_lessee,
+  /// Its links to provers carry under half of the witnesses of an equal share.
+  slow_link,
+  /// The producers and provers of a failure domain without the leader.
+  isolated_domain,
+};
 
 /// All counts and rates are those of the full-size deployment.
 struct ProvingBenchmarkOptions {
@@ -18,7 +33,9 @@ struct ProvingBenchmarkOptions {
   /// One simulated transaction stands for this many transfers, and costs a prover as much as they do.
   uint32_t scale = 8;
   uint32_t transfers_per_second = 150'000;
-  /// The measured interval, which follows a warm-up of 500 ms.
+  uint32_t prover_thread_count = 8;
+  Duration warm_up_duration = 500ms;
+  /// The measured interval.
   Duration duration = 2s;
   /// A slow prover is slow from the start. Other faults begin after a quarter of `duration`.
   ProvingFault fault = ProvingFault::none;
@@ -45,6 +62,12 @@ struct ProvingBenchmarkReport {
   /// From ordering to finality, over the same transfers as latency_p50_ms.
   double finality_p50_ms = 0;
   double finality_p99_ms = 0;
+  /// The load, in ms, whose proofs took longer than the 230 ms of a vote round of home validators.
+  double delayed_load_ms = 0;
+  /// Transfers that became final in the measured interval, per second.
+  double finalized_rate = 0;
+  /// What the busiest validator received in the measured interval.
+  double validator_mbit_s = 0;
 };
 
 /// Throws CheckFailure unless every ordered transfer becomes final.

@@ -17,20 +17,28 @@ int run_program(int argc, const char* const* argv) {
                                                    {"slow", ProvingFault::slow_prover},
                                                    {"paused", ProvingFault::paused_prover},
                                                    {"slow-and-paused", ProvingFault::slow_and_paused_provers},
-                                                   {"killed-leader", ProvingFault::killed_leader}};
+                                                   {"killed-leader", ProvingFault::killed_leader},
+                                                   {"paused-lessee", ProvingFault::paused_lessee},
+                                                   {"idle-lessee", ProvingFault::idle_lessee},
+                                                   {"slow-lessee", ProvingFault::slow_lessee},
+                                                   {"slow-link", ProvingFault::slow_link},
+                                                   {"isolated-domain", ProvingFault::isolated_domain}};
   ProvingBenchmarkOptions options;
   ProducerSettings& producer = options.producer;
   std::string fault_name = "none";
   int64_t duration_ms = options.duration / 1ms;
+  int64_t warm_up_ms = options.warm_up_duration / 1ms;
   int64_t block_interval_ms = producer.block_interval / 1ms;
   int64_t validator_latency_ms = options.validator_latency / 1ms;
   bool has_header = false;
   CLI::App app("Measures the proving pipeline of the reference deployment in virtual time.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed, "Seed of the simulator");
-  app.add_option("--scale", options.scale, "Transfers that one transaction stands for")->check(CLI::Range(1, 16));
+  app.add_option("--scale", options.scale, "Transfers that one transaction stands for")->check(CLI::Range(1, 1024));
   app.add_option("--rate", options.transfers_per_second, "Transfers per second");
   app.add_option("--duration-ms", duration_ms, "Measured interval")->check(CLI::Range(100, 600'000));
+  app.add_option("--warm-up-ms", warm_up_ms, "Load before the measured interval")->check(CLI::Range(1, 600'000));
+  app.add_option("--prover-threads", options.prover_thread_count, "Threads of each prover")->check(CLI::Range(1, 1024));
   app.add_option("--segment-size", producer.segment_size, "Most transfers in a segment; 0 is the default")
       ->check(CLI::Range(0, 4096));
   app.add_option("--merge-arity", producer.merge_arity, "Most children of a merge")->check(CLI::Range(2, 16));
@@ -49,6 +57,7 @@ int run_program(int argc, const char* const* argv) {
   }
   options.fault = faults.at(fault_name);
   options.duration = 1ms * duration_ms;
+  options.warm_up_duration = 1ms * warm_up_ms;
   options.validator_latency = 1ms * validator_latency_ms;
   producer.block_interval = 1ms * block_interval_ms;
   const ProvingBenchmarkReport report = run_proving_benchmark(options);
@@ -56,13 +65,14 @@ int run_program(int argc, const char* const* argv) {
     fmt::print(
         "seed,scale,rate,duration_ms,fault,block_interval_ms,segment_size,merge_arity,p50_ms,p99_ms,"
         "merge_overhead_percent,utilization_percent,goodput,repeated_core_seconds,leader_utilization_percent,"
-        "finality_p50_ms,finality_p99_ms\n");
+        "finality_p50_ms,finality_p99_ms,delayed_load_ms,finalized_rate,validator_mbit_s\n");
   }
-  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{}\n", options.seed, options.scale,
-             options.transfers_per_second, duration_ms, fault_name, block_interval_ms, producer.segment_size,
-             producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms, report.merge_overhead_percent,
-             report.utilization_percent, report.goodput, report.repeated_core_seconds,
-             report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms);
+  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{},{:.0f},{:.0f},{:.2f}\n",
+             options.seed, options.scale, options.transfers_per_second, duration_ms, fault_name, block_interval_ms,
+             producer.segment_size, producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms,
+             report.merge_overhead_percent, report.utilization_percent, report.goodput, report.repeated_core_seconds,
+             report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms, report.delayed_load_ms,
+             report.finalized_rate, report.validator_mbit_s);
   return 0;
 }
 

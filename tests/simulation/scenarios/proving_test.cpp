@@ -15,6 +15,15 @@ TEST(ProvingTest, SlowProverDoesNotDelayBlocksAtPeakLoad) {
   EXPECT_LT(report.latency_p99_ms, 120);
 }
 
+TEST(ProvingTest, FaultyWorkerDelaysOnlyTheBlocksThatItHasWorkOf) {
+  using enum ProvingFault;
+  for (const ProvingFault fault : {paused_prover, idle_lessee, slow_link, isolated_domain}) {
+    const auto report = run_proving_benchmark({.scale = 16, .duration = 1600ms, .fault = fault});
+    EXPECT_LT(report.latency_p99_ms, 400) << static_cast<int>(fault);
+    EXPECT_LT(report.delayed_load_ms, 250) << static_cast<int>(fault);
+  }
+}
+
 TEST(ProvingTest, BacklogKeepsAllProversBusyWhenTheLeaderDies) {
   const auto report = run_proving_benchmark({.scale = 16,
                                              .transfers_per_second = 2 * capacity_transfers_per_second,

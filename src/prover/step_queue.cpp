@@ -1,0 +1,131 @@
+#include "prover/step_queue.hpp"
+
+namespace proofledger {
+namespace {
+
+Status check_count(std::string_view name, size_t count, size_t count_min, size_t count_max) {
+  if (count >= count_min && count <= count_max) return {};
+  return make_error("job_invalid", "{} is {}, expected {} to {}", name, count, count_min, count_max);
+}
+
+}  // namespace
+
+Status validate_job_size(const JobRequest& request, const ProofProfile& profile) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_count("merge_arity", request.merge_arity, 2, merge_child_count_max));
+  if (const auto* merge = std::get_if<MergeInput>(&request.input)) {
+    return check_count("the number of children", merge->children.size(), 2, job_proof_count_max);
+  }
+  const size_t transaction_count = std::get<SegmentWitness>(request.input).transactions.size();
+  PROOFLEDGER_RETURN_IF_ERROR(check_count("segment_count", request.segment_count, 1,
+                                          std::clamp<size_t>(transaction_count, 1, job_segment_count_max)));
+  const size_t segment_size = (transaction_count + request.segment_count - 1) / request.segment_count;
+  if (segment_size <= compute_segment_size_max(profile)) return {};
+  return make_error("segment_too_large", "segment has {} transactions, expected at most {}", segment_size,
+                    compute_segment_size_max(profile));
+}
+
+void StepQueue::Job::add_subtree(TreeNode root, size_t leaf_count, size_t arity) {
+  const size_t root_index = nodes.size();
+  nodes.push_back(std::move(root));
+  if (leaf_count == 1) return leaf_indexes.push_back(root_index);
+  size_t child_leaf_count_max = 1;
+  while (child_leaf_count_max * arity < leaf_count) child_leaf_count_max *= arity;
+  const size_t child_count = (leaf_count + child_leaf_count_max - 1) / child_leaf_count_max;
+  nodes[root_index].children.resize(child_count);
+  for (size_t offset = 0; offset < child_count; ++offset) {
+    add_subtree({.parent_index = root_index, .child_offset = offset}, (leaf_count + offset) / child_count, arity);
+  }
+}
+
+void StepQueue::add_job(JobRequest request, size_t encoded_size) {
+  const auto [entry, is_new] = jobs_.try_emplace(request.job_id, Job{.id = request.job_id, .sequence = ++job_count_});
+  if (!is_new) return;
+  Job& job = entry->second;
+  if (auto* merge = std::get_if<MergeInput>(&request.input)) {
+    job.height = merge->children.front().statement.begin.sealed_block.height + 1;
+    job.add_subtree({}, merge->children.size(), request.merge_arity);
+    for (size_t index = 0; index < merge->children.size(); ++index) {
+      add_proof(job, job.leaf_indexes[index], std::move(merge->children[index]));
+    }
+  } else {
+    job.height = std::get<SegmentWitness>(request.input).descriptor.height;
+    job.add_subtree({}, request.segment_count, request.merge_arity);
+    add_step(job, request.segment_count == 1 ? StepKind::segment : StepKind::split, 0, std::move(request.input));
+  }
+  job.size = encoded_size + job.nodes.size() * (sizeof(Step) + sizeof(Proof));
+  size_ += job.size;
+}
+
+void StepQueue::add_step(const Job& job, StepKind kind, size_t node_index, JobInput input) {
+  steps_.emplace(
+      StepKey(kind, job.height, job.sequence, node_index),
+      Step{kind, job.id, job.sequence, node_index, std::move(input), static_cast<uint32_t>(job.leaf_indexes.size())});
+}
+
+void StepQueue::add_proof(Job& job, size_t node_index, Proof proof) {
+  const TreeNode& node = job.nodes[node_index];
+  TreeNode& parent = job.nodes[node.parent_index];
+  parent.children[node.child_offset] = std::move(proof);
+  if (++parent.proven_child_count < parent.children.size()) return;
+  add_step(job, StepKind::merge, node.parent_index, MergeInput{std::move(parent.children)});
+}
+
+void StepQueue::cancel_job(uint64_t job_id) {
+  const auto found = jobs_.find(job_id);
+  if (found == jobs_.end()) return;
+  const Job& job = found->second;
+  for (const StepKind kind : {StepKind::merge, StepKind::split, StepKind::segment}) {
+    steps_.erase(steps_.lower_bound({kind, job.height, job.sequence, 0}),
+                 steps_.lower_bound({kind, job.height, job.sequence + 1, 0}));
+  }
+  size_ -= job.size;
+  jobs_.erase(found);
+}
+
+void StepQueue::cancel_all_jobs() {
+  while (!jobs_.empty()) cancel_job(jobs_.begin()->first);
+}
+
+std::vector<uint64_t> StepQueue::list_unstarted_jobs() const {
+  std::vector<uint64_t> job_ids;
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job.is_started) job_ids.push_back(job_id);
+  }
+  return job_ids;
+}
+
+Step StepQueue::take_next_step() {
+  Step step = std::move(steps_.extract(steps_.begin()).mapped());
+  jobs_.at(step.job_id).is_started = true;
+  return step;
+}
+
+std::optional<JobResult> StepQueue::finish_step(const Step& step, Result<StepOutput> output) {
+  const auto found = jobs_.find(step.job_id);
+  if (found == jobs_.end() || found->second.sequence != step.job_sequence) return std::nullopt;
+  Job& job = found->second;
+  if (!output) {
+    cancel_job(step.job_id);
+    return JobResult{step.job_id, std::move(output.error())};
+  }
+  if (auto* segments = std::get_if<std::vector<SegmentWitness>>(&*output)) {
+    // Segments repeat the accounts and siblings that they share.
+    size_t split_size = 0;
+    for (size_t index = 0; index < segments->size(); ++index) {
+      split_size += estimate_witness_size((*segments)[index]);
+      add_step(job, StepKind::segment, job.leaf_indexes[index], std::move((*segments)[index]));
+    }
+    const size_t added_size =
+        split_size - std::min(split_size, estimate_witness_size(std::get<SegmentWitness>(step.input)));
+    job.size += added_size;
+    size_ += added_size;
+  } else if (step.node_index != 0) {
+    add_proof(job, step.node_index, std::get<Proof>(std::move(*output)));
+  } else {
+    cancel_job(step.job_id);
+    return JobResult{step.job_id, std::get<Proof>(std::move(*output))};
+  }
+  return std::nullopt;
+}
+
+}  // namespace proofledger

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "prover/messages.hpp"
+
+namespace proofledger {
+
+/// In order of priority: merges finish work that is already paid for, and splits are short.
+enum class StepKind : uint8_t { merge, split, segment };
+
+/// The part of a job that runs on one thread.
+struct Step {
+  StepKind kind{};
+  uint64_t job_id = 0;
+  /// Unlike `job_id`, it is never reused.
+  uint64_t job_sequence = 0;
+  /// The node of the job's merge tree that the step proves.
+  size_t node_index = 0;
+  JobInput input;
+  uint32_t segment_count = 1;
+};
+
+/// A split returns witnesses, and the other steps a proof.
+using StepOutput = std::variant<Proof, std::vector<SegmentWitness>>;
+
+/// Checks the limits of proof/job_size.hpp, which no honest producer exceeds.
+Status validate_job_size(const JobRequest& request, const ProofProfile& profile);
+
+/// The jobs of one producer, as steps. Each merge becomes ready as soon as its own children are proven.
+class StepQueue {
+ public:
+  /// `request` has passed validate_job_size(). It is ignored if a job with its id is in progress.
+  void add_job(JobRequest request, size_t encoded_size);
+  void cancel_job(uint64_t job_id);
+  void cancel_all_jobs();
+  std::vector<uint64_t> list_unstarted_jobs() const;
+
+  /// Returns the first waiting step by kind and then by height, or null.
+  const Step* find_next_step() const { return steps_.empty() ? nullptr : &steps_.begin()->second; }
+  Step take_next_step();
+  /// Returns the result of the job if `step` ends it. The step of a cancelled job has no effect.
+  std::optional<JobResult> finish_step(const Step& step, Result<StepOutput> output);
+
+  size_t count_waiting_steps() const { return steps_.size(); }
+  /// Returns the bytes of all unfinished jobs.
+  size_t get_size() const { return size_; }
+
+ private:
+  struct TreeNode {
+    size_t parent_index = 0;
+    size_t child_offset = 0;
+    std::vector<Proof> children;
+    size_t proven_child_count = 0;
+  };
+  struct Job {
+    uint64_t id = 0;
+    uint64_t sequence = 0;
+    Height height = 0;
+    size_t size = 0;
+    bool is_started = false;
+    /// The root is first.
+    std::vector<TreeNode> nodes;
+    std::vector<size_t> leaf_indexes;
+
+    /// Adds a tree of minimal depth whose subtrees have nearly equal sizes.
+    void add_subtree(TreeNode root, size_t leaf_count, size_t arity);
+  };
+  /// Kind, height, job sequence and node index.
+  using StepKey = std::tuple<StepKind, Height, uint64_t, size_t>;
+
+  void add_step(const Job& job, StepKind kind, size_t node_index, JobInput input);
+  void add_proof(Job& job, size_t node_index, Proof proof);
+
+  std::map<uint64_t, Job> jobs_;
+  std::map<StepKey, Step> steps_;
+  uint64_t job_count_ = 0;
+  size_t size_ = 0;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,200 @@
+#include "proving/worker_tracker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace proofledger {
+namespace {
+
+/// Messages and witnesses add about this much to any work.
+constexpr Duration overhead_duration = 20ms;
+constexpr Duration timeout_margin = 20ms;
+/// A stall of most workers at once is probably the caller's own, so it extends the timeouts, by at most this much.
+constexpr Duration common_stall_max = 400ms;
+/// Multiples of the median slowdown: from which a worker gets less work, is a straggler, and is late however steady.
+constexpr double noise_ratio = 1.1;
+constexpr double straggler_ratio = 1.5;
+constexpr double tolerated_ratio_max = 2;
+constexpr Duration probe_interval_min = 400ms;
+constexpr Duration probe_backoff_max = 30s;
+
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>((duration + overhead_duration) * factor);
+}
+
+Duration compute_timeout(Duration expected_duration, double slowdown) {
+  return timeout_margin + scale_duration(expected_duration, 2 * slowdown);
+}
+
+}  // namespace
+
+double WorkerTracker::Assignment::compute_slowdown(TimePoint time) const {
+  return std::max(1.0, std::chrono::duration<double>(time - start_time) / (expected_duration + overhead_duration));
+}
+
+WorkerTracker::AssignmentId WorkerTracker::add_assignment(uint32_t worker_index, const WorkEstimate& estimate,
+                                                          Duration grace_period) {
+  Worker& worker = workers_[worker_index];
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint start_time = now + grace_period;
+  const Duration queue_time = estimate_queue_time(worker_index);
+  Duration expected_duration = queue_time + estimate.duration;
+  if (!worker.assignments.empty()) {
+    // Running work is not preempted, so a short assignment can take as long as the previous one.
+    const Assignment& previous = worker.assignments.rbegin()->second;
+    expected_duration = std::max(expected_duration, previous.start_time + previous.expected_duration - start_time);
+  }
+  worker.assignments[++assignment_count_] = {start_time, expected_duration, estimate.busy_time};
+  worker.busy_until = now + queue_time + estimate.busy_time;
+  postpone_probe(worker, estimate.duration);
+  return {worker_index, assignment_count_};
+}
+
+void WorkerTracker::finish_assignment(AssignmentId id) {
+  Worker& worker = workers_[id.worker_index];
+  record_result(worker, worker.assignments.at(id.sequence));
+  cancel_assignment(id);
+}
+
+void WorkerTracker::cancel_assignment(AssignmentId id) {
+  Worker& worker = workers_[id.worker_index];
+  worker.assignments.erase(id.sequence);
+  TimePoint busy_until_max = scheduler_.get_time();
+  for (const auto& [sequence, assignment] : worker.assignments) {
+    if (busy_until_max >= worker.busy_until) return;
+    busy_until_max += assignment.busy_time;
+  }
+  worker.busy_until = std::min(worker.busy_until, busy_until_max);
+}
+
+void WorkerTracker::record_result(Worker& worker, const Assignment& assignment) {
+  const TimePoint now = scheduler_.get_time();
+  // One pause must not outweigh the following samples.
+  const double error = std::min(assignment.compute_slowdown(now), 4 * worker.slowdown) - worker.slowdown;
+  // A block waits for its slowest worker, so slow samples count double. Rare samples, such as probes, count more.
+  const double age_weight =
+      std::chrono::duration<double>(now - std::exchange(worker.sample_time, now)) / probe_interval_min;
+  worker.slowdown += error * std::clamp(age_weight, error > 0 ? 1.0 / 4 : 1.0 / 8, 3.0 / 4);
+  if (worker.is_late && assignment.start_time >= worker.change_time && !exceeds_timeout(worker, assignment, now)) {
+    worker.is_late = false;
+    worker.change_time = now;
+    worker.slowdown = assignment.compute_slowdown(now);
+  }
+  worker.current_slowdown = worker.slowdown;
+}
+
+double WorkerTracker::compute_median(std::span<const uint32_t> peer_indexes, double Worker::* value) const {
+  const bool are_all_late = std::ranges::all_of(peer_indexes, [&](uint32_t index) { return is_late(index); });
+  std::vector<double> values;
+  for (const uint32_t index : peer_indexes) {
+    if (are_all_late || !is_late(index)) values.push_back(workers_[index].*value);
+  }
+  if (values.empty()) return 1;
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+void WorkerTracker::handle_tick(std::span<const uint32_t> peer_indexes) {
+  // Results that arrived while this thread was stalled are still unread, so ages are those of the previous tick.
+  const TimePoint time = std::exchange(tick_time_, scheduler_.get_time());
+  for (Worker& worker : workers_) {
+    worker.current_slowdown = worker.slowdown;
+    for (const auto& [sequence, assignment] : worker.assignments) {
+      worker.current_slowdown = std::max(worker.current_slowdown, assignment.compute_slowdown(time));
+    }
+  }
+  median_slowdown_ = compute_median(peer_indexes, &Worker::slowdown);
+  median_current_slowdown_ = compute_median(peer_indexes, &Worker::current_slowdown);
+  for (uint32_t index = 0; index < workers_.size(); ++index) {
+    for (auto& [sequence, assignment] : workers_[index].assignments) {
+      if (assignment.is_overdue || !exceeds_timeout(workers_[index], assignment, time)) continue;
+      assignment.is_overdue = true;
+      mark_late(index);
+    }
+  }
+}
+
+bool WorkerTracker::exceeds_timeout(const Worker& worker, const Assignment& assignment, TimePoint time) const {
+  const double slowdown = std::clamp(worker.slowdown, median_slowdown_, tolerated_ratio_max * median_slowdown_);
+  const Duration timeout = compute_timeout(assignment.expected_duration, slowdown);
+  return time - assignment.start_time >
+         std::clamp(compute_timeout(assignment.expected_duration, median_current_slowdown_), timeout,
+                    timeout + common_stall_max);
+}
+
+Duration WorkerTracker::get_timeout(Duration expected_duration) const {
+  return compute_timeout(expected_duration, median_slowdown_);
+}
+
+void WorkerTracker::mark_late(uint32_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  if (worker.is_late) return;
+  const Duration timely_duration = scheduler_.get_time() - worker.change_time;
+  worker.probe_backoff =
+      std::clamp(2 * worker.probe_backoff + probe_interval_min - timely_duration / 8, Duration(), probe_backoff_max);
+  set_probe_required(worker_index, true);
+}
+
+void WorkerTracker::set_probe_required(uint32_t worker_index, bool is_required) {
+  Worker& worker = workers_[worker_index];
+  worker.is_late = is_required;
+  worker.change_time = worker.next_probe_time = scheduler_.get_time();
+}
+
+void WorkerTracker::reset_probe_times() {
+  for (Worker& worker : workers_) {
+    worker.next_probe_time = scheduler_.get_time();
+    worker.probe_backoff = {};
+  }
+}
+
+bool WorkerTracker::is_straggler(uint32_t worker_index) const {
+  return is_late(worker_index) || workers_[worker_index].slowdown > straggler_ratio * median_slowdown_;
+}
+
+bool WorkerTracker::should_repeat(AssignmentId id, std::optional<uint32_t> target_index) const {
+  const Worker& worker = workers_[id.worker_index];
+  return worker.assignments.at(id.sequence).is_overdue || (worker.is_late && !(target_index && is_late(*target_index)));
+}
+
+Duration WorkerTracker::estimate_queue_time(uint32_t worker_index) const {
+  return std::max(workers_[worker_index].busy_until - scheduler_.get_time(), Duration());
+}
+
+Duration WorkerTracker::estimate_delay(uint32_t worker_index, Duration duration) const {
+  return scale_duration(duration, workers_[worker_index].slowdown) - duration;
+}
+
+// The fastest workers get no larger shares than the median, which would keep their threads busy into the next block.
+Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration duration) const {
+  const double slowdown = workers_[worker_index].current_slowdown;
+  if (slowdown <= noise_ratio * median_current_slowdown_) return {};
+  return scale_duration(duration, slowdown - median_current_slowdown_);
+}
+
+bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const {
+  const Worker& worker = workers_[worker_index];
+  const Duration backoff = worker.is_late && !has_backlog ? worker.probe_backoff : Duration();
+  return (worker.is_late || (worker.assignments.empty() && worker.slowdown > noise_ratio * median_slowdown_)) &&
+         scheduler_.get_time() >= worker.next_probe_time + backoff;
+}
+
+void WorkerTracker::start_probe(uint32_t worker_index, uint64_t probe_id, Duration expected_duration) {
+  Worker& worker = workers_[worker_index];
+  worker.probe = {probe_id, Assignment{scheduler_.get_time(), expected_duration}};
+  postpone_probe(worker, expected_duration);
+}
+
+void WorkerTracker::finish_probe(uint32_t worker_index, uint64_t probe_id) {
+  Worker& worker = workers_[worker_index];
+  if (!worker.probe || worker.probe->first != probe_id) return;
+  record_result(worker, worker.probe->second);
+  worker.probe.reset();
+}
+
+void WorkerTracker::postpone_probe(Worker& worker, Duration duration) const {
+  worker.next_probe_time = scheduler_.get_time() + std::max(probe_interval_min, 2 * get_timeout(duration));
+}
+
+}  // namespace proofledger

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+
+#include "proving/cost_model.hpp"
+
+namespace proofledger {
+
+/// The one judge of lateness. Its workers are a producer's provers, or a leader's lessees.
+///
+/// A worker's *slowdown* is the moving average of measured over expected durations. Timeouts follow the median
+/// slowdown, so workers that are all slow are not late. A worker that misses a timeout is *late*: its assignments
+/// should be repeated elsewhere, and it should get only probes, which are copies that nothing waits for, until it
+/// finishes one in time.
+class WorkerTracker {
+ public:
+  struct AssignmentId {
+    uint32_t worker_index = 0;
+    uint64_t sequence = 0;
+  };
+
+  WorkerTracker(const Scheduler& scheduler, size_t worker_count) : scheduler_(scheduler), workers_(worker_count) {}
+
+  void set_worker_count(size_t worker_count) { workers_.resize(worker_count); }
+  /// The timeout starts after `grace_period`.
+  AssignmentId add_assignment(uint32_t worker_index, const WorkEstimate& estimate, Duration grace_period = {});
+  /// Records that the worker has delivered a valid result.
+  void finish_assignment(AssignmentId id);
+  void cancel_assignment(AssignmentId id);
+  /// Marks the workers with overdue assignments as late. The median is that of `peer_indexes`.
+  void handle_tick(std::span<const uint32_t> peer_indexes);
+  /// Each call lengthens the wait for the worker's probes, and time without one shortens it.
+  void mark_late(uint32_t worker_index);
+  /// Sets whether a worker must pass a probe first, without counting that against it.
+  void set_probe_required(uint32_t worker_index, bool is_required);
+  /// Makes the probes of all late workers due.
+  void reset_probe_times();
+
+  bool is_late(uint32_t worker_index) const { return workers_[worker_index].is_late; }
+  /// Returns true if the worker is late, or far slower than the median.
+  bool is_straggler(uint32_t worker_index) const;
+  /// Returns true if the assignment is overdue, or if its worker is late and the one at `target_index` is not. Nothing
+  /// stands for any worker that is not late.
+  bool should_repeat(AssignmentId id, std::optional<uint32_t> target_index) const;
+  Duration get_timeout(Duration expected_duration) const;
+  /// Returns how long new work would wait for the worker's threads.
+  Duration estimate_queue_time(uint32_t worker_index) const;
+  /// Returns what the worker adds to work of `duration`.
+  Duration estimate_delay(uint32_t worker_index, Duration duration) const;
+  /// Returns how much more it adds than the median worker.
+  Duration estimate_excess_delay(uint32_t worker_index, Duration duration) const;
+
+  /// Returns true if the worker gets no work because it is late or slow, and should be measured again. With a backlog,
+  /// its capacity is worth more than the delay of one block, so earlier lateness does not count.
+  bool is_probe_due(uint32_t worker_index, bool has_backlog) const;
+  /// Replaces the worker's previous probe.
+  void start_probe(uint32_t worker_index, uint64_t probe_id, Duration expected_duration);
+  /// Has no effect unless `probe_id` is that of the worker's probe.
+  void finish_probe(uint32_t worker_index, uint64_t probe_id);
+
+ private:
+  struct Assignment {
+    TimePoint start_time;
+    Duration expected_duration{};
+    Duration busy_time{};
+    bool is_overdue = false;
+
+    /// Returns the slowdown that a result at `time` would show.
+    double compute_slowdown(TimePoint time) const;
+  };
+  struct Worker {
+    std::map<uint64_t, Assignment> assignments;
+    std::optional<std::pair<uint64_t, Assignment>> probe;
+    TimePoint busy_until;
+    double slowdown = 1;
+    /// At least `slowdown`, and what the unfinished assignments showed at the last tick.
+    double current_slowdown = 1;
+    TimePoint sample_time;
+    bool is_late = false;
+    /// When `is_late` last changed.
+    TimePoint change_time;
+    TimePoint next_probe_time;
+    Duration probe_backoff{};
+  };
+
+  void record_result(Worker& worker, const Assignment& assignment);
+  bool exceeds_timeout(const Worker& worker, const Assignment& assignment, TimePoint time) const;
+  double compute_median(std::span<const uint32_t> peer_indexes, double Worker::* value) const;
+  void postpone_probe(Worker& worker, Duration duration) const;
+
+  const Scheduler& scheduler_;
+  std::vector<Worker> workers_;
+  uint64_t assignment_count_ = 0;
+  double median_slowdown_ = 1;
+  double median_current_slowdown_ = 1;
+  TimePoint tick_time_;
+};
+
+}  // namespace proofledger

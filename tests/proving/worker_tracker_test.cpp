@@ -1,0 +1,104 @@
+#include "proving/worker_tracker.hpp"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr WorkEstimate estimate{.busy_time = 30ms, .duration = 40ms};
+
+class WorkerTrackerTest : public testing::Test {
+ protected:
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      simulator.run_for(10ms);
+      tracker.handle_tick(all_indexes);
+    }
+  }
+
+  void complete_work(const std::vector<uint32_t>& indexes, Duration duration) {
+    std::vector<WorkerTracker::AssignmentId> ids;
+    ids.reserve(indexes.size());
+    for (const uint32_t index : indexes) ids.push_back(tracker.add_assignment(index, estimate));
+    run_for(duration);
+    for (const auto id : ids) tracker.finish_assignment(id);
+  }
+
+  /// Returns how long worker 0 waited for its probe.
+  Duration complete_probe(Duration duration) {
+    Duration wait_duration{};
+    for (; !tracker.is_probe_due(0, /*has_backlog=*/false) && wait_duration < 1min; wait_duration += 10ms)
+      run_for(10ms);
+    tracker.start_probe(0, 7, estimate.duration);
+    run_for(duration);
+    tracker.finish_probe(0, 7);
+    return wait_duration;
+  }
+
+  const std::vector<uint32_t> all_indexes{0, 1, 2, 3};
+  Simulator simulator{1};
+  WorkerTracker tracker{simulator.add_host(make_producer_id(0)).start_runtime().scheduler, 4};
+};
+
+TEST_F(WorkerTrackerTest, TimeoutFollowsUniformSlownessButNotOneWorker) {
+  const Duration initial_timeout = tracker.get_timeout(estimate.duration);
+  for (int count = 0; count < 10; ++count) complete_work({0}, 2s);
+  EXPECT_EQ(tracker.get_timeout(estimate.duration), initial_timeout);
+  for (int count = 0; count < 10; ++count) complete_work(all_indexes, 2s);
+  EXPECT_GT(tracker.get_timeout(estimate.duration), 2s);
+  for (const uint32_t index : all_indexes) EXPECT_FALSE(tracker.is_straggler(index));
+}
+
+TEST_F(WorkerTrackerTest, OneTimeoutMovesAllAssignmentsOfItsWorker) {
+  const auto first = tracker.add_assignment(0, estimate);
+  run_for(150ms);
+  const auto second = tracker.add_assignment(0, estimate);
+  EXPECT_FALSE(tracker.should_repeat(first, 1));
+  run_for(40ms);
+  EXPECT_TRUE(tracker.should_repeat(second, 1));
+  tracker.mark_late(1);
+  EXPECT_TRUE(tracker.should_repeat(first, 1));
+  EXPECT_FALSE(tracker.should_repeat(second, 1));
+}
+
+TEST_F(WorkerTrackerTest, StallOfAllWorkersOrOfTheCallerMakesNobodyLate) {
+  const auto id = tracker.add_assignment(0, estimate);
+  simulator.run_for(5s);
+  tracker.handle_tick(all_indexes);
+  tracker.finish_assignment(id);
+  complete_work(all_indexes, 500ms);
+  for (const uint32_t index : all_indexes) EXPECT_FALSE(tracker.is_late(index));
+}
+
+TEST_F(WorkerTrackerTest, LateWorkerRecoversOnlyByATimelyProbe) {
+  complete_work({0}, 10s);
+  run_for(1min);
+  EXPECT_TRUE(tracker.is_late(0));
+  complete_probe(1s);
+  EXPECT_TRUE(tracker.is_late(0));
+  complete_probe(50ms);
+  EXPECT_FALSE(tracker.is_straggler(0));
+  EXPECT_EQ(tracker.estimate_excess_delay(0, estimate.duration), 0s);
+}
+
+TEST_F(WorkerTrackerTest, WorkerThatAnswersOnlyProbesIsProbedEverMoreRarely) {
+  const auto fail_and_recover = [&] {
+    complete_work({0}, 300ms);
+    return complete_probe(50ms);
+  };
+  for (int count = 0; count < 7; ++count) fail_and_recover();
+  EXPECT_GT(fail_and_recover(), 25s);
+  run_for(10min);
+  EXPECT_EQ(fail_and_recover(), 0s);
+}
+
+TEST_F(WorkerTrackerTest, ErraticWorkerCountsAsSlowerThanASteadyOneWithTheSameMean) {
+  for (int count = 0; count < 50; ++count) complete_work({0}, 80ms);
+  for (int count = 0; count < 51; ++count) complete_work({1}, count % 3 == 0 ? 160ms : 40ms);
+  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 20ms);
+}
+
+}  // namespace
+}  // namespace proofledger
