@@ -202,7 +202,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   /// Returns a thread-safe function that calls `handler` on the session's thread, unless the current step has ended.
   template <typename Value, typename Handler>
   std::function<void(Value)> bind_to_step(Handler handler) {
-    return [&loop = loop_, weak_session = weak_from_this(), step = step_, handler](Value value) {
+    return [&loop = loop_, weak_session = weak_from_this(), step = step_, handler = std::move(handler)](Value value) {
       loop.post([weak_session, step, handler, value = std::move(value)]() mutable {
         const auto session = weak_session.lock();
         if (session && session->step_ == step && session->socket_.is_open()) handler(std::move(value));

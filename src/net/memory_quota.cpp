@@ -6,7 +6,9 @@ MemoryReservation::~MemoryReservation() {
   if (size_ == 0) return;
   const std::lock_guard lock(quota_->mutex_);
   quota_->free_size_ += size_;
-  if ((quota_->sizes_by_owner_[owner_] -= size_) == 0) quota_->sizes_by_owner_.erase(owner_);
+  size_t& owner_size = quota_->sizes_by_owner_[owner_];
+  owner_size -= size_;
+  if (owner_size == 0) quota_->sizes_by_owner_.erase(owner_);
 }
 
 bool MemoryReservation::reserve(size_t size) {

@@ -12,7 +12,6 @@ namespace proofledger {
 namespace {
 
 using namespace std::string_literals;
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 /// Returns "LINE:id/value/note" for each row, or the error message.
