@@ -7,7 +7,6 @@
 namespace proofledger {
 namespace {
 
-constexpr uint64_t blocks_per_second = 4;
 /// Three seconds, which outlasts the failover of a nonce query from a paused producer.
 constexpr size_t look_ahead_block_count = 12;
 constexpr size_t slice_size_max = 1024;
@@ -31,15 +30,21 @@ Value take_front(std::deque<std::future<Value>>& futures) {
 
 }  // namespace
 
-LoadPipeline::LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer, uint64_t rate,
-                           uint64_t transfer_count)
+LoadPipeline::LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer,
+                           const LoadOptions& options)
     : context_(context),
       signer_(signer),
-      block_size_((rate + blocks_per_second - 1) / blocks_per_second),
-      transfer_count_(transfer_count),
-      traffic_(traffic),
+      reorders_nonces_(options.nonce_window_size > 1),
+      unstarted_block_count_(traffic.get_block_count()),
+      traffic_(std::move(traffic)),
       nonces_(context.wallet_count, [this](const auto& wallets) { return read_accounts(wallets); }),
       signers_(context.signer_thread_count) {
+  if (reorders_nonces_) {
+    const uint64_t reference_count =
+        options.rate * options.second_count + (options.surge.is_bulk ? 0 : options.count_surge_transfers());
+    nonces_.set_shuffle(
+        {traffic_.get_hot_wallet(), options.nonce_window_size, reference_count / 2, std::mt19937_64(~options.seed)});
+  }
   for (size_t index = 0; index < look_ahead_block_count; ++index) start_next_block();
 }
 
@@ -48,21 +53,22 @@ LoadPipeline::~LoadPipeline() {
 }
 
 void LoadPipeline::start_next_block() {
-  const uint64_t count = std::min(block_size_, transfer_count_ - started_count_);
-  if (count == 0) return;
-  blocks_.push_back(post_work(planner_, [this, count] { return plan_block(count); }));
-  started_count_ += count;
+  if (unstarted_block_count_ == 0) return;
+  --unstarted_block_count_;
+  blocks_.push_back(post_work(planner_, [this] { return plan_block(); }));
 }
 
-LoadPipeline::PlannedBlock LoadPipeline::plan_block(uint64_t count) {
+LoadPipeline::PlannedBlock LoadPipeline::plan_block() {
   if (is_stopping_) return make_error("cancelled", "the load has stopped");
-  const auto drawn = std::make_shared<std::vector<DrawnTransfer>>(traffic_.draw_transfers(count));
+  const auto drawn = std::make_shared<std::vector<DrawnTransfer>>(traffic_.draw_block());
   std::vector<PlannedTransfer> transfers(drawn->size());
   std::ranges::transform(*drawn, transfers.begin(), &DrawnTransfer::transfer);
+  if (reorders_nonces_) std::ranges::reverse(transfers);
   if (const Status status = nonces_.assign_nonces(transfers); !status) {
     is_stopping_ = true;
     return tl::unexpected(status.error());
   }
+  if (reorders_nonces_) std::ranges::reverse(transfers);
   for (size_t index = 0; index < transfers.size(); ++index) (*drawn)[index].transfer = transfers[index];
   std::erase_if(*drawn, [](const DrawnTransfer& entry) { return !entry.is_local; });
 
@@ -72,11 +78,11 @@ LoadPipeline::PlannedBlock LoadPipeline::plan_block(uint64_t count) {
       const auto entries = std::span(*drawn).subspan(start, std::min(slice_size_max, drawn->size() - start));
       std::vector<Transaction> transactions;
       for (const DrawnTransfer& entry : entries)
-        transactions.push_back(signer_.make_transfer(entry.transfer, entry.index));
+        transactions.push_back(signer_.make_transfer(entry.transfer, entry.transfer.nonce));
       signer_.sign_transfers(transactions);
       std::vector<Submission> submissions(entries.size());
       for (size_t offset = 0; offset < entries.size(); ++offset)
-        submissions[offset] = {transactions[offset], entries[offset].index};
+        submissions[offset] = {transactions[offset], entries[offset].tag.encode_tag()};
       return submissions;
     }));
   }

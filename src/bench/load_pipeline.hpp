@@ -12,11 +12,10 @@
 namespace proofledger {
 
 /// Prepares the transfers of a generated load a few seconds ahead of their use: one thread draws them and reads their
-/// senders' nonces, and a pool signs them. The tag of each submission is its index in the schedule.
+/// senders' nonces, and a pool signs them. The tag of each submission is an encoded TransferTag.
 class LoadPipeline {
  public:
-  LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer, uint64_t rate,
-               uint64_t transfer_count);
+  LoadPipeline(const BenchContext& context, ShardTraffic traffic, TransferSigner signer, const LoadOptions& options);
   LoadPipeline(const LoadPipeline&) = delete;
   LoadPipeline& operator=(const LoadPipeline&) = delete;
   ~LoadPipeline();
@@ -33,14 +32,13 @@ class LoadPipeline {
   using PlannedBlock = Result<std::deque<SignedSlice>>;
 
   void start_next_block();
-  PlannedBlock plan_block(uint64_t count);
+  PlannedBlock plan_block();
   Result<AccountsAnswer> read_accounts(const std::vector<AccountId>& wallets);
 
   const BenchContext& context_;
   const TransferSigner signer_;
-  const uint64_t block_size_;
-  const uint64_t transfer_count_;
-  uint64_t started_count_ = 0;
+  const bool reorders_nonces_;
+  uint64_t unstarted_block_count_;
   std::deque<std::future<PlannedBlock>> blocks_;
   /// The slices of the block that was last taken from blocks_.
   std::deque<SignedSlice> slices_;

@@ -17,21 +17,20 @@ Amount choose_amount_limit(uint64_t transfer_count) {
 
 /// The state that the sending thread shares with the result handlers, which may outlive the run.
 struct SharedState {
-  uint64_t rate = 0;
   RunClock clock;
   std::mutex mutex;
   RunRecorder recorder;
   uint64_t result_count = 0;
   Duration last_result_time{};
 
-  Duration get_scheduled_time(uint64_t index) const { return Duration(index * Duration::period::den / rate); }
-
   void record_results(std::span<const SubmissionResult> results) {
     const Duration now = clock.get_time();
     const std::lock_guard lock(mutex);
     for (const SubmissionResult& result : results) {
+      const TransferTag tag = TransferTag::decode_tag(result.tag);
+      if (result.refusal) recorder.record_refused(tag.is_sender_heavy);
       if (result.status == SubmissionStatus::finalized) {
-        recorder.record_receipt(get_scheduled_time(result.tag), now, result);
+        recorder.record_receipt(tag.scheduled_time, now, result, tag.is_sender_heavy);
       } else {
         recorder.record_event(get_submission_status_name(result.status));
       }
@@ -44,10 +43,9 @@ struct SharedState {
 class LoadRun {
  public:
   /// `traffic` is at the start of the schedule.
-  LoadRun(const BenchContext& context, const LoadOptions& options, const ShardTraffic& traffic, LoadPipeline& pipeline,
+  LoadRun(const BenchContext& context, const LoadOptions& options, ShardTraffic traffic, LoadPipeline& pipeline,
           RunClock clock)
-      : context_(context), options_(options), traffic_(traffic), pipeline_(pipeline) {
-    state_->rate = options.rate;
+      : context_(context), options_(options), traffic_(std::move(traffic)), pipeline_(pipeline) {
     state_->clock = clock;
     if (!context.http_targets.urls.empty())
       http_.emplace(context.get_first_client().get_chain(), context.http_targets, on_results_);
@@ -87,9 +85,11 @@ class LoadRun {
   // Only the traffic itself tells which of the remaining transfers belong to this shard.
   void record_unbatched_transfers() {
     uint64_t local_count = 0;
-    for (uint64_t second = 0; second < options_.second_count; ++second) {
-      for (const DrawnTransfer& drawn : traffic_.draw_transfers(options_.rate)) {
-        if (drawn.is_local && ++local_count > batched_count_) state_->recorder.record_scheduled(second * 1s, 1);
+    for (uint64_t index = 0; index < traffic_.get_block_count(); ++index) {
+      for (const auto& [transfer, tag, is_local] : traffic_.draw_block()) {
+        if (is_local && ++local_count > batched_count_) {
+          state_->recorder.record_scheduled(tag.scheduled_time, 1, tag.is_sender_heavy);
+        }
       }
     }
   }
@@ -120,12 +120,11 @@ class LoadRun {
         slice_offset_ = 0;
       }
       const Submission& submission = slice_[slice_offset_];
-      const Duration scheduled_time = state_->get_scheduled_time(submission.tag);
-      if (scheduled_time > now) break;
+      const TransferTag tag = TransferTag::decode_tag(submission.tag);
+      if (tag.scheduled_time > now) break;
       ++slice_offset_;
-      state_->recorder.record_scheduled(scheduled_time, 1);
-      const uint64_t hash = hash_nonce_run(submission.transaction.sender, submission.transaction.nonce);
-      batches_[hash % batches_.size()].push_back(submission);
+      state_->recorder.record_scheduled(tag.scheduled_time, 1, tag.is_sender_heavy);
+      batches_[batched_count_ % batches_.size()].push_back(submission);
     }
     return {};
   }
@@ -140,7 +139,7 @@ class LoadRun {
         continue;
       }
       const std::lock_guard lock(state_->mutex);
-      state_->recorder.record_sent(state_->get_scheduled_time(batch.front().tag), state_->clock.get_time(),
+      state_->recorder.record_sent(TransferTag::decode_tag(batch.front().tag).scheduled_time, state_->clock.get_time(),
                                    batch.size());
       sent_count_ += batch.size();
       batch.clear();
@@ -171,12 +170,12 @@ Result<BenchReport> run_load(const BenchContext& context, const LoadOptions& opt
   if (context.wallet_count < 2) {
     return make_error("wallet_count_invalid", "a load needs at least 2 wallets, got {}", context.wallet_count);
   }
-  const uint64_t transfer_count = options.rate * options.second_count;
+  const uint64_t transfer_count = options.rate * options.second_count + options.count_surge_transfers();
   const TrafficGenerator traffic(context.wallet_count, choose_amount_limit(transfer_count), options.seed);
   const auto signer = TransferSigner::create(context, options.second_count * 1s);
   PROOFLEDGER_RETURN_IF_ERROR(signer);
-  const ShardTraffic shard_traffic(traffic, options.shard);
-  LoadPipeline pipeline(context, shard_traffic, *signer, options.rate, transfer_count);
+  const ShardTraffic shard_traffic(traffic, options);
+  LoadPipeline pipeline(context, shard_traffic, *signer, options);
   pipeline.wait_until_filled();
   const auto now = std::chrono::system_clock::now();
   const auto delay = std::chrono::duration_cast<Duration>(options.start_time.value_or(now) - now);

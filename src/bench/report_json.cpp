@@ -8,9 +8,11 @@ namespace proofledger {
 
 BOOST_DESCRIBE_STRUCT(LatencyHistogram, (),
                       (first_bucket_index, bucket_counts, finite_count, infinite_count, finite_max_us))
+BOOST_DESCRIBE_STRUCT(SenderClassRecord, (), (latencies, refused_count))
 BOOST_DESCRIBE_STRUCT(RunRecord, (),
                       (latencies, sent_counts, receipt_counts, elapsed_us, finality_gap_max_us, send_lag_max_us,
-                       outcome_counts, event_counts, refusal_counts, resend_count, invalid_response_count))
+                       outcome_counts, event_counts, refusal_counts, resend_count, invalid_response_count,
+                       light_senders, heavy_senders))
 
 namespace {
 
@@ -28,6 +30,22 @@ json::array format_quantiles(const std::vector<LatencyHistogram>& histograms, do
   return quantiles;
 }
 
+json::object format_latencies(const BenchReport& report) {
+  return {{"p50", format_latency(report.latency_p50)},
+          {"p99", format_latency(report.latency_p99)},
+          {"p999", format_latency(report.latency_p999)},
+          {"max", format_latency(report.latency_max)},
+          {"worst_window_p99", format_latency(report.worst_window_p99)}};
+}
+
+json::value format_sender_class(const SenderClassRecord& senders) {
+  if (senders.latencies.empty()) return nullptr;
+  const BenchReport report = summarize_record({.latencies = senders.latencies});
+  return {{"submitted", report.submitted_count},
+          {"refused", senders.refused_count},
+          {"latency_ms", format_latencies(report)}};
+}
+
 }  // namespace
 
 double convert_to_ms(Duration duration) {
@@ -40,12 +58,9 @@ json::object format_summary(const BenchReport& report) {
           {"unresolved", report.unresolved_count},
           {"finalized_per_second", report.finalized_per_second},
           {"elapsed_ms", convert_to_ms(report.elapsed)},
-          {"latency_ms",
-           {{"p50", format_latency(report.latency_p50)},
-            {"p99", format_latency(report.latency_p99)},
-            {"p999", format_latency(report.latency_p999)},
-            {"max", format_latency(report.latency_max)},
-            {"worst_window_p99", format_latency(report.worst_window_p99)}}},
+          {"latency_ms", format_latencies(report)},
+          {"light_senders", format_sender_class(report.record.light_senders)},
+          {"heavy_senders", format_sender_class(report.record.heavy_senders)},
           {"finality_gap_ms_max", convert_to_ms(report.finality_gap_max)},
           {"send_lag_ms_max", convert_to_ms(report.send_lag_max)},
           {"outcomes", json::value_from(report.outcome_counts)},
@@ -61,14 +76,17 @@ json::object format_details(const RunRecord& record) {
             {"sent", json::value_from(record.sent_counts)},
             {"receipts", json::value_from(record.receipt_counts)},
             {"p50_ms_by_second", format_quantiles(record.latencies, 0.5)},
-            {"p99_ms_by_second", format_quantiles(record.latencies, 0.99)}}},
+            {"p99_ms_by_second", format_quantiles(record.latencies, 0.99)},
+            {"light_p99_ms_by_second", format_quantiles(record.light_senders.latencies, 0.99)}}},
           {"record", json::value_from(record)}};
 }
 
 Result<RunRecord> read_report_record(const json::value& report) try {
   auto record = json::value_to<RunRecord>(report.at("record"));
-  if (!std::ranges::all_of(record.latencies, &LatencyHistogram::is_valid)) {
-    return make_error("report_invalid", "record.latencies has an inconsistent histogram");
+  for (const auto* latencies : {&record.latencies, &record.light_senders.latencies, &record.heavy_senders.latencies}) {
+    if (!std::ranges::all_of(*latencies, &LatencyHistogram::is_valid)) {
+      return make_error("report_invalid", "record.latencies has an inconsistent histogram");
+    }
   }
   return record;
 } catch (const std::exception& error) {

@@ -13,6 +13,11 @@ void add_counts(CountsByName& totals, const CountsByName& counts) {
   for (const auto& [name, count] : counts) totals[name] += count;
 }
 
+void add_latencies(std::vector<LatencyHistogram>& totals, const std::vector<LatencyHistogram>& latencies) {
+  for (size_t second = 0; second < latencies.size(); ++second)
+    get_or_append(totals, second).merge_from(latencies[second]);
+}
+
 std::optional<Duration> find_worst_window_p99(const std::vector<LatencyHistogram>& latencies) {
   std::vector<LatencyHistogram> windows;
   for (size_t second = 0; second < latencies.size(); ++second) {
@@ -29,10 +34,15 @@ std::optional<Duration> find_worst_window_p99(const std::vector<LatencyHistogram
 
 }  // namespace
 
+void SenderClassRecord::merge_from(const SenderClassRecord& other) {
+  add_latencies(latencies, other.latencies);
+  refused_count += other.refused_count;
+}
+
 void RunRecord::merge_from(const RunRecord& other) {
-  for (size_t second = 0; second < other.latencies.size(); ++second) {
-    get_or_append(latencies, second).merge_from(other.latencies[second]);
-  }
+  add_latencies(latencies, other.latencies);
+  light_senders.merge_from(other.light_senders);
+  heavy_senders.merge_from(other.heavy_senders);
   add_counts(sent_counts, other.sent_counts);
   add_counts(receipt_counts, other.receipt_counts);
   elapsed_us = std::max(elapsed_us, other.elapsed_us);

@@ -12,6 +12,16 @@ inline constexpr Duration timeline_interval = 100ms;
 
 using CountsByName = std::map<std::string, uint64_t>;
 
+/// The transfers of the light or of the heavy senders.
+struct SenderClassRecord {
+  /// By the second of the scheduled time.
+  std::vector<LatencyHistogram> latencies;
+  /// Transfers that were refused at least once before their result.
+  uint64_t refused_count = 0;
+
+  void merge_from(const SenderClassRecord& other);
+};
+
 /// The raw measurements of a run, or of one shard of it. Times are offsets from the start of the schedule.
 struct RunRecord {
   /// By the second of the scheduled time.
@@ -28,6 +38,9 @@ struct RunRecord {
   CountsByName refusal_counts;
   uint64_t resend_count = 0;
   uint64_t invalid_response_count = 0;
+  /// Empty in a trace replay.
+  SenderClassRecord light_senders;
+  SenderClassRecord heavy_senders;
 
   /// Adds another shard of the same schedule. Counts are summed, and each time becomes the larger of the two.
   void merge_from(const RunRecord& other);

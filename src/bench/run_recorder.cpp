@@ -4,8 +4,10 @@
 
 namespace proofledger {
 
-void RunRecorder::record_scheduled(Duration scheduled_time, uint64_t count) {
+void RunRecorder::record_scheduled(Duration scheduled_time, uint64_t count, std::optional<bool> is_sender_heavy) {
   get_or_append(record_.latencies, scheduled_time / 1s).infinite_count += count;
+  if (is_sender_heavy)
+    get_or_append(get_class(*is_sender_heavy).latencies, scheduled_time / 1s).infinite_count += count;
 }
 
 void RunRecorder::record_sent(Duration scheduled_time, Duration time, uint64_t count) {
@@ -14,10 +16,15 @@ void RunRecorder::record_sent(Duration scheduled_time, Duration time, uint64_t c
   progress_.sent_count += count;
 }
 
-void RunRecorder::record_receipt(Duration scheduled_time, Duration time, const SubmissionResult& result) {
-  LatencyHistogram& latencies = get_or_append(record_.latencies, scheduled_time / 1s);
-  --latencies.infinite_count;
-  latencies.add_sample(time - scheduled_time);
+void RunRecorder::record_receipt(Duration scheduled_time, Duration time, const SubmissionResult& result,
+                                 std::optional<bool> is_sender_heavy) {
+  const auto add_sample = [&](std::vector<LatencyHistogram>& histograms) {
+    LatencyHistogram& latencies = get_or_append(histograms, scheduled_time / 1s);
+    --latencies.infinite_count;
+    latencies.add_sample(time - scheduled_time);
+  };
+  add_sample(record_.latencies);
+  if (is_sender_heavy) add_sample(get_class(*is_sender_heavy).latencies);
   ++get_or_append(record_.receipt_counts, time / timeline_interval);
   progress_.recent_latencies.add_sample(time - scheduled_time);
   ++progress_.finalized_count;

@@ -20,10 +20,12 @@ struct BenchProgress {
 class RunRecorder {
  public:
   /// Every scheduled transfer counts as infinite until record_receipt() is called with a time in the same second.
-  void record_scheduled(Duration scheduled_time, uint64_t count);
+  void record_scheduled(Duration scheduled_time, uint64_t count, std::optional<bool> is_sender_heavy = {});
   void record_sent(Duration scheduled_time, Duration time, uint64_t count);
   /// `result` has a proof.
-  void record_receipt(Duration scheduled_time, Duration time, const SubmissionResult& result);
+  void record_receipt(Duration scheduled_time, Duration time, const SubmissionResult& result,
+                      std::optional<bool> is_sender_heavy = {});
+  void record_refused(bool is_sender_heavy) { ++get_class(is_sender_heavy).refused_count; }
   void record_event(const std::string& name) { ++record_.event_counts[name]; }
 
   BenchProgress take_progress(Duration time);
@@ -39,6 +41,7 @@ class RunRecorder {
     Duration scheduled_time_min{};
   };
 
+  SenderClassRecord& get_class(bool is_heavy) { return is_heavy ? record_.heavy_senders : record_.light_senders; }
   /// `unresolved_time` is the start of the second in which the first transfer without a receipt was scheduled.
   Duration find_longest_gap(std::optional<Duration> unresolved_time, Duration end_time) const;
 

@@ -15,7 +15,8 @@ Status SenderNonces::assign_nonces(std::span<PlannedTransfer> transfers) {
   if (!unread_wallets.empty()) PROOFLEDGER_RETURN_IF_ERROR(read_wallets(unread_wallets));
 
   for (PlannedTransfer& transfer : transfers) {
-    const std::optional<Nonce> nonce = allocate_nonce(transfer.sender);
+    const std::optional<Nonce> nonce =
+        shuffle_ && transfer.sender == shuffle_->wallet ? draw_shuffled_nonce() : allocate_nonce(transfer.sender);
     if (!nonce) return make_error("nonces_exhausted", "wallet {} has no unused nonce", transfer.sender);
     transfer.nonce = *nonce;
   }
@@ -33,6 +34,18 @@ Status SenderNonces::read_wallets(const std::vector<AccountId>& wallets) {
     if (!is_compact) allocators_.emplace(wallets[index], NonceAllocator(*account));
   }
   return {};
+}
+
+std::optional<Nonce> SenderNonces::draw_shuffled_nonce() {
+  if (window_.empty()) {
+    for (; window_.size() < shuffle_->window_size && shuffle_->nonce_count > 0; --shuffle_->nonce_count) {
+      if (const std::optional<Nonce> nonce = allocate_nonce(shuffle_->wallet)) window_.push_back(*nonce);
+    }
+  }
+  if (window_.empty()) return allocate_nonce(shuffle_->wallet);
+  const Nonce nonce = std::exchange(window_[shuffle_->generator() % window_.size()], window_.back());
+  window_.pop_back();
+  return nonce;
 }
 
 std::optional<Nonce> SenderNonces::allocate_nonce(AccountId wallet) {

@@ -19,6 +19,16 @@ class SenderNonces {
   SenderNonces(uint32_t wallet_count, AccountReader read_accounts)
       : read_accounts_(std::move(read_accounts)), next_nonces_(wallet_count, unread_marker) {}
 
+  /// `wallet` uses each `window_size` of its next `nonce_count` nonces in random order. It leaves no gap if it uses
+  /// all.
+  struct Shuffle {
+    AccountId wallet = 0;
+    uint64_t window_size = 1;
+    uint64_t nonce_count = 0;
+    std::mt19937_64 generator;
+  };
+  void set_shuffle(const Shuffle& shuffle) { shuffle_ = shuffle; }
+
   /// Sets the nonce of each transfer, in order. After an error the object is unusable.
   Status assign_nonces(std::span<PlannedTransfer> transfers);
 
@@ -29,10 +39,14 @@ class SenderNonces {
 
   Status read_wallets(const std::vector<AccountId>& wallets);
   std::optional<Nonce> allocate_nonce(AccountId wallet);
+  std::optional<Nonce> draw_shuffled_nonce();
 
   AccountReader read_accounts_;
   std::vector<uint32_t> next_nonces_;
   std::map<AccountId, NonceAllocator> allocators_;
+  std::optional<Shuffle> shuffle_;
+  /// The unused nonces of the current window.
+  std::vector<Nonce> window_;
 };
 
 }  // namespace proofledger

@@ -24,16 +24,25 @@ class TrafficGenerator {
 
   /// Leaves the nonce 0.
   PlannedTransfer draw_transfer();
+  /// Returns a transfer of the bulk wallet, which is no part of the reference traffic.
+  PlannedTransfer draw_bulk_transfer() { return draw_payment(bulk_wallet_); }
+  /// Returns the Zipf rank of the last sender that was drawn from that distribution.
+  uint32_t get_last_sender_rank() const { return last_sender_rank_; }
+  /// Returns about how many Zipf ranks send more than `share` of the reference traffic each.
+  uint32_t count_ranks_above(double share) const { return sampler_.count_ranks_above(2 * share); }
+  AccountId get_bulk_wallet() const { return bulk_wallet_; }
   AccountId get_hot_wallet() const { return hot_wallet_; }
 
  private:
-  AccountId draw_wallet() { return permutation_.get_index(sampler_.draw_rank(generator_)); }
+  PlannedTransfer draw_payment(AccountId sender);
 
   std::mt19937_64 generator_;
   ZipfSampler sampler_;
   RankPermutation permutation_;
   AccountId hot_wallet_;
+  AccountId bulk_wallet_;
   Amount amount_limit_;
+  uint32_t last_sender_rank_ = 0;
   uint64_t transfer_count_ = 0;
 };
 

@@ -28,6 +28,10 @@ uint32_t ZipfSampler::draw_rank(std::mt19937_64& generator) const {
   }
 }
 
+uint32_t ZipfSampler::count_ranks_above(double probability) const {
+  return static_cast<uint32_t>(std::min(count_, std::pow(probability * (area_end_ - area_start_), -1 / exponent_)));
+}
+
 // A multiplier near count / phi spreads every prefix of the ranks evenly over the indexes.
 RankPermutation::RankPermutation(uint32_t count, std::mt19937_64& generator)
     : count_(count), multiplier_(static_cast<uint64_t>(count / std::numbers::phi)), offset_(generator() % count) {

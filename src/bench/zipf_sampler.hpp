@@ -13,6 +13,8 @@ class ZipfSampler {
   ZipfSampler(uint32_t count, double exponent);
 
   uint32_t draw_rank(std::mt19937_64& generator) const;
+  /// Returns about how many ranks have a higher probability than `probability`.
+  uint32_t count_ranks_above(double probability) const;
 
  private:
   /// An antiderivative of x^-exponent.

@@ -36,6 +36,9 @@ struct BenchOptions {
   uint64_t second_count = 0;
   std::optional<uint64_t> seed;
   Shard shard;
+  uint64_t nonce_window_size = 1;
+  uint64_t burst_interval_ms = 0;
+  Surge surge;
   std::string protocol = "binary";
   std::optional<uint64_t> start_time_ms;
   std::optional<uint32_t> failure_domain;
@@ -50,7 +53,7 @@ struct BenchOptions {
   /// Above the producers' default unproven_transfers_max, so that they apply backpressure before the generator does.
   size_t in_flight_count_max = 6'000'000;
 
-  uint64_t get_shard_rate() const { return rate / shard.count; }
+  uint64_t get_shard_rate() const { return (rate + surge.rate) / shard.count; }
 };
 
 void print_progress(const BenchProgress& progress) {
@@ -81,7 +84,10 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
   LoadOptions load{.rate = options.rate,
                    .second_count = options.second_count,
                    .seed = options.seed.value_or(get_native_random_source().draw_uint64() >> 11),
-                   .shard = options.shard};
+                   .shard = options.shard,
+                   .nonce_window_size = options.nonce_window_size,
+                   .burst_interval_ms = options.burst_interval_ms,
+                   .surge = options.surge};
   if (options.start_time_ms) load.start_time.emplace(std::chrono::milliseconds(*options.start_time_ms));
   std::cerr << fmt::format("sending {} transfers/s for {} s among {} wallets, seed {}, shard {}/{}\n", load.rate,
                            load.second_count, context.wallet_count, load.seed, load.shard.index, load.shard.count);
@@ -92,6 +98,13 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
                           {"rate", load.rate},
                           {"protocol", options.protocol},
                           {"seconds", load.second_count},
+                          {"traffic",
+                           {{"nonce_window", load.nonce_window_size},
+                            {"burst_ms", load.burst_interval_ms},
+                            {"surge_rate", load.surge.rate},
+                            {"surge_start", load.surge.start_second},
+                            {"surge_transfers", load.count_surge_transfers()},
+                            {"bulk", load.surge.is_bulk}}},
                           {"wallet_count", context.wallet_count},
                           {"start_at_ms", options.start_time_ms ? boost::json::value(*options.start_time_ms) : nullptr},
                           {"shard_index", load.shard.index},
@@ -179,6 +192,10 @@ Result<CommandOutput> run_bench(const BenchOptions& options) {
   if (options.rate == 0 && options.trace_file.empty()) {
     return make_error(usage_error_code, "either --rate with --seconds, or --trace, is required");
   }
+  if (options.surge.rate > 0 && options.surge.start_second >= options.second_count) {
+    return make_error(usage_error_code, "--surge-start is {}, expected less than --seconds {}",
+                      options.surge.start_second, options.second_count);
+  }
   const auto chain = load_client_chain(options.connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   const Result<KeySeed> wallet_seed = resolve_wallet_seed_file(options.connection).and_then(read_key_file);
@@ -233,6 +250,25 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* rat
       ->needs(seed, start_time);
 }
 
+void add_traffic_options(CLI::App& command, BenchOptions& options, CLI::Option* rate) {
+  add_integer_option(command, "--nonce-window", options.nonce_window_size, 1, 1 << 24,
+                     "Shuffle the hot wallet's nonces within windows of this size")
+      ->needs(rate);
+  add_integer_option(command, "--burst-ms", options.burst_interval_ms, 1, 10'000,
+                     "Send the hot wallet's transfers in bursts this many milliseconds apart")
+      ->needs(rate);
+  CLI::Option* surge = add_integer_option(command, "--surge-rate", options.surge.rate, 1, 5'000'000,
+                                          "Additional transfers per second during a surge")
+                           ->needs(rate);
+  add_integer_option(command, "--surge-start", options.surge.start_second, 0, 86400,
+                     "Second in which the surge starts (default: 0)")
+      ->needs(surge);
+  add_integer_option(command, "--surge-seconds", options.surge.second_count, 1, 86400,
+                     "Length of the surge (default: until the end)")
+      ->needs(surge);
+  command.add_flag("--bulk", options.surge.is_bulk, "Send the whole surge from one wallet")->needs(surge);
+}
+
 void add_report_option(CLI::App& command, BenchOptions& options) {
   command.add_option("--report", options.report_file, "Also write the report, with its timeline and histograms")
       ->type_name("FILE");
@@ -249,6 +285,7 @@ void add_bench_command(CommandLine& command_line) {
   add_wallet_seed_option(command, options->connection);
   CLI::Option* rate = add_integer_option(command, "--rate", options->rate, 1, 5'000'000, "Transfers per second");
   add_load_options(command, *options, rate);
+  add_traffic_options(command, *options, rate);
   CLI::Option* trace =
       command.add_option("--trace", options->trace_file, "Trace to replay")->type_name("CSV")->excludes(rate);
   command.add_option("--outcomes", options->outcomes_file, "Write the trace's outcomes in ledger order")

@@ -14,8 +14,8 @@ namespace {
 namespace json = boost::json;
 
 /// Equal in all shards of a run.
-constexpr std::array parameter_names{"proof_profile", "seed",        "rate",       "seconds",
-                                     "wallet_count",  "start_at_ms", "shard_count"};
+constexpr std::array parameter_names{"proof_profile", "seed",        "rate",        "seconds",
+                                     "wallet_count",  "start_at_ms", "shard_count", "traffic"};
 
 struct ShardReport {
   json::object parameters;
