@@ -24,6 +24,9 @@ constexpr size_t unconfirmed_change_cost = 1024;
 constexpr size_t reserved_lane_capacity = 256;
 constexpr size_t reserved_count_per_client = 64;
 
+constexpr Duration release_interval = 5ms;
+constexpr uint64_t failing_usage_key = UINT64_MAX;
+
 /// A key that can never verify would lock its account. Only the signer is harmed, and the check costs as much as a
 /// signature, so it is made here and not by every executor.
 bool assigns_unusable_key(const Operation& operation) {
@@ -84,7 +87,10 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   const IngressHost& host = dependencies_.host;
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   const std::vector<Hash> hashes = hash_transactions(request.transactions);
-  size_t available_count = get_available_count(client);
+  // A loop of its own overlaps the cache misses of the senders' accounts.
+  std::vector<uint64_t> usage_keys(hashes.size());
+  std::ranges::transform(request.transactions, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this));
+  size_t available_count = get_lane_share(client);
   VerifiedBatch verified;
   for (size_t index = 0; index < hashes.size(); ++index) {
     const Transaction& transaction = request.transactions[index];
@@ -101,18 +107,38 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
     } else if (is_large && reason) {
       refuse_skipped_candidate(client, candidate, *reason);
     } else {
-      is_accepted = available_count > 0 && queue_.push_item(client, candidate);
+      is_accepted = available_count > 0 && try_start_verification(client, candidate, usage_keys[index]);
       if (is_accepted) --available_count;
     }
-    if (!is_accepted) {
-      sessions_.send_refusal(client, {{transaction.sender, transaction.nonce}, candidate.hash},
-                             RefusalReason::overloaded);
-    }
+    if (!is_accepted) sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
   }
   queue_.start_batches();
   duplicate_queue_.start_batches();
   verified.refusal_reasons.resize(verified.candidates.size());
   order_batch(client, verified, available_count);
+}
+
+uint64_t Admission::get_usage_key(const Transaction& transaction) const {
+  const Executor& executor = dependencies_.host.get_executor();
+  const Amount balance = executor.get_executed_balance(transaction.sender);
+  const auto* transfer = std::get_if<Transfer>(&transaction.operation);
+  const bool is_paying = transfer != nullptr ? transfer->amount > 0 && transfer->amount <= balance &&
+                                                   transfer->recipient < executor.get_account_count()
+                                             : balance > 0 || find_membership_change(transaction) != nullptr;
+  return is_paying ? transaction.sender : failing_usage_key;
+}
+
+bool Admission::can_wait(uint64_t usage_key, TimePoint now) {
+  return waiting_.get_size() == 0 || waiting_.can_accept(sender_usage_.get_rank(usage_key, now), now);
+}
+
+bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key) {
+  const TimePoint now = candidate.arrival_time;
+  if (!can_wait(usage_key, now)) return false;
+  // A burst that fills the client's share of the queue must not exclude its other senders.
+  const uint64_t session_key = usage_key ^ (uint64_t{client.index} << 32);
+  const bool is_light = unverified_usage_.count_transaction(session_key, now) <= light_sender_rank_max;
+  return queue_.push_item(client, candidate, is_light);
 }
 
 void Admission::handle_final_block(const CommittedBlock& committed) {
@@ -123,6 +149,7 @@ void Admission::handle_final_block(const CommittedBlock& committed) {
 void Admission::add_status(NodeStatus& status) const {
   status.numbers["ingress_verifying_transactions"] =
       queue_.get_quota().get_total_count() + duplicate_queue_.get_quota().get_total_count();
+  status.numbers["ingress_waiting_transactions"] = waiting_.get_size();
   status.numbers["ingress_signature_checks_total"] = signature_check_count_;
   status.numbers["ingress_submitted_total"] = submitted_count_;
   status.numbers["ingress_ordered_total"] = ordered_count_;
@@ -130,6 +157,10 @@ void Admission::add_status(NodeStatus& status) const {
 }
 
 size_t Admission::get_available_count(NodeId client) const {
+  return std::min(get_lane_share(client), queue_.get_quota().get_available_count(client));
+}
+
+size_t Admission::get_lane_share(NodeId client) const {
   if (sessions_.is_congested(client)) return 0;
   const FairQuota& verifying = queue_.get_quota();
   const size_t verifying_count = verifying.get_count(client);
@@ -140,8 +171,7 @@ size_t Admission::get_available_count(NodeId client) const {
   const size_t lane_share =
       std::max(subtract_saturating(lane_capacity, reserved_count),
                std::min(lane_capacity, subtract_saturating(reserved_count_per_client, unanswered_count)));
-  return std::min({lane_share, verifying.get_available_count(client),
-                   subtract_saturating(delivery_.get_available_count(client), verifying_count)});
+  return std::min(lane_share, subtract_saturating(delivery_.get_available_count(client), verifying_count));
 }
 
 void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates) {
@@ -161,7 +191,7 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
 }
 
 void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason) {
-  const SubmittedTransaction submitted{{candidate.transaction.sender, candidate.transaction.nonce}, candidate.hash};
+  const SubmittedTransaction submitted = candidate.get_submitted();
   const RefusalReason reason = select_state_refusal(dependencies_, candidate.transaction, skip_reason);
   if (!requires_account_change(reason) || candidate.is_state_confirmed) {
     return sessions_.send_refusal(client, submitted, reason);
@@ -177,37 +207,90 @@ void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candida
   }
 }
 
+bool Admission::check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
+                            bool is_ready) {
+  const Executor& executor = dependencies_.host.get_executor();
+  const SubmittedTransaction submitted = candidate.get_submitted();
+  if (stateless_reason == RefusalReason::signature_invalid) {
+    sessions_.send_refusal(client, submitted, *stateless_reason);
+  } else if (!is_ready) {
+    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
+  } else if (const auto reason = executor.find_skip_reason(candidate.transaction); reason == SkipReason::nonce_used) {
+    NonceStateReader nonces(executor);
+    delivery_.subscribe_to_used_nonce(client, submitted, candidate.reports_pending, nonces);
+  } else if (stateless_reason) {
+    sessions_.send_refusal(client, submitted, *stateless_reason);
+  } else if (reason) {
+    refuse_skipped_candidate(client, candidate, *reason);
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void Admission::accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
+                                 std::vector<Transaction>& accepted) {
+  if (delivery_.subscribe_to_unused_nonce(client, candidate.get_submitted(), candidate.reports_pending,
+                                          accepted.size() < lane_capacity)) {
+    accepted.push_back(candidate.transaction);
+    verification_times_.add_samples(dependencies_.runtime.scheduler.get_time() - candidate.arrival_time, 1);
+  }
+}
+
+void Admission::append_to_lane(std::vector<Transaction> transactions) {
+  ordered_count_ += transactions.size();
+  if (!transactions.empty()) dependencies_.host.append_to_lane(std::move(transactions));
+}
+
 void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity) {
-  IngressHost& host = dependencies_.host;
+  const IngressHost& host = dependencies_.host;
   // It may have changed during verification.
   const bool is_ready = host.is_ready();
-  const Executor& executor = host.get_executor();
-  NonceStateReader nonces(executor);
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   std::vector<Transaction> accepted;
   accepted.reserve(batch.candidates.size());
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
-    const auto& [transaction, hash, reports_pending, is_state_confirmed, arrival_time] = batch.candidates[index];
-    const SubmittedTransaction submitted{{transaction.sender, transaction.nonce}, hash};
-    const std::optional<RefusalReason> stateless_reason = batch.refusal_reasons[index];
-    if (stateless_reason == RefusalReason::signature_invalid) {
-      sessions_.send_refusal(client, submitted, *stateless_reason);
-    } else if (!is_ready) {
-      sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
-    } else if (const auto reason = executor.find_skip_reason(transaction); reason == SkipReason::nonce_used) {
-      delivery_.subscribe_to_used_nonce(client, submitted, reports_pending, nonces);
-    } else if (stateless_reason) {
-      sessions_.send_refusal(client, submitted, *stateless_reason);
-    } else if (reason) {
-      refuse_skipped_candidate(client, batch.candidates[index], *reason);
-    } else if (delivery_.subscribe_to_unused_nonce(client, submitted, reports_pending,
-                                                   accepted.size() < lane_capacity)) {
-      accepted.push_back(transaction);
-      verification_times_.add_samples(now - arrival_time, 1);
+    const Candidate& candidate = batch.candidates[index];
+    if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
+    const uint64_t usage_key = get_usage_key(candidate.transaction);
+    if (!can_wait(usage_key, now)) {
+      sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
+      continue;
+    }
+    const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
+    if (!waiting_.has_item_ahead(rank) && accepted.size() < host.get_window_capacity(rank)) {
+      accept_candidate(client, candidate, lane_capacity, accepted);
+    } else {
+      if (waiting_.get_size() == 0) schedule_release();
+      waiting_.push_item(rank, now, {client, candidate});
     }
   }
-  ordered_count_ += accepted.size();
-  if (!accepted.empty()) host.append_to_lane(std::move(accepted));
+  append_to_lane(std::move(accepted));
+}
+
+void Admission::schedule_release() {
+  dependencies_.runtime.scheduler.schedule(release_interval, [this] { release_waiting_candidates(); });
+}
+
+void Admission::release_waiting_candidates() {
+  const IngressHost& host = dependencies_.host;
+  const bool is_ready = host.is_ready();
+  const size_t lane_capacity = host.get_lane_capacity();
+  std::vector<Transaction> accepted;
+  waiting_.take_items(
+      dependencies_.runtime.scheduler.get_time(),
+      [&](uint32_t rank) {
+        return !is_ready || accepted.size() < std::min(lane_capacity, host.get_window_capacity(rank));
+      },
+      [&](const WaitingCandidate& waiting) {
+        if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;
+        accept_candidate(waiting.client, waiting.candidate, lane_capacity, accepted);
+      },
+      [&](const WaitingCandidate& waiting) {
+        sessions_.send_refusal(waiting.client, waiting.candidate.get_submitted(), RefusalReason::overloaded);
+      });
+  append_to_lane(std::move(accepted));
+  if (waiting_.get_size() > 0) schedule_release();
 }
 
 }  // namespace proofledger

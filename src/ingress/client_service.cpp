@@ -118,7 +118,9 @@ class ClientServiceImplementation final : public ClientService {
   void flush_index(Callback on_done) override { index_writer_.flush_index(std::move(on_done)); }
   size_t get_index_backlog() const override { return index_writer_.get_backlog_transaction_count(); }
 
-  bool has_open_submissions() const override { return delivery_.has_unsent_receipts(); }
+  bool has_open_submissions() const override {
+    return delivery_.has_unsent_receipts() || admission_.has_waiting_transactions();
+  }
   void refuse_open_submissions() override { delivery_.refuse_all_subscriptions(); }
 
   void add_status(NodeStatus& status) const override {

@@ -28,6 +28,8 @@ class IngressHost {
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
   /// Returns how many more transactions the lane accepts now; 0 once the unproven tail is at its limit.
   virtual size_t get_lane_capacity() const = 0;
+  /// The same for transactions of `sender_rank` (see SenderUsage), within the delay that a backlog may add.
+  virtual size_t get_window_capacity(uint32_t sender_rank) const = 0;
   /// Orders transactions whose signatures were verified.
   virtual void append_to_lane(std::vector<Transaction> transactions) = 0;
   /// Its finalized height is that of the last ClientService::on_block_finalized().

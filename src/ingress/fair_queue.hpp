@@ -35,8 +35,8 @@ class FairQueue {
   const FairQuota& get_quota() const { return quota_; }
 
   /// Returns false if the owner's share is exhausted. The item waits for start_batches().
-  bool push_item(NodeId client, Item item) {
-    if (quota_.get_available_count(client) == 0) return false;
+  bool push_item(NodeId client, Item item, bool uses_reserve = false) {
+    if (uses_reserve ? !quota_.has_reserve(client) : quota_.get_available_count(client) == 0) return false;
     quota_.acquire(client, 1);
     std::deque<Item>& items = items_by_client_[client];
     if (items.empty()) enqueue_client(client);

@@ -47,6 +47,9 @@ class FairQuota {
     return subtract_saturating(capacity_, total_count_ + get_count(client)) / 2;
   }
 
+  /// Returns true if the owner may exceed its share: until it holds four times what remains free.
+  bool has_reserve(NodeId client) const { return total_count_ + get_count(client) / 4 < capacity_; }
+
   void acquire(NodeId client, size_t count) {
     const auto [holding, is_new] = holdings_.try_emplace(client);
     if (is_new) holding->second.owner_entry = counts_by_owner_.try_emplace(find_owner_(client)).first;

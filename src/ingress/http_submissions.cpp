@@ -1,5 +1,7 @@
 #include "ingress/http_submissions.hpp"
 
+#include <deque>
+
 #include "api/batch_json.hpp"
 #include "api/json.hpp"
 #include "ingress/http_responses.hpp"
@@ -11,6 +13,9 @@ constexpr Duration default_timeout = 10s;
 constexpr Duration capacity_poll_interval = 5ms;
 /// How long a due response waits for the receipts of rows that are final already.
 constexpr Duration receipt_timeout = 200ms;
+/// After a refusal as overloaded, a batch pauses. It resumes with slices of slice_size_min rows, which grow by half.
+constexpr Duration overload_pause = 100ms;
+constexpr size_t slice_size_min = 16;
 
 struct SubmitOptions {
   bool is_batch = false;
@@ -26,7 +31,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
 
   void start() {
     exchange_.open_session([self = shared_from_this()](const ClientResponse& response) {
-      self->rows_.add_response(response);
+      self->add_response(response);
       if (self->is_due_ || self->rows_.is_complete(self->options_.waits_for_finality)) self->finish_after_receipts();
     });
     if (rows_.get_transactions().empty()) return finish();
@@ -35,16 +40,45 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   }
 
  private:
+  void add_response(const ClientResponse& response) {
+    const auto* notice = std::get_if<RefusalNotice>(&response);
+    if (notice == nullptr || !options_.is_batch || is_due_) return rows_.add_response(response);
+    RefusalNotice settled;
+    std::ranges::partition_copy(notice->refusals, std::back_inserter(deferred_), std::back_inserter(settled.refusals),
+                                [](const Refusal& refusal) { return refusal.reason == RefusalReason::overloaded; });
+    if (settled.refusals.size() < notice->refusals.size()) {
+      slice_size_max_ = slice_size_min;
+      paused_poll_count_ = overload_pause / capacity_poll_interval;
+      schedule_poll();
+    }
+    rows_.add_response(settled);
+  }
+
+  void schedule_poll() {
+    if (std::exchange(is_poll_scheduled_, true)) return;
+    exchange_.schedule(capacity_poll_interval, [this] {
+      is_poll_scheduled_ = false;
+      if (paused_poll_count_ == 0) return send_rows();
+      --paused_poll_count_;
+      schedule_poll();
+    });
+  }
+
   void send_rows() {
     if (is_due_) return;
-    const auto unsent = rows_.get_transactions().subspan(sent_count_);
+    const auto transactions = rows_.get_transactions();
     // A single transaction gets its refusal at once, and so does a batch at a producer that is catching up.
     const bool waits_for_capacity = options_.is_batch && exchange_.get_service().get_heights().is_ready;
-    const size_t capacity = waits_for_capacity ? exchange_.get_submit_capacity() : unsent.size();
-    const auto slice = unsent.first(std::min({unsent.size(), capacity, submit_transaction_count_max}));
-    if (!slice.empty()) exchange_.send_request(SubmitRequest{{slice.begin(), slice.end()}, /*reports_pending=*/true});
-    sent_count_ += slice.size();
-    if (slice.size() < unsent.size()) exchange_.schedule(capacity_poll_interval, [this] { send_rows(); });
+    const size_t capacity = std::min(slice_size_max_, waits_for_capacity ? exchange_.get_submit_capacity() : SIZE_MAX);
+    SubmitRequest request{.reports_pending = true};
+    std::vector<Transaction>& slice = request.transactions;
+    while (slice.size() < capacity && sent_count_ < transactions.size()) slice.push_back(transactions[sent_count_++]);
+    for (; slice.size() < capacity && !deferred_.empty(); deferred_.pop_front()) {
+      slice.push_back(rows_.get_transaction(deferred_.front()));
+    }
+    if (!slice.empty()) exchange_.send_request(std::move(request));
+    slice_size_max_ = std::min(slice_size_max_ * 3 / 2, submit_transaction_count_max);
+    if (sent_count_ < transactions.size() || !deferred_.empty()) schedule_poll();
   }
 
   SubmittedRows::NonceStateLookup make_state_lookup() const {
@@ -60,6 +94,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   void finish_after_receipts() {
     if (!std::exchange(is_due_, true)) {
       rows_.refuse_rows(sent_count_);
+      rows_.add_response(RefusalNotice{{deferred_.begin(), deferred_.end()}});
       exchange_.schedule(receipt_timeout, [this] { finish(); });
     }
     if (!rows_.awaits_receipt(make_state_lookup())) finish();
@@ -80,6 +115,11 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   SubmitOptions options_;
   SubmittedRows rows_;
   size_t sent_count_ = 0;
+  /// The rows that were refused as overloaded, and are sent again until the timeout.
+  std::deque<Refusal> deferred_;
+  size_t slice_size_max_ = submit_transaction_count_max;
+  int64_t paused_poll_count_ = 0;
+  bool is_poll_scheduled_ = false;
   /// All rows have an answer, or the timeout has passed.
   bool is_due_ = false;
 };

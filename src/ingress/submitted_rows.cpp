@@ -41,12 +41,19 @@ bool SubmittedRows::settle_row(uint32_t row) {
   return true;
 }
 
+std::span<const SubmittedRows::KeyEntry> SubmittedRows::find_copies(const Refusal& refusal) const {
+  return std::ranges::equal_range(find_rows(refusal.key, refusal.key), refusal.transaction_hash, {},
+                                  [this](const KeyEntry& entry) { return hashes_[entry.row]; });
+}
+
+const Transaction& SubmittedRows::get_transaction(const Refusal& refusal) const {
+  return transactions_[find_copies(refusal).front().row];
+}
+
 void SubmittedRows::add_notice(const RefusalNotice& notice) {
   for (const Refusal& refusal : notice.refusals) {
-    const auto copies = std::ranges::equal_range(find_rows(refusal.key, refusal.key), refusal.transaction_hash, {},
-                                                 [this](const KeyEntry& entry) { return hashes_[entry.row]; });
     // Copies of one transaction are settled together, so the cost stays linear when each gets a refusal.
-    for (const KeyEntry& entry : copies) {
+    for (const KeyEntry& entry : find_copies(refusal)) {
       if (!settle_row(entry.row)) break;
       rows_[entry.row].refusal = refusal;
     }

@@ -30,6 +30,8 @@ class SubmittedRows {
     return (requires_finality ? settled_count_ : answered_count_) == rows_.size();
   }
 
+  /// `refusal` must be for one of the rows.
+  const Transaction& get_transaction(const Refusal& refusal) const;
   void add_response(const ClientResponse& response);
   /// Refuses the rows from `first_row` on as overloaded, unless they have an answer.
   void refuse_rows(size_t first_row);
@@ -50,6 +52,7 @@ class SubmittedRows {
   };
 
   std::span<const KeyEntry> find_rows(const TransactionKey& first, const TransactionKey& last) const;
+  std::span<const KeyEntry> find_copies(const Refusal& refusal) const;
   void add_notice(const RefusalNotice& notice);
   void add_notice(const PendingNotice& notice);
   void add_notice(const ReceiptNotice& notice);

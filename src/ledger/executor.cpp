@@ -98,6 +98,10 @@ class SequentialExecutor final : public Executor {
     return std::nullopt;
   }
 
+  Amount get_executed_balance(AccountId account_id) const override {
+    return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
+  }
+
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     if (account_id >= store_.get_account_count()) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_record(account_id));

@@ -57,6 +57,8 @@ class Executor {
   virtual std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const = 0;
   /// Returns `unused` if the account does not exist.
   virtual NonceState get_nonce_state(AccountId account_id, Nonce nonce) const = 0;
+  /// Returns 0 if the account does not exist.
+  virtual Amount get_executed_balance(AccountId account_id) const = 0;
   /// Returns an account without a salt that the finalized proof of the existing `account_id` would expose to guesses.
   virtual std::optional<AccountId> find_exposed_account(AccountId account_id) const = 0;
   // The next two have no nonce_tree, and omit the nonces beyond nonce_range_count_max ranges.

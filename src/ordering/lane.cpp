@@ -8,6 +8,7 @@ Lane::Lane(const Runtime& runtime, Options options)
       next_position_{.producer_index = options_.producer_index, .incarnation = runtime.random.draw_uint64()} {}
 
 void Lane::append(std::span<const Transaction> transactions) {
+  appended_count_ += transactions.size();
   for (const Transaction& transaction : transactions) {
     unsealed_.push_back(transaction);
     if (unsealed_.size() == batch_transaction_count_max || find_membership_change(transaction) != nullptr) seal();

@@ -23,6 +23,7 @@ class Lane {
 
   void append(std::span<const Transaction> transactions);
   size_t get_unsealed_count() const { return unsealed_.size(); }
+  uint64_t get_appended_count() const { return appended_count_; }
 
  private:
   void seal();
@@ -32,6 +33,7 @@ class Lane {
   Options options_;
   LanePosition next_position_;
   std::vector<Transaction> unsealed_;
+  uint64_t appended_count_ = 0;
   bool is_waiting_ = false;
 };
 

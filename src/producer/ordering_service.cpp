@@ -148,6 +148,11 @@ void OrderingService::broadcast_status(HolderStatus status) {
   holder_.peers.set_status(holder_.self_index, std::move(status));
 }
 
+void OrderingService::handle_executed(const OrderedBlock& block) {
+  pool_.mark_executed(block);
+  executed_transaction_count_ += block.block->transactions.size();
+}
+
 void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {
   if (monitor_) monitor_->count_rollback();
   for (const OrderedBlockPtr& block : dropped_blocks) {
@@ -236,10 +241,33 @@ Status OrderingService::handle_block_order(uint32_t sender_index, BlockOrder ord
   return {};
 }
 
+void OrderingService::update_window(Height proven_height, Height final_height) {
+  const Pipeline& pipeline = context_.pipeline;
+  final_height = std::clamp(final_height, pipeline.get_finalized_height(), pipeline.get_executed_height());
+  // Votes take the same time for any number of transactions. Final blocks that are not finalized here are a backlog.
+  const uint64_t voting_count =
+      pipeline.count_transactions(std::max(proven_height, final_height)) - pipeline.count_transactions(final_height);
+  AdmissionWindow::Sample sample{.lane = {lane_.get_appended_count(), get_lane_backlog()},
+                                 .tail = {executed_transaction_count_, pipeline.count_transactions() - voting_count},
+                                 .lane_count = holder_.peers.get_count()};
+  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
+    sample.prover_thread_count += holder_.peers.get_status(index).prover_thread_count;
+  }
+  window_.add_sample(holder_.get_time(), sample);
+}
+
+size_t OrderingService::get_lane_backlog() const {
+  return pool_.get_transaction_count(holder_.self_index) + lane_.get_unsealed_count();
+}
+
+size_t OrderingService::get_window_capacity(uint32_t sender_rank) const {
+  const size_t limit = window_.get_lane_limit(sender_rank);
+  return limit - std::min(limit, get_lane_backlog());
+}
+
 size_t OrderingService::get_lane_capacity() const {
-  const size_t backlog = pool_.get_transaction_count(holder_.self_index) + lane_.get_unsealed_count();
   const uint64_t limit = std::min<uint64_t>(lane_backlog_max_, context_.get_tail_capacity());
-  return limit - std::min<uint64_t>(limit, backlog);
+  return limit - std::min<uint64_t>(limit, get_lane_backlog());
 }
 
 }  // namespace proofledger

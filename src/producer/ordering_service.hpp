@@ -4,6 +4,7 @@
 #include "availability/block_server.hpp"
 #include "availability/freshness_monitor.hpp"
 #include "ordering/lane.hpp"
+#include "producer/admission_window.hpp"
 #include "producer/leader_monitor.hpp"
 #include "producer/leader_role.hpp"
 #include "producer/stage_timer.hpp"
@@ -48,7 +49,7 @@ class OrderingService {
   /// Adds the fields about the chain to `status`, and sends it.
   void broadcast_status(HolderStatus status);
 
-  void handle_executed(const OrderedBlock& block) { pool_.mark_executed(block); }
+  void handle_executed(const OrderedBlock& block);
   void handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks);
   void handle_finalized(const OrderedBlock& block);
   /// Forgets the batches of `dropped_blocks` and of the pool, which the blocks that a snapshot skips may have ordered.
@@ -61,7 +62,11 @@ class OrderingService {
   void resend_custody(uint32_t peer_index);
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
 
+  /// The blocks up to `proven_height` have a proof and custody. `final_height` may be ahead of the pipeline.
+  void update_window(Height proven_height, Height final_height);
   size_t get_lane_capacity() const;
+  size_t get_window_capacity(uint32_t sender_rank) const;
+  uint64_t get_window_size() const { return window_.get_size(); }
   /// Returns the last block that the leader of the current view, this producer or another, is known to have ordered.
   std::optional<BlockKey> find_head() const { return is_leading() ? tree_.get_tip() : find_leader_head(); }
   /// Returns true once this producer leads the view and has selected its tail.
@@ -83,6 +88,7 @@ class OrderingService {
   const CustodyTracker& get_custody() const { return custody_; }
 
  private:
+  size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
   /// See BlockClock::find_acceptable_height(). Blocks with a custody or quorum certificate are exempt.
   std::optional<Height> find_acceptable_height();
@@ -107,6 +113,8 @@ class OrderingService {
   Lane lane_;
   BlockClock clock_;
   ProducerContext context_;
+  AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max};
+  uint64_t executed_transaction_count_ = 0;
 
   std::optional<ActiveView> view_;
   /// At most one of these two exists.

@@ -24,6 +24,7 @@ NodeStatus ProducerNode::get_status() const {
   }
   status.numbers["stake_total"] = holder_.chain->total_stake;
   status.numbers["unproven_transfers_max"] = options_.producer.unproven_transfers_max;
+  status.numbers["admission_window_transfers"] = ordering_.get_window_size();
   status.numbers["attesting"] = can_attest() && has_history;
   status.numbers["attesting_new_blocks"] = can_attest();
   status.numbers["degraded"] = degradation_.is_degraded();

@@ -11,6 +11,9 @@ namespace proofledger {
 struct ProducerSettings {
   /// Ingress refuses transactions as overloaded while this many are accepted but not final.
   uint64_t unproven_transfers_max = 5'000'000;
+  /// The delay that a backlog may add between admission and proof. Beyond it, the heaviest senders are refused. Minutes
+  /// let a deep tail build up instead, behind which every sender waits. See journal/admission.md.
+  Duration queue_delay_max = 400ms;
   /// Longest time that a transaction waits for its batch to be sealed.
   Duration batch_interval = 5ms;
   /// Shortest interval between two blocks that are not full.
@@ -42,6 +45,7 @@ struct ProducerSettings {
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
     visit("unproven_transfers_max", unproven_transfers_max);
+    visit("queue_delay_max_ms", queue_delay_max);
     visit("batch_interval_ms", batch_interval);
     visit("block_interval_ms", block_interval);
     visit("idle_block_interval_ms", idle_block_interval);

@@ -147,6 +147,7 @@ class IngressTest : public testing::Test, private IngressHost {
   bool holds_confirmations = false;
   std::vector<std::function<void(bool)>> held_confirmations;
   size_t lane_capacity = 1'000'000;
+  size_t window_size = SIZE_MAX;
   std::vector<Transaction> lane;
   std::vector<BlockKey> repair_requests;
 
@@ -157,6 +158,7 @@ class IngressTest : public testing::Test, private IngressHost {
     holds_confirmations ? held_confirmations.push_back(std::move(on_done)) : on_done(true);
   }
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
+  size_t get_window_capacity(uint32_t) const override { return window_size - std::min(window_size, lane.size()); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;

@@ -1,0 +1,84 @@
+#include "producer/admission_window.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace proofledger {
+namespace {
+
+constexpr double lane_window_min = 128;
+/// The delay allows for the proof of one block, as this many transfers and merged children in sequence.
+constexpr int sequential_proof_step_count = 64;
+/// The capacity is the higher of the rates over one target delay and over this many.
+constexpr int long_average_factor = 6;
+constexpr Duration saturation_timeout = 5s;
+/// Without saturation, the window is this multiple of what the provers can prove at best, which absorbs a view change.
+constexpr double nominal_window_factor = 2;
+/// For each block. One stall must not raise the target for a whole overload.
+constexpr Duration base_delay_increase_max = 10ms;
+/// Each rank below heavy_rank enlarges the window by rank_window_step, so a light sender at one producer takes
+/// precedence over a heavy one at another.
+constexpr uint32_t heavy_rank = 12;
+constexpr double rank_window_step = 0.025;
+
+double get_rank_factor(uint32_t sender_rank) {
+  return 1 + rank_window_step * (heavy_rank - std::min(sender_rank, heavy_rank));
+}
+
+}  // namespace
+
+bool StageMeter::add_sample(TimePoint now, const Counts& counts, Duration history_length) {
+  if (counts.arrived > arrived_count_) arrivals_.push_back({now, arrived_count_ = counts.arrived});
+  while (!departures_.empty() && departures_.front().time < now - history_length) departures_.pop_front();
+  if (counts.arrived <= departed_count_ + counts.pending) return false;
+  departures_.push_back({now, departed_count_});
+  departed_count_ = counts.arrived - counts.pending;
+  delay_ = std::chrono::duration_cast<Duration>(now - arrivals_.front().time);
+  while (!arrivals_.empty() && arrivals_.front().total_count <= departed_count_) arrivals_.pop_front();
+  return true;
+}
+
+uint64_t StageMeter::count_departures_since(TimePoint time) const {
+  const auto first = std::ranges::upper_bound(departures_, time, {}, &Step::time);
+  return first == departures_.end() ? 0 : departed_count_ - first->total_count;
+}
+
+AdmissionWindow::AdmissionWindow(const ProofProfile& profile, Duration queue_delay_max)
+    : transfer_proving_time_(std::max<Duration>(Duration(profile.transfer_cpu_us), 1us)),
+      queue_delay_max_(
+          std::max(queue_delay_max,
+                   sequential_proof_step_count * (transfer_proving_time_ + Duration(profile.merged_child_cpu_us)))) {}
+
+void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
+  const Duration target_delay = base_delay_ + queue_delay_max_;
+  const Duration history_length = long_average_factor * target_delay;
+  const double size_min = lane_window_min * sample.lane_count;
+  lane_.add_sample(now, sample.lane, history_length);
+  if (tail_.add_sample(now, sample.tail, history_length)) {
+    const bool has_lane_traffic = lane_.count_departures_since(now - tail_.get_delay() - target_delay) > 0;
+    const Duration delay = tail_.get_delay() + (has_lane_traffic ? lane_.get_delay() : Duration::zero());
+    const bool is_load_light = last_busy_time_ < now - delay;
+    base_delay_ = std::min(delay, base_delay_ + (is_load_light ? base_delay_increase_max : Duration::zero()));
+    const Duration threshold = now < saturation_end_time_ ? target_delay * 4 / 5 : target_delay;
+    if (delay > threshold) saturation_end_time_ = now + std::max(saturation_timeout, history_length);
+  }
+  tail_count_ = static_cast<double>(sample.tail.pending);
+  if (tail_count_ > 2 * size_min) last_busy_time_ = now;
+
+  const auto count_recent = [&](const StageMeter& meter) {
+    return std::max(static_cast<double>(meter.count_departures_since(now - target_delay)),
+                    static_cast<double>(meter.count_departures_since(now - history_length)) / long_average_factor);
+  };
+  const double measured_size = count_recent(tail_);
+  const double nominal_size = nominal_window_factor * static_cast<double>(sample.prover_thread_count) *
+                              static_cast<double>(target_delay / transfer_proving_time_);
+  size_ = std::max(size_min, now < saturation_end_time_ ? std::min(measured_size, nominal_size) : nominal_size);
+  lane_share_ = std::clamp(count_recent(lane_) / std::max(measured_size, 1.0), 1.0 / sample.lane_count, 1.0);
+}
+
+size_t AdmissionWindow::get_lane_limit(uint32_t sender_rank) const {
+  return static_cast<size_t>(
+      std::ceil(std::max(size_ * get_rank_factor(sender_rank) - tail_count_, 0.0) * lane_share_));
+}
+
+}  // namespace proofledger
