@@ -5,7 +5,6 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t heavy_attempt_count_min = 4;
 /// A window that is in use grows by a quarter in this time.
 constexpr Duration growth_interval = 100ms;
 constexpr Duration throttle_idle_timeout = 2s;
@@ -22,14 +21,12 @@ uint32_t SenderThrottles::get_attempt_count(AccountId sender, uint32_t producer_
   return entry == attempt_counts_.end() ? 0 : entry->second;
 }
 
-bool SenderThrottles::record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay) {
+void SenderThrottles::record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay) {
   const uint32_t attempt_count = get_attempt_count(sender, producer_index);
-  if (attempt_count < heavy_attempt_count_min && !throttles_.contains(sender)) return false;
   Throttle& throttle = throttles_[sender];
   Window& window = throttle.windows[producer_index];
   window = {std::min(window.size, attempt_count - 1), now + delay};
   throttle.last_refusal_time = now;
-  return true;
 }
 
 bool SenderThrottles::can_send(AccountId sender, uint32_t producer_index) const {

@@ -25,9 +25,9 @@ class SenderThrottles {
 
   void add_attempt(AccountId sender, uint32_t producer_index) { ++attempt_counts_[{sender, producer_index}]; }
   void remove_attempt(AccountId sender, uint32_t producer_index);
-  /// Shrinks the window to the other unanswered attempts, for `delay`. Returns false, and changes nothing, if the
-  /// sender has too few of them to be the cause of the refusal.
-  bool record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay);
+  /// Shrinks the window to the other unanswered attempts, for `delay`.
+  void record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay);
+  bool is_throttled(AccountId sender) const { return throttles_.contains(sender); }
   bool can_send(AccountId sender, uint32_t producer_index) const;
   /// Grows the windows, and ends the throttles that are no longer needed.
   void handle_tick(TimePoint now);

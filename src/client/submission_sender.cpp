@@ -15,6 +15,10 @@ constexpr int hedge_burst_count = 32;
 /// this far apart, in time and in sequence numbers.
 constexpr Duration reference_interval = 100ms;
 constexpr int64_t reference_sequence_interval = 32;
+/// If more than one in this many attempts shows another sender to be refused, the producer refuses regardless of
+/// sender.
+constexpr size_t attempts_per_throttle = 64;
+constexpr size_t throttle_credit_max = 256 * attempts_per_throttle;
 constexpr size_t probation_attempt_count_max = 16;
 constexpr Duration unroutable_delay = 100ms;
 
@@ -154,6 +158,7 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   link.attempts.push_entry(entry, now);
   link.batch.push_back(&entry);
   link.congestion.record_submission();
+  if (link.throttle_credit < throttle_credit_max && !throttles_.is_throttled(sender)) ++link.throttle_credit;
   if (link.probation_attempt_count > 0) --*link.probation_attempt_count;
   if (link.batch.size() == submit_transaction_count_max) send_batch(*index);
   if (!has_capacity(sender, *index, now) || link.probation_attempt_count == 0) std::erase(available, *index);
@@ -179,9 +184,14 @@ void SubmissionSender::throttle_producer(uint32_t producer_index, Duration delay
 void SubmissionSender::handle_overload(const SubmissionEntry& entry, Duration delay) {
   const TimePoint now = runtime_.scheduler.get_time();
   const uint32_t index = *entry.producer_index;
-  links_[index].last_overload_time = now;
-  if (!throttles_.record_refusal(entry.submission.transaction.sender, index, now, delay))
-    throttle_producer(index, delay);
+  const AccountId sender = entry.submission.transaction.sender;
+  Link& link = links_[index];
+  link.last_overload_time = now;
+  if (!throttles_.is_throttled(sender)) {
+    if (link.throttle_credit < attempts_per_throttle) return throttle_producer(index, delay);
+    link.throttle_credit -= attempts_per_throttle;
+  }
+  throttles_.record_refusal(sender, index, now, delay);
 }
 
 void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionEntry& entry, Height height) {

@@ -23,7 +23,7 @@ class SubmissionSender {
 
   /// Sends nothing to the producer for `delay`, and at a lower rate afterwards.
   void throttle_producer(uint32_t producer_index, Duration delay);
-  /// The same after `entry` was refused as overloaded, but only for its sender if that one has many attempts.
+  /// The same after `entry` was refused as overloaded, but only for its sender unless many senders are refused.
   void handle_overload(const SubmissionEntry& entry, Duration delay);
   /// Ends the unanswered attempt of `entry`, if it has one. Must precede its removal from the table.
   void end_attempt(SubmissionEntry& entry);
@@ -45,6 +45,8 @@ class SubmissionSender {
     std::optional<size_t> probation_attempt_count;
     /// The time up to which the budget for hedges is spent.
     TimePoint hedge_budget_time;
+    /// Recent attempts of unthrottled senders. Throttling another sender spends some.
+    size_t throttle_credit = 0;
     TimePoint last_overload_time = TimePoint::min();
   };
 

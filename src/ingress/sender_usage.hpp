@@ -13,8 +13,8 @@ namespace proofledger {
 
 /// A sender's rank is the bit width of its recent transaction count, so it rises by one when its rate doubles.
 inline constexpr uint32_t sender_rank_count = 17;
-/// Fewer than 8 recent transactions at one producer.
-inline constexpr uint32_t light_sender_rank_max = 3;
+/// Fewer than 16 recent transactions at one producer.
+inline constexpr uint32_t light_sender_rank_max = 4;
 
 /// Counts the recent transactions of each key in constant memory, as a count-min sketch whose counts decay.
 class SenderUsage {
@@ -38,7 +38,7 @@ class SenderUsage {
   }
 
  private:
-  static constexpr Duration half_life = 250ms;
+  static constexpr Duration half_life = 1s;
   static constexpr size_t slot_count = 65536;
 
   struct Slot {

@@ -1,6 +1,7 @@
 #include "producer/admission_window.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace proofledger {
@@ -14,16 +15,9 @@ constexpr int long_average_factor = 6;
 constexpr Duration saturation_timeout = 5s;
 /// Without saturation, the window is this multiple of what the provers can prove at best, which absorbs a view change.
 constexpr double nominal_window_factor = 2;
-/// For each block. One stall must not raise the target for a whole overload.
-constexpr Duration base_delay_increase_max = 10ms;
-/// Each rank below heavy_rank enlarges the window by rank_window_step, so a light sender at one producer takes
-/// precedence over a heavy one at another.
-constexpr uint32_t heavy_rank = 12;
-constexpr double rank_window_step = 0.025;
-
-double get_rank_factor(uint32_t sender_rank) {
-  return 1 + rank_window_step * (heavy_rank - std::min(sender_rank, heavy_rank));
-}
+/// The window by sender rank. Lower ranks get more, so that a light sender at one producer takes precedence over a
+/// heavy one at another, and does not wait when the heavy ones have just filled the window.
+constexpr std::array rank_factors{1.5, 1.5, 1.5, 1.45, 1.35, 1.08, 1.06, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
 
 }  // namespace
 
@@ -57,8 +51,7 @@ void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
   if (tail_.add_sample(now, sample.tail, history_length)) {
     const bool has_lane_traffic = lane_.count_departures_since(now - tail_.get_delay() - target_delay) > 0;
     const Duration delay = tail_.get_delay() + (has_lane_traffic ? lane_.get_delay() : Duration::zero());
-    const bool is_load_light = last_busy_time_ < now - delay;
-    base_delay_ = std::min(delay, base_delay_ + (is_load_light ? base_delay_increase_max : Duration::zero()));
+    update_base_delay(now, delay);
     const Duration threshold = now < saturation_end_time_ ? target_delay * 4 / 5 : target_delay;
     if (delay > threshold) saturation_end_time_ = now + std::max(saturation_timeout, history_length);
   }
@@ -76,9 +69,20 @@ void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
   lane_share_ = std::clamp(count_recent(lane_) / std::max(measured_size, 1.0), 1.0 / sample.lane_count, 1.0);
 }
 
+// A queue would raise its own limit if it counted, and so would one stall.
+void AdmissionWindow::update_base_delay(TimePoint now, Duration delay) {
+  base_delay_ = std::min(base_delay_, delay);
+  if (last_busy_time_ >= now - delay) return light_period_.reset();
+  if (!light_period_) light_period_ = {now, delay};
+  light_period_->delay_min = std::min(light_period_->delay_min, delay);
+  if (now - light_period_->start_time < queue_delay_max_) return;
+  base_delay_ = light_period_->delay_min;
+  light_period_.reset();
+}
+
 size_t AdmissionWindow::get_lane_limit(uint32_t sender_rank) const {
-  return static_cast<size_t>(
-      std::ceil(std::max(size_ * get_rank_factor(sender_rank) - tail_count_, 0.0) * lane_share_));
+  const double factor = rank_factors[std::min<size_t>(sender_rank, rank_factors.size() - 1)];
+  return static_cast<size_t>(std::ceil(std::max(size_ * factor - tail_count_, 0.0) * lane_share_));
 }
 
 }  // namespace proofledger

@@ -60,12 +60,20 @@ class AdmissionWindow {
   uint64_t get_size() const { return static_cast<uint64_t>(size_); }
 
  private:
+  struct LightPeriod {
+    TimePoint start_time;
+    Duration delay_min;
+  };
+
+  void update_base_delay(TimePoint now, Duration delay);
+
   Duration transfer_proving_time_;
   Duration queue_delay_max_;
   /// The delay of both stages under a light load.
   Duration base_delay_{};
   /// When the tail was last too long for a sample of base_delay_.
   TimePoint last_busy_time_ = TimePoint::min();
+  std::optional<LightPeriod> light_period_;
   StageMeter lane_;
   StageMeter tail_;
   /// Until this time, the rate of departures is taken to be the capacity.

@@ -47,6 +47,16 @@ TEST_F(BenchRunTest, RepeatsALoadWithTheSameSeedAndLeavesNoGaps) {
   EXPECT_EQ(used_count, 602);
 }
 
+TEST_F(BenchRunTest, ShuffledNoncesLeaveNoGaps) {
+  const BenchReport report = run_load(context, {.rate = 300, .second_count = 1, .nonce_window_size = 1 << 24}).value();
+  EXPECT_THAT(report.outcome_counts, ElementsAre(Pair("applied", 300)));
+  for (AccountId wallet = 0; wallet < trace_wallet_count; ++wallet)
+    EXPECT_TRUE(producer.get_account(wallet).used_nonces.empty());
+  producer.run_on_producer([](FakeLedger&, ProducerBehavior& behavior) {
+    EXPECT_GT(std::ranges::max(std::span(behavior.received).first(50), {}, &Transaction::nonce).nonce, 100);
+  });
+}
+
 TEST_F(BenchRunTest, CountsEachUnsentTransferInExactlyOneShard) {
   halt_ledger();
   RunRecord merged;

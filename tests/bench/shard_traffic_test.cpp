@@ -3,34 +3,62 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 namespace proofledger {
 namespace {
 
-constexpr uint32_t shard_count = 4;
-constexpr uint64_t transfer_count = 200'000;
+const TrafficGenerator traffic(1'000'000, 100, 5);
 
-TEST(ShardTraffic, AssignsEachTransferSenderAndHotRunToOneShard) {
-  const TrafficGenerator traffic(1'000'000, 100, 5);
-  std::vector<int> owner_counts(transfer_count);
-  // By sender and, for the hot wallet, by run.
-  std::map<std::pair<AccountId, uint64_t>, uint32_t> owners;
-  for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
-    uint64_t hot_count = 0;
-    uint64_t local_hot_count = 0;
-    for (const DrawnTransfer& drawn :
-         ShardTraffic(traffic, {shard_index, shard_count}).draw_transfers(transfer_count)) {
-      const bool is_hot = drawn.transfer.sender == traffic.get_hot_wallet();
-      const uint64_t run = is_hot ? hot_count++ : 0;
-      if (!drawn.is_local) continue;
-      ++owner_counts.at(drawn.index);
-      local_hot_count += is_hot ? 1 : 0;
-      ASSERT_EQ(owners.try_emplace({drawn.transfer.sender, run}, shard_index).first->second, shard_index);
-    }
-    EXPECT_GE(hot_count, transfer_count / 2);
-    EXPECT_NEAR(static_cast<double>(local_hot_count) / static_cast<double>(hot_count), 1.0 / shard_count, 0.03);
+std::vector<DrawnTransfer> draw_local_transfers(const LoadOptions& options) {
+  ShardTraffic shard(traffic, options);
+  std::vector<DrawnTransfer> transfers;
+  for (uint64_t index = 0; index < shard.get_block_count(); ++index) {
+    std::ranges::copy_if(shard.draw_block(), std::back_inserter(transfers), &DrawnTransfer::is_local);
   }
-  EXPECT_EQ(std::ranges::count(owner_counts, 1), transfer_count);
+  EXPECT_TRUE(std::ranges::is_sorted(transfers, {}, [](const auto& drawn) { return drawn.tag.scheduled_time; }));
+  return transfers;
+}
+
+TEST(ShardTraffic, AssignsEachTransferAndOrdinarySenderToOneShard) {
+  constexpr uint32_t shard_count = 4;
+  std::set<Duration> times;
+  std::map<AccountId, uint32_t> owners;
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    int hot_count = 0;
+    for (const auto& drawn :
+         draw_local_transfers({.rate = 100'000, .second_count = 2, .shard = {index, shard_count}})) {
+      ASSERT_TRUE(times.insert(drawn.tag.scheduled_time).second);
+      if (drawn.transfer.sender == traffic.get_hot_wallet()) {
+        ++hot_count;
+      } else {
+        ASSERT_EQ(owners.try_emplace(drawn.transfer.sender, index).first->second, index);
+      }
+    }
+    EXPECT_NEAR(hot_count, 25'000, 10);
+  }
+  EXPECT_EQ(times.size(), 200'000);
+}
+
+TEST(ShardTraffic, HoldsTheHotWalletsTransfersUntilEachBurst) {
+  const auto transfers = draw_local_transfers({.rate = 1000, .second_count = 2, .burst_interval_ms = 700});
+  EXPECT_EQ(transfers.size(), 2000);
+  std::set<Duration> times;
+  for (const DrawnTransfer& drawn : transfers) {
+    if (drawn.transfer.sender == traffic.get_hot_wallet()) times.insert(drawn.tag.scheduled_time);
+  }
+  EXPECT_EQ(times, (std::set<Duration>{700ms, 1400ms, 2s - 1us}));
+}
+
+TEST(ShardTraffic, BulkWalletSendsExactlyTheSurge) {
+  std::vector<int> bulk_counts(4);
+  const Surge surge{.rate = 777, .start_second = 1, .second_count = 2, .is_bulk = true};
+  for (const DrawnTransfer& drawn : draw_local_transfers({.rate = 100, .second_count = 4, .surge = surge})) {
+    const bool is_bulk = drawn.transfer.sender == traffic.get_bulk_wallet();
+    bulk_counts.at(drawn.tag.scheduled_time / 1s) += is_bulk ? 1 : 0;
+    ASSERT_EQ(drawn.tag.is_sender_heavy, is_bulk || drawn.transfer.sender == traffic.get_hot_wallet());
+  }
+  EXPECT_EQ(bulk_counts, (std::vector{0, 777, 777, 0}));
 }
 
 }  // namespace

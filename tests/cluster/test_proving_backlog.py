@@ -26,7 +26,7 @@ class ProvingBacklogTest(FailureTestCase):
             f"prover.thread_count={scale.prover_thread_count}",
             f"proof_profile.transfer_cpu_us={scale.transfer_cpu_us}",
             f"proof_profile.merged_child_cpu_us={MERGED_CHILD_COST_FACTOR * scale.transfer_cpu_us}",
-            "producer.segment_size=32", *settings])
+            "producer.segment_size=32", "producer.queue_delay_max_ms=600000", *settings])
         capacity = round(PROVER_COUNT * scale.prover_thread_count * 1e6 / (scale.transfer_cpu_us * PROVING_COST_FACTOR))
         self.figures |= {"transfer_cpu_us": scale.transfer_cpu_us, "proving_capacity": capacity}
         return capacity

@@ -193,6 +193,20 @@ TEST_F(HttpApiTest, BatchWaitsForCapacityAndRefusesTheRestAtItsTimeout) {
   EXPECT_EQ(body.at_pointer("/results/7/code"), "overloaded");
 }
 
+TEST_F(HttpApiTest, BatchKeepsItsOverloadedRowsUntilItsTimeout) {
+  window_size = 0;
+  send({"POST", "/v1/transactions/batch", {{"timeout_ms", "3000"}}, format_batch_json(make_transfers(0, 100))});
+  run_for(1s);
+  EXPECT_GT(get_status_number("ingress_refused_overloaded_total"), 0);
+  window_size = 100;
+  run_for(1s);
+  EXPECT_EQ(lane.size(), 100);
+  execute_lane();
+  run_for();
+  const json::value body = take_body(200);
+  for (const json::value& row : body.at("results").as_array()) EXPECT_EQ(row.at("status"), "pending");
+}
+
 TEST_F(HttpApiTest, AccountHasAPendingAndAProvenFinalBalance) {
   commit_block({make_transfer({.amount = 5})});
   execute_block({make_transfer({.amount = 7, .nonce = 1})});

@@ -41,7 +41,8 @@ TEST_F(MergingLeaderTest, LeaderWithoutProversIsReplacedOnce) {
 }
 
 TEST(ProvingBacklogTest, ErasedProducerIsReadyOnlyAfterItHasExecutedTheTail) {
-  ClusterOptions options{.settings = {.prover = {.thread_count = 1}}, .links = {.latency = {10ms, 15ms}}};
+  ClusterOptions options{.settings = {.producer = {.queue_delay_max = 10min}, .prover = {.thread_count = 1}},
+                         .links = {.latency = {10ms, 15ms}}};
   options.chain.proof_profile.transfer_cpu_us = 200'000;
   SimulatedCluster cluster(options);
   cluster.wait_until_ready();

@@ -1,0 +1,73 @@
+#include "ingress/ingress_fixture.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+using SenderFairnessTest = IngressTest;
+
+TEST_F(SenderFairnessTest, LightSenderOvertakesTheBacklogOfItsOwnSession) {
+  window_size = 100;
+  submit(first_client, make_transfers(0, 1000));
+  const Transaction transfer = make_transfer({.sender = 2});
+  submit(first_client, {transfer});
+  ++window_size;
+  run_for(1s);
+  ASSERT_THAT(lane, SizeIs(101));
+  EXPECT_EQ(lane.back(), transfer);
+  EXPECT_THAT(take_refusal_reasons(first_client), testing::AllOf(SizeIs(900), Each(RefusalReason::overloaded)));
+  EXPECT_EQ(get_status_number("ingress_waiting_transactions"), 0);
+}
+
+TEST_F(SenderFairnessTest, HeavySenderIsRefusedWithoutASignatureCheck) {
+  window_size = 0;
+  submit(first_client, make_transfers(0, 1000));
+  run_for();
+  submit(second_client, {make_transfer({.nonce = 1000})});
+  EXPECT_THAT(take_refusal_reasons(second_client), ElementsAre(RefusalReason::overloaded));
+  EXPECT_EQ(get_status_number("ingress_signature_checks_total"), 1000);
+}
+
+TEST_F(SenderFairnessTest, FailingTransfersOfAllSendersHaveOneShare) {
+  window_size = 0;
+  std::vector<Transaction> transfers;
+  for (AccountId sender = 1; sender < accounts.size(); ++sender) {
+    for (Nonce nonce = 0; nonce < 64; ++nonce)
+      transfers.push_back(make_transfer({.sender = sender, .amount = accounts[sender].balance + 1, .nonce = nonce}));
+  }
+  std::ranges::copy(make_transfers(0, 64), std::back_inserter(transfers));
+  submit(first_client, transfers);
+  window_size = 128;
+  run_for();
+  EXPECT_EQ(std::ranges::count(lane, 0, &Transaction::sender), 64);
+}
+
+TEST_F(SenderFairnessTest, ForgedTransfersDoNotRaiseASendersRank) {
+  window_size = 100;
+  std::vector<Transaction> transfers = make_transfers(2, 2000);
+  for (Transaction& forged : transfers) forged.signature.bytes[0] ^= 1;
+  submit(second_client, transfers);
+  submit(second_client, make_transfers(0, 200));
+  submit(first_client, {make_transfer({.sender = 2})});
+  ++window_size;
+  run_for();
+  EXPECT_EQ(lane.back().sender, 2);
+}
+
+TEST_F(SenderFairnessTest, BurstLeavesRoomInTheVerificationQueueForOtherSenders) {
+  settings.verifier_thread_count = 1;
+  restart_service();
+  scheduler->pause_queue("verify");
+  submit(first_client, std::vector(submit_transaction_count_max, make_transfer()));
+  submit(first_client, {make_transfer({.sender = 2})});
+  EXPECT_THAT(take_refusals(first_client), IsEmpty());
+  submit(first_client, {make_transfer()});
+  EXPECT_THAT(take_refusals(first_client), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace proofledger

@@ -1,0 +1,77 @@
+#include "producer/admission_window.hpp"
+
+#include <gtest/gtest.h>
+
+namespace proofledger {
+namespace {
+
+/// One lane with a heavy sender, in front of a server of fixed capacity with a fixed delay. Blocks are 50 ms apart.
+struct ModelledCluster {
+  struct Report {
+    uint64_t refused_count = 0;
+    uint64_t completed_count = 0;
+    uint64_t backlog_max = 0;
+  };
+
+  Report run_load(uint64_t rate, Duration duration) {
+    Report report;
+    for (const TimePoint end_time = now + duration; now < end_time; now += 50ms) {
+      const uint64_t served_count = std::min(unserved_count, capacity / 20);
+      unserved_count -= served_count;
+      served.emplace_back(now + fixed_delay, served_count);
+      for (; !served.empty() && served.front().first <= now; served.pop_front()) {
+        tail.pending -= served.front().second;
+        report.completed_count += served.front().second;
+      }
+      add_sample();
+      const uint64_t count = std::min<uint64_t>(rate / 20, window.get_lane_limit(16));
+      report.refused_count += rate / 20 - count;
+      tail = {tail.arrived + count, tail.pending + count};
+      unserved_count += count;
+      report.backlog_max = std::max(report.backlog_max, tail.pending);
+      add_sample();
+    }
+    return report;
+  }
+
+  void add_sample() { window.add_sample(now, {.lane = {tail.arrived, 0}, .tail = tail, .prover_thread_count = 200}); }
+
+  uint64_t capacity = 0;
+  Duration fixed_delay = 100ms;
+  /// The provers could prove 2 million transfers a second.
+  AdmissionWindow window{find_proof_profile("dev").value(), 400ms};
+  TimePoint now{1h};
+  StageMeter::Counts tail;
+  uint64_t unserved_count = 0;
+  std::deque<std::pair<TimePoint, uint64_t>> served;
+};
+
+TEST(AdmissionWindowTest, StepFromIdleIsNotThrottled) {
+  EXPECT_EQ(ModelledCluster{.capacity = 1'100'000}.run_load(1'000'000, 10s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, BurstIsBoundedByTheProversBeforeAnyMeasurement) {
+  EXPECT_LE(ModelledCluster{.capacity = 2'000'000}.run_load(100'000'000, 2s).backlog_max, 2'000'000);
+}
+
+TEST(AdmissionWindowTest, FollowsTheCapacityDownAndUp) {
+  ModelledCluster cluster;
+  for (const uint64_t capacity : {100'000, 30'000, 200'000}) {
+    cluster.capacity = capacity;
+    cluster.run_load(2 * capacity, 4s);
+    const auto report = cluster.run_load(2 * capacity, 60s);
+    EXPECT_GE(report.completed_count, 59 * capacity);
+    EXPECT_LE(report.backlog_max, capacity * 6 / 10);
+  }
+  cluster.run_load(100'000, 1s);
+  EXPECT_EQ(cluster.run_load(100'000, 10s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearned) {
+  ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
+  cluster.run_load(50'000, 120s);
+  EXPECT_EQ(cluster.run_load(50'000, 60s).refused_count, 0);
+}
+
+}  // namespace
+}  // namespace proofledger
