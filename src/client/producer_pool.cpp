@@ -36,6 +36,7 @@ void ProducerPool::set_membership(const ChainContext& chain) {
     if (!is_member) continue;
     runtime_.transport.connect(make_producer_id(index));
     const ProducerMember& member = chain.membership.producers[index];
+    producers_[index].failure_domain = member.failure_domain;
     if (member.is_archive) archive_indexes_.push_back(index);
     if (member.failure_domain == settings_.preferred_failure_domain) preferred_indexes_.push_back(index);
   }
@@ -68,6 +69,15 @@ bool ProducerPool::is_healthy(uint32_t index) const {
 std::vector<uint32_t> ProducerPool::list_connected() const {
   std::vector<uint32_t> result = indexes_;
   std::erase_if(result, [this](uint32_t index) { return !is_connected(index); });
+  return result;
+}
+
+std::vector<uint32_t> ProducerPool::list_healthy_outside_domain(uint32_t index) const {
+  std::vector<uint32_t> result = indexes_;
+  std::erase_if(result, [&](uint32_t other) {
+    return producers_[other].failure_domain == producers_[index].failure_domain || !is_healthy(other) ||
+           is_silent(other);
+  });
   return result;
 }
 

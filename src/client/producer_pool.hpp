@@ -35,6 +35,8 @@ class ProducerPool {
   /// Returns the healthy producers, of the preferred failure domain if possible, or all connected ones if none is
   /// healthy. Those for which `is_excluded` holds count as unhealthy.
   std::vector<uint32_t> list_candidates(const std::function<bool(uint32_t)>& is_excluded = {}) const;
+  /// Returns the healthy producers in other failure domains than that of producer `index`.
+  std::vector<uint32_t> list_healthy_outside_domain(uint32_t index) const;
   std::vector<uint32_t> list_connected() const;
   /// Returns the dialled archives, which have what producers have pruned.
   const std::vector<uint32_t>& get_archive_indexes() const { return archive_indexes_; }
@@ -61,6 +63,7 @@ class ProducerPool {
 
  private:
   struct Producer {
+    uint32_t failure_domain = 0;
     bool is_connected = false;
     std::optional<StatusAnswer> status;
     /// When the unanswered poll was sent, or the last message arrived after it.

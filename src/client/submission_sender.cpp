@@ -83,7 +83,11 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
       std::ranges::count(pool_.get_archive_indexes(), *entry.producer_index) == 0) {
     if (const std::optional<uint32_t> archive = find_successor(pool_.list_healthy_archives())) return archive;
   }
-  // The attempts of a failed producer are spread, because they could overload a single successor.
+  // The whole failure domain may be at fault.
+  if (entry.is_abandoned) {
+    if (const auto other = choose_outside_domain(entry, *entry.producer_index, now)) return other;
+  }
+  // First retries are spread, because all those of one producer could overload a single successor.
   const uint32_t routed = available[route / producer_count_max % available.size()];
   if (!entry.is_resent && routed != entry.producer_index) return routed;
   const std::optional<uint32_t> successor = find_successor(available);
@@ -133,11 +137,15 @@ std::optional<uint32_t> SubmissionSender::take_reference_producer(const Submissi
   }
   next_reference_time_ = now + reference_interval;
   next_reference_sequence_ = entry.sequence + reference_sequence_interval;
-  const std::vector<uint32_t> candidates = pool_.list_candidates();
-  std::vector<uint32_t> others = pool_.get_indexes();
+  return choose_outside_domain(entry, routed_index, now);
+}
+
+std::optional<uint32_t> SubmissionSender::choose_outside_domain(const SubmissionEntry& entry, uint32_t producer_index,
+                                                                TimePoint now) const {
+  std::vector<uint32_t> others = pool_.list_healthy_outside_domain(producer_index);
   std::erase_if(others, [&](uint32_t index) {
-    return std::ranges::binary_search(candidates, index) || !pool_.is_healthy(index) ||
-           links_[index].probation_attempt_count == 0 || !has_capacity(entry.submission.transaction.sender, index, now);
+    return index == entry.rejecting_producer || links_[index].probation_attempt_count == 0 ||
+           !has_capacity(entry.submission.transaction.sender, index, now);
   });
   if (others.empty()) return std::nullopt;
   return others[runtime_.random.draw_uint64() % others.size()];
@@ -152,6 +160,7 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   if (entry.is_resent) ++statistics_.resend_count;
   entry.producer_index = index;
   entry.is_sent = true;
+  entry.is_abandoned = false;
   entry.height_at_send = pool_.get_polled_height();
   throttles_.add_attempt(sender, *index);
   Link& link = links_[*index];
@@ -217,6 +226,7 @@ void SubmissionSender::requeue_attempts(uint32_t producer_index, TimePoint time,
     SubmissionEntry* entry = links_[producer_index].attempts.get_front_before(time);
     if (entry == nullptr) break;
     entry->has_abandoned_attempt = true;
+    entry->is_abandoned = true;
     enqueue_entry(*entry);
   }
 }

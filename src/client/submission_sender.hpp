@@ -55,6 +55,9 @@ class SubmissionSender {
   std::vector<uint32_t> list_available_producers(TimePoint now) const;
   std::optional<uint32_t> choose_producer(const SubmissionEntry& entry, std::span<const uint32_t> available,
                                           TimePoint now) const;
+  /// Returns a healthy producer with capacity in another failure domain than that of `producer_index`, if any.
+  std::optional<uint32_t> choose_outside_domain(const SubmissionEntry& entry, uint32_t producer_index,
+                                                TimePoint now) const;
   /// Returns a producer outside the preferred failure domain if a sample of the latency there is due.
   std::optional<uint32_t> take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index, TimePoint now);
   void send_throttled_entries();

@@ -25,6 +25,8 @@ struct SubmissionEntry {
   std::optional<uint32_t> producer_index;
   /// True while that attempt is unanswered.
   bool is_sent = false;
+  /// True if the latest attempt was abandoned, until the next is sent.
+  bool is_abandoned = false;
   bool is_resent = false;
   /// True once an attempt was abandoned without an answer, so that a receipt may be due to either attempt.
   bool has_abandoned_attempt = false;
