@@ -212,7 +212,7 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
   const Executor& executor = dependencies_.host.get_executor();
   const SubmittedTransaction submitted = candidate.get_submitted();
   if (stateless_reason == RefusalReason::signature_invalid) {
-    sessions_.send_refusal(client, submitted, *stateless_reason);
+    sessions_.send_refusal(client, submitted, RefusalReason::signature_invalid);
   } else if (!is_ready) {
     sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
   } else if (const auto reason = executor.find_skip_reason(candidate.transaction); reason == SkipReason::nonce_used) {
