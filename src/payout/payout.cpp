@@ -1,5 +1,6 @@
 #include "payout/payout.hpp"
 
+#include <locale>
 #include <ranges>
 #include <thread>
 
@@ -26,6 +27,22 @@ Hash hash_content(const PayoutFile& file) {
                            : hash_values(content_domain, file.content_hash, extra_digest);
 }
 
+/// Removes ASCII case and separators, except that 1-11 and 11-1 stay distinct. The payout log depends on the result.
+std::string normalize_payout_name(const std::string& name) {
+  const std::locale& locale = std::locale::classic();
+  std::string normalized;
+  bool follows_separator = false;
+  for (const char character : name) {
+    const bool is_separator = std::string_view(" \t\r\n-_./").find(character) != std::string_view::npos;
+    if (std::exchange(follows_separator, is_separator) && std::isdigit(character, locale) && !normalized.empty() &&
+        std::isdigit(normalized.back(), locale)) {
+      normalized += '-';
+    }
+    if (!is_separator) normalized += std::tolower(character, locale);
+  }
+  return normalized.empty() ? name : normalized;
+}
+
 PayoutIdentity identify_file(const PayoutFile& file, const std::string& name) {
   const Hash key_hash = name.empty() ? hash_content(file) : hash_values(name_domain, name);
   PayoutIdentity identity;
@@ -47,7 +64,7 @@ class PayoutRun {
       : wallet_(wallet),
         file_(file),
         options_(options),
-        identity_(identify_file(file, options.name)),
+        identity_(identify_file(file, normalize_payout_name(options.name))),
         cache_{options.cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id()},
         state_(state),
         history_(wallet, options.cache_directory, options.on_history_fetch),
@@ -76,6 +93,9 @@ class PayoutRun {
 
   Result<Progress> run_step() {
     if (options_.name.empty() && log_.find_payout(identity_.key).empty()) adopt_identity();
+    // Entries of earlier versions have the hash of the name as it was typed.
+    const PayoutIdentity verbatim_identity = identify_file(file_, options_.name);
+    if (!options_.name.empty() && !log_.find_payout(verbatim_identity.key).empty()) identity_ = verbatim_identity;
     const Payout payout = log_.find_payout(identity_.key);
     if (payout.empty()) return start_file();
     if (payout.back().file != identity_ || options_.skips_paid_rows)

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "csv/csv_reader.hpp"
+#include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
@@ -124,14 +125,14 @@ Status check_selection(std::string_view role, std::span<const size_t> indexes, s
 }
 
 Status check_amount_unit(const std::string& name, std::string_view currency_code) {
+  bool has_other_unit = contains_foreign_symbol(name, currency_code);
   for (std::string& word : split_words(name)) {
     boost::to_upper(word, std::locale::classic());
-    if (word == "CENTS" || word == "MINOR" || (is_currency_code(word) && word != currency_code)) {
-      return make_error("currency_mismatch", "the unit of the column {} is not {}, the sender's currency",
-                        quote_field(name), currency_code);
-    }
+    has_other_unit |= word == "CENTS" || word == "MINOR" || (is_currency_code(word) && word != currency_code);
   }
-  return {};
+  if (!has_other_unit) return {};
+  return make_error("currency_mismatch", "the unit of the column {} is not {}, the sender's currency",
+                    quote_field(name), currency_code);
 }
 
 }  // namespace
@@ -195,6 +196,12 @@ bool is_currency_code(std::string_view text) {
 }
 
 Status check_title_currency(std::string_view title, std::string_view currency_code) {
+  static const std::regex minor_unit_pattern(R"(\b(cents|minor units)\b)", std::regex::icase);
+  if (contains_foreign_symbol(title, currency_code) ||
+      std::regex_search(title.begin(), title.end(), minor_unit_pattern)) {
+    return make_error("currency_mismatch", "the unit in the title row {} is not {}, the sender's currency",
+                      quote_field(title), currency_code);
+  }
   for (const std::string& word : split_words(title)) {
     if (is_currency_code(word) && word != currency_code) {
       return make_error("currency_mismatch", "the title row names the currency {}, but the sender has {}", word,

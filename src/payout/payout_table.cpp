@@ -99,13 +99,14 @@ class PayoutTable : public CsvTableHandler {
     }
   }
 
-  /// A column of nothing but currency codes is a currency column, whatever its name.
+  /// A column of nothing but currency codes or symbols is a currency column, whatever its name.
   void read_extra_field(size_t index, const std::string& field, size_t line_number) {
     if (field.empty()) return;
     extra_digest_ += hash_field(field);
     TentativeError& mismatch = foreign_currencies_[index];
-    mismatch.is_refuted = mismatch.is_refuted || !is_currency_code(field);
+    mismatch.is_refuted = mismatch.is_refuted || (!is_currency_code(field) && !is_currency_symbol(field));
     if (!mismatch.needs_occurrence() || field == get_currency_code(currency_)) return;
+    if (is_currency_symbol(field) && !contains_foreign_symbol(field, get_currency_code(currency_))) return;
     Error error = describe_currency_mismatch(index, field);
     error.message += "; if the column has another meaning, give --ignore-column";
     mismatch.first_occurrence.emplace(line_number, error);

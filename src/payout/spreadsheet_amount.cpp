@@ -100,6 +100,21 @@ char infer_decimal_separator(std::string_view number) {
 
 }  // namespace
 
+bool is_currency_symbol(std::string_view text) {
+  return std::ranges::count(currency_symbols, text, &CurrencySymbol::symbol) != 0;
+}
+
+bool contains_foreign_symbol(std::string_view text, std::string_view currency_code) {
+  while (!text.empty()) {
+    const auto* entry = std::ranges::find_if(
+        currency_symbols, [&](const CurrencySymbol& candidate) { return text.starts_with(candidate.symbol); });
+    const bool is_symbol = entry != currency_symbols.end();
+    if (is_symbol && entry->currency_codes.find(currency_code) == std::string_view::npos) return true;
+    text.remove_prefix(is_symbol ? entry->symbol.size() : 1);
+  }
+  return false;
+}
+
 Error make_ambiguity_error(std::string_view text) {
   return make_amount_error(text,
                            "is ambiguous: its separator may mark decimals or thousands; give --decimal-separator "

@@ -5,7 +5,7 @@ import pty
 import subprocess
 
 from api_client import call_operation, make_transfer, sign_transactions
-from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command, wait_until
+from harness import BIN_DIRECTORY, DEFAULT_BALANCE, run_command, send_http_request, wait_until
 from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, make_rows, read_csv
 
 
@@ -158,6 +158,22 @@ class PayoutTest(PayoutTestCase):
         self.assert_error(self.run_payout(edited, 1, amend=True), "payout_row_changed", "2.00 to wallet 2")
         self.run_payout(edited, amend=True, allow_repeats=True)
         self.assert_paid_exactly(rows)
+
+    def test_names_that_differ_in_case_or_separators_are_one_name(self):
+        rows = make_rows(2)
+        file = self.write_rows(rows)
+        for name in "Jan-2027", "2027-1-11", "2027-11-1":
+            self.assertFalse(self.run_payout(file, name=name)["is_already_paid"], name)
+        for name in "jan_2027", "JAN2027", "Jan 2027 ", "2027/1/11":
+            self.assertTrue(self.run_payout(file, name=name)["is_already_paid"], name)
+        self.assert_paid_exactly(3 * rows)
+
+    def test_payouts_leave_two_nonce_ranges(self):
+        for index in range(3):
+            self.run_payout(self.write_rows([(1, 1 + index, ""), (2, 1 + index, "")]))
+        account = send_http_request(f"{self.cluster.get_node('producer-0')['url']}/v1/accounts/{self.sender}")[1]
+        self.assertEqual([int(nonces["first"]) for nonces in account["pending"]["used_nonces"]],
+                         [LOG_FIRST_NONCE, ROW_FIRST_NONCE])
 
     def test_retry_creates_no_payout(self):
         for options in {}, {"name": "mistyped"}:

@@ -100,6 +100,10 @@ TEST(PayoutFile, RefusesWhatWouldPayAnotherAmount) {
       {"recipient,amount,Unit\n2,1.00,USD\n3,1.00,JPY", "currency_mismatch"},
       {"recipient,Amount (JPY)\n2,1", "currency_mismatch"},
       {"Amounts in JPY\nrecipient,amount\n2,1", "currency_mismatch"},
+      {"Payroll in €\nrecipient,amount\n2,1", "currency_mismatch"},
+      {"Payroll in R$\nrecipient,amount\n2,1", "currency_mismatch"},
+      {"Amounts in cents\nrecipient,amount\n2,1", "currency_mismatch"},
+      {"recipient,amount,Unit\n2,1.00,$\n3,1.00,£", "currency_mismatch"},
       {"recipient,amount_cents\n2,1", "csv_invalid"},
       {"payee,beneficiary,amount\n2,3,1", "csv_invalid"},
       {"recipient,amount,reference\n2,5.00,7\n10,1,250.00", "amount_invalid"},
@@ -114,6 +118,10 @@ TEST(PayoutFile, RefusesWhatWouldPayAnotherAmount) {
     ASSERT_FALSE(file) << text;
     EXPECT_EQ(file.error().code, code) << text;
   }
+  EXPECT_EQ(read_text("recipient,Net €\n2,1", {{'U', 'S', 'D'}, 2}, {.amount = "Net €"}).error().code,
+            "currency_mismatch");
+  EXPECT_TRUE(read_text("Payroll in US$\nrecipient,amount,Unit\n2,1,$"));
+  EXPECT_TRUE(read_text("Payroll in R$\nrecipient,amount\n2,1", {{'B', 'R', 'L'}, 2}));
   EXPECT_EQ(read_text("recipient,amount,reference,name\n1,1,250,RON\n2,2,1001,ANN").value().total_amount, 300);
 }
 
