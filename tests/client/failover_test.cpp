@@ -20,7 +20,12 @@ TEST(ClientRouting, SpreadsOneSenderWhateverItsNonces) {
     transactions[index] = client.make_transfer({.nonce = index * SimulatedClient::producer_count});
   ASSERT_TRUE(client.submit_transactions(transactions));
   client.expect_all_applied(1s);
-  for (const ProducerBehavior& behavior : client.behaviors) EXPECT_GE(behavior.received.size(), 70);
+  size_t received_count = 0;
+  for (const ProducerBehavior& behavior : client.behaviors) {
+    EXPECT_GE(behavior.received.size(), 70);
+    received_count += behavior.received.size();
+  }
+  EXPECT_EQ(received_count, transactions.size());
 }
 
 TEST(ClientRouting, SendsAnAlternateSubmissionToAnotherProducer) {

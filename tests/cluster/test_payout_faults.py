@@ -49,10 +49,11 @@ class PayoutFaultTest(PayoutTestCase):
         generator = random.Random(seed)
         paid_rows = []
         for index in range(0, KILL_COUNT, 4):
-            rows = make_rows(2000, prefix=f"{index}")
+            # No row resembles one of another file or a probe, so that the runs need no option.
+            rows = [(recipient, amount + 10 * (index + 1), reference)
+                    for recipient, amount, reference in make_rows(2000, prefix=f"{index}")]
             file = self.write_rows(rows)
-            # The later files have the recipients and amounts of the first, and the probe has those of its first row.
-            options = {"name": index} if index % 8 else {"allow_repeats": True}
+            options = {"name": index} if index % 8 else {}
             start_time = time.monotonic()
             self.run_payout(self.write_rows([(1, 1, f"probe-{index}")], "probe"), name=f"probe-{index}")
             run_seconds = time.monotonic() - start_time
@@ -108,7 +109,13 @@ class PayoutFaultTest(PayoutTestCase):
         self.assert_paid_exactly(rows)
 
     def test_file_edited_after_a_partial_run_is_refused_until_it_amends(self):
-        rows = make_rows(LARGE_ROW_COUNT)
+        rows = [(recipient, amount, index) for index, (recipient, amount, _) in enumerate(make_rows(LARGE_ROW_COUNT))]
+        self.check_amendment_of_partial_run(rows)
+
+    def test_amendment_pays_open_rows_that_equal_paid_ones_on_request(self):
+        self.check_amendment_of_partial_run(make_rows(LARGE_ROW_COUNT), allow_repeats=True)
+
+    def check_amendment_of_partial_run(self, rows, **options):
         file = self.write_rows(rows)
         self.register_file(file)
         with self.pause_finality():
@@ -118,8 +125,7 @@ class PayoutFaultTest(PayoutTestCase):
         edited_rows = rows[:-3] + [(5, 12345, "corrected")]
         edited_file = self.write_rows(edited_rows, "edited")
         self.assert_error(self.run_payout(edited_file, 1), "payout_unfinished", f"of {LARGE_ROW_COUNT} rows")
-        # Some open rows equal paid ones.
-        self.run_payout(edited_file, amend=True, allow_repeats=True)
+        self.run_payout(edited_file, amend=True, **options)
         self.assert_error(self.run_payout(file, 1), "payout_changed")
         self.assert_paid_exactly(edited_rows)
 

@@ -217,9 +217,9 @@ Status check_statement_parameters(std::string_view target) {
   return parameters.finish();
 }
 
-Bytes make_block_record() {
+Bytes make_block_record(uint32_t format_version) {
   const std::array batches{hash_batch({.transactions = std::vector<Transaction>(2)})};
-  return encode_block_record({}, *create_block({}, 0, batches), packed_block_format);
+  return encode_block_record({}, *create_block({}, 0, batches), format_version);
 }
 
 }  // namespace
@@ -247,7 +247,10 @@ std::vector<FuzzTarget> list_text_targets() {
       make_parser_target("account_row", "\x01\x02\x03\x01\x05\x06",
                          [](std::string_view bytes) { return decode_account_row({9, 0}, as_byte_span(bytes)); }),
       make_parser_target(
-          "block_record", as_string_view(make_block_record()),
+          "unpacked_block_record", as_string_view(make_block_record(unpacked_block_format)),
+          [](std::string_view bytes) { return decode_block_record(as_byte_span(bytes), unpacked_block_format); }),
+      make_parser_target(
+          "block_record", as_string_view(make_block_record(packed_block_format)),
           [](std::string_view bytes) { return decode_block_record(as_byte_span(bytes), packed_block_format); }),
       make_amount_target(0),
       make_amount_target(2),
