@@ -13,9 +13,12 @@ SharedBytes encode_response(const OrderedBlock& block, const std::vector<uint32_
     if (index < is_requested.size()) is_requested[index] = true;
   }
   BlockResponse response{.manifest = block.get_manifest()};
-  const std::vector<BatchPtr> batches = block.extract_batches();
-  for (size_t index = 0; index < batches.size(); ++index) {
-    if (is_requested[index]) response.batches.push_back(batches[index]->batch);
+  auto begin = block.block->transactions.begin();
+  for (size_t index = 0; index < block.batches.size(); ++index) {
+    const OrderedBlock::BatchEntry& entry = block.batches[index];
+    const auto end = begin + entry.transaction_count;
+    if (is_requested[index]) response.batches.push_back({entry.position, {begin, end}, entry.signature});
+    begin = end;
   }
   return encode_shared<BulkMessage>(std::move(response));
 }
