@@ -50,6 +50,10 @@ void BlockFetcher::update(Height executed_height, const std::optional<BlockKey>&
   }
 }
 
+void BlockFetcher::set_round_trip(Duration round_trip) {
+  congestion_delay_ = std::clamp<Duration>(2 * round_trip - batch_arrival_timeout, 0s, request_timeout_max);
+}
+
 void BlockFetcher::request_repair(const BlockKey& key) {
   if (is_repairing(key)) return;
   repairs_.insert(key);
@@ -65,6 +69,7 @@ BlockFetcher::Download& BlockFetcher::start_download(const BlockKey& key) {
   Download& download = downloads_[key];
   const bool is_live = key.height > tree_.get_final_height();
   download.attempts.next_time = context_.get_time() + (is_live ? batch_arrival_timeout : 0ms);
+  download.attempts.is_in_transit = is_live;
   const BlockTree::Entry* entry = tree_.find_entry(key);
   if (!repairs_.contains(key) && (key.height <= stored_height_ || (entry != nullptr && entry->is_durable))) {
     download.is_reading_disk = true;
@@ -111,6 +116,8 @@ void BlockFetcher::update_download(const BlockKey& key, Download& download) {
     store_block(std::move(*block));
     context_.request_update();
   } else if (const auto holder_index = start_attempt(download.attempts, key.height)) {
+    download.attempts.is_in_transit = true;
+    ++request_count_;
     context_.peers.send(*holder_index, Channel::ordering, encode_shared<OrderingMessage>(std::move(request)));
   }
 }
@@ -126,7 +133,8 @@ void BlockFetcher::store_block(OrderedBlockPtr block) {
 }
 
 std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height height) {
-  if (context_.get_time() < attempts.next_time && !sources_.is_overdue(attempts)) return std::nullopt;
+  const TimePoint deadline = attempts.next_time + (attempts.is_in_transit ? congestion_delay_ : 0s);
+  if (context_.get_time() < deadline && !sources_.is_overdue(attempts)) return std::nullopt;
   const PeerTable& peers = context_.peers;
   // Every holder is eligible: a claim can be false, and a holder can have a block that is not on its chain.
   const auto holder_index = sources_.start_attempt(attempts, [&](uint32_t index) -> std::optional<Duration> {
@@ -185,6 +193,7 @@ void BlockFetcher::handle_missing(uint32_t sender_index, const BlockKey& key) {
   const auto found = downloads_.find(key);
   if (found == downloads_.end() || found->second.attempts.holder_index != sender_index) return;
   Attempts& attempts = found->second.attempts;
+  attempts.is_in_transit = false;
   attempts.next_time = std::min(attempts.next_time, context_.get_time() + missing_block_delay);
 }
 

@@ -30,6 +30,9 @@ class BlockFetcher {
   void update(Height executed_height, const std::optional<BlockKey>& missing_manifest);
   /// Sets the holder that is asked when no other claims to have a block.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
+  /// Sets the round-trip time of Channel::bulk that a faulty minority cannot raise. Timeouts grow with it, because a
+  /// request for data that is queued on congested links would add to the congestion. See journal/data-path.md.
+  void set_round_trip(Duration round_trip);
   /// Fetches and stores a new copy of a final block.
   void request_repair(const BlockKey& key);
   /// Returns false if the block has arrived already.
@@ -37,6 +40,7 @@ class BlockFetcher {
   /// Returns true from request_repair() until the new copy is durable.
   bool is_repairing(const BlockKey& key) const { return repairs_.contains(key) || written_repairs_.contains(key); }
   uint64_t get_repaired_count() const { return repaired_count_; }
+  uint64_t get_request_count() const { return request_count_; }
   const SourceSelector& get_sources() const { return sources_; }
   /// Replaces the unfinalized blocks that are fetched and stored although they are not on the chain.
   void set_fork_blocks(std::vector<BlockKey> keys) { fork_blocks_ = std::move(keys); }
@@ -49,6 +53,8 @@ class BlockFetcher {
  private:
   struct Attempts : SourceSelector::Attempts {
     TimePoint next_time;
+    /// True if the data may be queued on Channel::bulk, so that congestion_delay_ is added to next_time.
+    bool is_in_transit = false;
   };
   struct Download {
     std::optional<Manifest> manifest;
@@ -76,11 +82,13 @@ class BlockFetcher {
   SourceSelector sources_{context_};
   Height stored_height_;
   uint32_t leader_index_;
+  Duration congestion_delay_{};
   std::map<BlockKey, Download> downloads_;
   std::set<BlockKey> repairs_;
   /// The repairs whose data has arrived but is not durable yet.
   std::set<BlockKey> written_repairs_;
   uint64_t repaired_count_ = 0;
+  uint64_t request_count_ = 0;
   std::vector<BlockKey> fork_blocks_;
   BlockKey requested_manifest_;
   Attempts manifest_attempts_;

@@ -120,6 +120,7 @@ void OrderingService::update_tip() {
 
 void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
+  fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
   fetcher_.update(context_.pipeline.get_executed_height(), missing_manifest_);
   custody_.set_attested_height_max(find_acceptable_height().value_or(0));
   custody_.update();

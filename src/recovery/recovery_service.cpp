@@ -104,6 +104,7 @@ void RecoveryService::add_status(NodeStatus& status) const {
   status.numbers["missing_blocks"] = boost::icl::length(restorer_.get_needed_heights());
   status.numbers["lost_blocks"] = boost::icl::length(restorer_.get_lost_heights());
   status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();
+  status.numbers["block_requests_total"] = fetcher_.get_request_count();
   status.numbers["failed_custody_challenges_total"] =
       copy_counter_.get_challenger().get_failure_count() + pruner_.get_challenger().get_failure_count();
   status.numbers["banned_recovery_sources"] = std::count(context_.is_banned.begin(), context_.is_banned.end(), true);

@@ -22,6 +22,10 @@ class LinkBottleneck {
 
   void limit_uplink(const SimulatedHost& host, int percent) { limit_rate(uplinks_[&host], percent); }
   void limit_downlink(const SimulatedHost& host, int percent) { limit_rate(downlinks_[&host], percent); }
+  /// Adds a backlog of `duration` to a limited downlink.
+  void add_downlink_backlog(const SimulatedHost& host, Duration duration) {
+    downlinks_[&host].idle_time = std::max(downlinks_[&host].idle_time, simulator_.get_time()) + duration;
+  }
 
  private:
   static constexpr Duration buffer_duration = 100ms;
