@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <system_error>
 
@@ -13,12 +12,6 @@ namespace proofledger {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// A sync of at least this many new bytes evicts them from the page cache, so that the next write reuses their pages.
-/// Fresh pages can limit a virtual machine to 250 MB/s. See journal/producer-cpu.md.
-constexpr uint64_t evicted_size_min = uint64_t{1} << 20;
-/// Linux evicts only the folios that are completely inside a range.
-constexpr uint64_t folio_size_max = uint64_t{2} << 20;
 
 void throw_if_error(std::error_code error, std::string_view operation, const fs::path& path) {
   if (error) throw IoError(fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
@@ -72,7 +65,6 @@ class NativeFile final : public File {
   }
 
   void write_at(uint64_t offset, ByteSpan bytes) override {
-    unsynced_size_ += bytes.size();
     while (!bytes.empty()) {
       const size_t written_size = call_checked("write", path_, [&] {
         return ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
@@ -88,12 +80,6 @@ class NativeFile final : public File {
 
   void sync() override {
     call_checked("sync", path_, [&] { return ::fdatasync(descriptor_); });
-    if (const uint64_t synced_size = unsynced_size_.exchange(0); synced_size >= evicted_size_min) {
-      // Large writes are appends.
-      const uint64_t file_size = get_size();
-      const uint64_t evicted_size = std::min(file_size, synced_size + folio_size_max);
-      evict_from_cache(file_size - evicted_size, evicted_size);
-    }
   }
 
   void evict_from_cache(uint64_t offset, uint64_t size) override {
@@ -108,7 +94,6 @@ class NativeFile final : public File {
  private:
   fs::path path_;
   int descriptor_;
-  std::atomic<uint64_t> unsynced_size_ = 0;
 };
 
 class NativeFileSystem final : public FileSystem {
