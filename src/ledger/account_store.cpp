@@ -150,7 +150,8 @@ void AccountStore::remove_modification(AccountId account_id) {
   AccountRecord& record = records_[account_id];
   const uint32_t finalized_index = record.store_value;
   AccountRecord& finalized = finalized_records_[finalized_index];
-  if (--finalized.store_value != 0) return;
+  --finalized.store_value;
+  if (finalized.store_value != 0) return;
   PROOFLEDGER_ASSERT(finalized.balance == record.balance && finalized.has_nonce_set == record.has_nonce_set &&
                          (record.has_nonce_set || finalized.nonce_value == record.nonce_value),
                      "account {} has balance {} and nonce_value {}, but its finalized version has {} and {}",

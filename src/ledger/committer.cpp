@@ -10,6 +10,9 @@
 namespace proofledger {
 namespace {
 
+/// From this size on, the cursor moves while a block's outcome tree is hashed.
+constexpr size_t parallel_transaction_count_min = 4096;
+
 /// The point before the transaction `index` of the block at `height`. The index may equal the transaction count.
 struct Position {
   Height height = 0;
@@ -159,8 +162,13 @@ class CursorCommitter final : public Committer {
     TailBlock& block = get_tail_block(position.height);
     const ExecutedBlock& executed = *block.executed;
     if (!block.committed) {
-      block.committed = std::make_shared<CommittedBlock>(CommittedBlock{
-          .executed = block.executed, .outcomes = build_block_outcomes(*executed.block, executed.results)});
+      block.committed = std::make_shared<CommittedBlock>(
+          CommittedBlock{.executed = block.executed, .outcomes = {.tree = MerkleTree()}});
+      const bool is_large = executed.block->transactions.size() >= parallel_transaction_count_min;
+      workers_.run_tasks(is_large ? 2 : 1, [&](size_t task_index) {
+        if (task_index == 0) block.committed->outcomes = build_block_outcomes(*executed.block, executed.results);
+        if (task_index == 1) move_cursor(position);
+      });
     }
     const BlockOutcomes& outcomes = block.committed->outcomes;
     const auto outcome_count = static_cast<uint32_t>(
@@ -209,6 +217,7 @@ class CursorCommitter final : public Committer {
   AccountStore store_;
   StateTree tree_{store_};
   FinalizedTree finalized_tree_;
+  WorkerPool workers_{2};
   std::optional<Hash> initial_root_;
   BlockHeader finalized_header_;
   /// The blocks above the finalized one. Those up to committed_height_ have headers.

@@ -65,27 +65,16 @@ bool has_used_nonce(const NonceNode* node, NonceRange range) {
   return false;
 }
 
-uint64_t get_nonce_bit(Nonce nonce) {
-  return uint64_t{1} << (nonce % 64);
-}
-
-/// Marks the unused `nonce` as used if that neither changes the shape of the tree nor copies a shared node, which holds
-/// for nearly every transaction of a busy account. Otherwise it only clears digests on the path, and returns false.
-bool try_insert_in_page(const NodePtr& root, Nonce nonce) {
+/// Returns the page that covers `nonce`, unless a node on its path is shared. Clears the digests on the way.
+NonceNode* find_unshared_page(const NodePtr& root, Nonce nonce) {
   for (const NodePtr* slot = &root; slot->use_count() == 1;) {
     NonceNode& node = **slot;
-    if (node.label.kind == full || node.is_omitted || !node.label.contains(nonce)) return false;
+    if (node.label.kind == full || node.is_omitted || !node.label.contains(nonce)) break;
     node.has_digest = false;
-    if (node.label.kind == page) {
-      uint64_t& word = node.page[(nonce - node.label.first) / 64];
-      word ^= get_nonce_bit(nonce);
-      if (word != UINT64_MAX || !is_page_uniform(node.page, UINT64_MAX)) return true;
-      word ^= get_nonce_bit(nonce);
-      return false;
-    }
+    if (node.label.kind == page) return &node;
     slot = &node.children[node.label.get_half_index(nonce)];
   }
-  return false;
+  return nullptr;
 }
 
 /// Inverts the nonces of a range that are all used or all unused.
@@ -251,7 +240,8 @@ bool NonceTree::is_nonce_revealed(Nonce nonce) const {
 
 bool NonceTree::is_any_nonce_used(NonceRange range) const {
   if (range.first != range.last) return has_used_nonce(root_.get(), range);
-  return has_used_nonce(find_covering_node(root_.get(), range.first), range);
+  const bool is_cached = cache_.page != nullptr && cache_.page->label.contains(range.first);
+  return has_used_nonce(is_cached ? cache_.page : find_covering_node(root_.get(), range.first), range);
 }
 
 std::optional<Nonce> NonceTree::find_lowest_unused_nonce() const {
@@ -278,12 +268,25 @@ bool NonceTree::can_insert_nonces(NonceRange range) const {
   return (node != nullptr && node->label.contains(range.last)) || find_lowest_unused_nonce() == range.first;
 }
 
+bool NonceTree::try_insert_in_page(Nonce nonce) {
+  NonceNode*& node = cache_.page;
+  if (node == nullptr || !node->label.contains(nonce)) node = find_unshared_page(root_, nonce);
+  if (node == nullptr) return false;
+  uint64_t& word = node->page[(nonce - node->label.first) / 64];
+  const uint64_t old_word = std::exchange(word, word | (uint64_t{1} << (nonce % 64)));
+  if (word != UINT64_MAX || !is_page_uniform(node->page, UINT64_MAX)) return true;
+  word = old_word;
+  return false;
+}
+
 void NonceTree::insert_nonces(NonceRange range) {
-  if (range.first == range.last && try_insert_in_page(root_, range.first)) return;
+  if (range.first == range.last && try_insert_in_page(range.first)) return;
+  cache_.page = nullptr;
   RangeInverter(leaf_count_).invert_range(root_, range);
 }
 
 void NonceTree::erase_nonces(NonceRange range) {
+  cache_.page = nullptr;
   RangeInverter(leaf_count_).invert_range(root_, range);
 }
 

@@ -53,7 +53,25 @@ class NonceTree {
   Listing list_ranges(Nonce first_nonce, size_t range_count_max) const;
 
  private:
+  /// The page of the last insertion, as long as no node on its path is shared or has a digest. A lane delivers a busy
+  /// account's nonces nearly in order, so most of them need no descent. A copy shares the nodes, and so resets both
+  /// sides.
+  struct PageCache {
+    PageCache() = default;
+    PageCache(const PageCache& other) noexcept { other.page = nullptr; }
+    PageCache& operator=(PageCache /*other*/) noexcept {
+      page = nullptr;
+      return *this;
+    }
+
+    mutable NonceNode* page = nullptr;
+  };
+
+  /// Returns false, and leaves the nonces unchanged, if the insertion changes the tree's shape or a shared node.
+  bool try_insert_in_page(Nonce nonce);
+
   std::shared_ptr<NonceNode> root_;
+  PageCache cache_;
   /// Includes those of omitted subtrees.
   uint32_t leaf_count_ = 0;
 };

@@ -62,6 +62,37 @@ TEST(NonceTreeTest, MatchesARangeListAndHasOneFormForEachSet) {
   }
 }
 
+TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
+  std::mt19937_64 random(1);
+  std::vector<Nonce> nonces(4 * page_size);
+  std::iota(nonces.begin(), nonces.end(), 1);
+  for (auto first = nonces.begin(); first != nonces.end(); first += 64) std::shuffle(first, first + 64, random);
+  NonceTree tree = build_tree(std::array{NonceRange{0, 0}});
+  std::vector<std::pair<NonceTree, std::vector<NonceRange>>> copies;
+  Nonce next_nonce = 1;
+  std::vector<NonceRange> ranges;
+  for (const Nonce nonce : nonces) {
+    ASSERT_FALSE(tree.is_any_nonce_used({nonce, nonce}));
+    tree.insert_nonces({nonce, nonce});
+    ASSERT_TRUE(tree.is_any_nonce_used({nonce, nonce}));
+    insert_nonces(next_nonce, ranges, {nonce, nonce});
+    std::vector<NonceRange> expected = ranges;
+    expected.insert(expected.begin(), {0, next_nonce - 1});
+    const uint64_t action = random() % 12;
+    if (action == 0) {
+      copies.emplace_back(tree, expected);
+    } else if (action == 1) {
+      ASSERT_EQ(tree.compute_root(), build_tree(expected).compute_root());
+    } else if (action == 2) {
+      ASSERT_EQ(tree.encode_nodes({}), build_tree(expected).encode_nodes({}));
+    } else if (action == 3) {
+      tree.erase_nonces({nonce, nonce});
+      tree.insert_nonces({nonce, nonce});
+    }
+  }
+  for (const auto& [copy, expected] : copies) ASSERT_EQ(copy.list_ranges(0, SIZE_MAX).used_ranges, expected);
+}
+
 TEST(NonceTreeTest, HasRoomForAnyOrderWithinAWindowOf33Million) {
   // A prefix that needs the most leaves, and then one nonce in each page of the window.
   constexpr Nonce prefix_size = (Nonce{1} << 63) - 1;
