@@ -53,8 +53,8 @@ HeaderRecord HeaderSegment::write_header(const BlockHeader& header, const Quorum
 }
 
 void HeaderSegment::sync() {
-  certificates_.sync();
-  headers_.sync();
+  certificates_.sync_written_records();
+  headers_.sync_written_records();
   if (!are_names_synced_) directory_.sync_names(first_height_);
   are_names_synced_ = true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include "chain/certificate.hpp"
 #include "storage/segment_directory.hpp"
 
@@ -17,7 +18,7 @@ struct HeaderRecord {
 };
 
 /// The headers and certificates of one range of heights. Header records have a fixed size, so their offsets follow from
-/// their heights. Blocking. Reads are thread-safe; all other calls need one thread at a time.
+/// their heights. Blocking. Reads and sync() are thread-safe; all other calls need one thread at a time.
 class HeaderSegment {
  public:
   /// `directory` must outlive the segment.
@@ -46,7 +47,7 @@ class HeaderSegment {
   Height first_height_;
   RecordLog headers_;
   RecordLog certificates_;
-  bool are_names_synced_ = false;
+  std::atomic<bool> are_names_synced_ = false;
 };
 
 }  // namespace proofledger

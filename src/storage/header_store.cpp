@@ -91,8 +91,11 @@ class SegmentedHeaderStore final : public HeaderStore {
   }
 
   void sync() override {
-    const std::lock_guard write_lock(write_mutex_);
-    active_segment_->sync();
+    std::unique_lock write_lock(write_mutex_);
+    const std::shared_ptr<HeaderSegment> segment = active_segment_;
+    // Receipts wait for append(), which must therefore not wait for the disk.
+    write_lock.unlock();
+    segment->sync();
   }
 
   void prune_through(Height height) override {

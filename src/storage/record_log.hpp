@@ -70,6 +70,8 @@ class RecordLog {
   void truncate(uint64_t end_offset);
   /// Also evicts all but the end of a long log from the page cache.
   void sync();
+  /// Makes the records durable whose writes have returned. Unlike sync(), it may run concurrently with any call.
+  void sync_written_records() const { file_->sync(); }
 
   /// Fails with "corrupt" unless an intact record starts at `offset`.
   Result<Record> read_record(uint64_t offset) const;
