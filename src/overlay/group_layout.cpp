@@ -19,17 +19,15 @@ size_t get_group_size(const GroupLayout::Group& group) {
 
 }  // namespace
 
-GroupLayout::GroupLayout(const Membership& membership) : is_producer_present_(membership.producers.size(), true) {
+GroupLayout::GroupLayout(const Membership& membership) {
   for (const ValidatorMember& validator : membership.validators) {
     validators_.push_back(validator.address.empty() ? SlotKind::unreachable : SlotKind::reachable);
   }
   deal_validators(plan_groups());
-  size_t link_count = 0;
-  for (Group& group : groups_) {
-    for (uint32_t& producer : group.producers) {
-      producer = static_cast<uint32_t>(link_count++ % is_producer_present_.size());
-    }
+  for (uint32_t index = 0; index < membership.producers.size(); ++index) {
+    failure_domains_[index] = membership.producers[index].failure_domain;
   }
+  balance_producers();
 }
 
 size_t GroupLayout::plan_groups() {
@@ -62,8 +60,8 @@ void GroupLayout::apply_delta(const MembershipDelta& delta) {
     if (member) validators_[index] = member->address.empty() ? SlotKind::unreachable : SlotKind::reachable;
   }
   for (const auto& [index, member] : delta.producers) {
-    is_producer_present_.resize(std::max<size_t>(is_producer_present_.size(), index + 1));
-    is_producer_present_[index] = member.has_value();
+    failure_domains_.erase(index);
+    if (member) failure_domains_[index] = member->failure_domain;
   }
   const bool had_relays = has_relays_;
   const size_t group_count = plan_groups();
@@ -139,18 +137,23 @@ void GroupLayout::balance_groups(const std::vector<uint32_t>& unassigned) {
 // A group that keeps both producers gives up at most one, so it stays connected while it dials the other.
 void GroupLayout::balance_producers() {
   std::map<uint32_t, size_t> link_counts;
-  for (uint32_t index = 0; index < is_producer_present_.size(); ++index) {
-    if (is_producer_present_[index]) link_counts[index] = 0;
-  }
+  for (const auto& [index, failure_domain] : failure_domains_) link_counts[index] = 0;
+  const auto get_partner = [](const Group& group, const uint32_t& slot) {
+    return &slot == &group.producers.front() ? group.producers.back() : group.producers.front();
+  };
+  const auto shares_domain = [&](uint32_t index, uint32_t partner) {
+    return failure_domains_.contains(partner) && failure_domains_.at(index) == failure_domains_.at(partner);
+  };
   for (Group& group : groups_) {
     for (uint32_t& producer : group.producers) {
-      if (!link_counts.contains(producer)) producer = no_index;
+      if (!link_counts.contains(producer) || shares_domain(producer, get_partner(group, producer))) producer = no_index;
       if (producer != no_index) ++link_counts[producer];
     }
   }
-  const auto find_least_used = [&](const Group& group) {
+  const auto find_least_used = [&](const Group& group, const uint32_t& slot) {
     return std::ranges::min_element(link_counts, {}, [&](const auto& entry) {
-      return std::pair(std::ranges::count(group.producers, entry.first), entry.second);
+      return std::tuple(shares_domain(entry.first, get_partner(group, slot)),
+                        std::ranges::count(group.producers, entry.first), entry.second);
     });
   };
   std::vector<Group*> intact_groups;
@@ -158,7 +161,7 @@ void GroupLayout::balance_producers() {
     if (std::ranges::count(group.producers, no_index) == 0) intact_groups.push_back(&group);
     for (uint32_t& producer : group.producers) {
       if (producer != no_index) continue;
-      const auto least_used = find_least_used(group);
+      const auto least_used = find_least_used(group, producer);
       producer = least_used->first;
       ++least_used->second;
     }
@@ -166,7 +169,7 @@ void GroupLayout::balance_producers() {
   for (Group* group : intact_groups) {
     uint32_t& busier =
         *std::ranges::max_element(group->producers, {}, [&](uint32_t index) { return link_counts[index]; });
-    const auto least_used = find_least_used(*group);
+    const auto least_used = find_least_used(*group, busier);
     if (link_counts[busier] <= least_used->second + 1) continue;
     --link_counts[std::exchange(busier, least_used->first)];
     ++least_used->second;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "chain/membership_delta.hpp"
@@ -18,7 +19,7 @@ class GroupLayout {
   struct Group {
     /// Validator indexes. If has_relays(), the first relays_per_group are the relays.
     std::vector<uint32_t> members;
-    /// The producer of each relay; without relays, those of every member.
+    /// The producer of each relay; without relays, those of every member. They are in different failure domains.
     std::array<uint32_t, relays_per_group> producers{};
   };
 
@@ -45,7 +46,8 @@ class GroupLayout {
   void balance_producers();
 
   std::vector<SlotKind> validators_;
-  std::vector<bool> is_producer_present_;
+  /// By producer index, without vacant slots.
+  std::map<uint32_t, uint32_t> failure_domains_;
   std::vector<Group> groups_;
   bool has_relays_ = false;
 };

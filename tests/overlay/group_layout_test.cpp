@@ -73,6 +73,25 @@ TEST_F(GroupLayoutTest, ProducerChangeMovesAboutItsShareOfTheLinks) {
   EXPECT_EQ(apply_delta({.producers = {{3, ProducerMember{.identity_key = {{2}}}}}}), 27);
 }
 
+TEST_F(GroupLayoutTest, ProducersOfAGroupAreInDifferentFailureDomains) {
+  create_layout(4000);
+  std::vector<ProducerMember>& producers = chain.membership.producers;
+  for (uint32_t index = 0; index < producers.size(); ++index) producers[index].failure_domain = index / 4;
+  layout.emplace(chain.membership);
+  const auto expect_different_domains = [&](size_t link_count_max) {
+    std::map<uint32_t, size_t> link_counts;
+    for (const GroupLayout::Group& group : layout->get_groups()) {
+      EXPECT_NE(producers[group.producers[0]].failure_domain, producers[group.producers[1]].failure_domain);
+      for (const uint32_t index : group.producers) EXPECT_LE(++link_counts[index], link_count_max);
+    }
+  };
+  expect_different_domains(25);
+  apply_delta({.producers = {{.index = 3}}});
+  expect_different_domains(28);
+  apply_delta({.producers = {{4, ProducerMember{.identity_key = {{1}}, .failure_domain = 0}}}});
+  expect_different_domains(28);
+}
+
 TEST_F(GroupLayoutTest, RandomDeltasKeepEveryMemberInOneValidGroup) {
   create_layout(200);
   std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test is reproducible.
