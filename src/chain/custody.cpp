@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "crypto/ed25519_bulk.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -59,10 +61,16 @@ Status check_custody_policy(const Membership& membership, std::span<const Custod
 
 Status verify_custody_certificate(const ChainContext& chain, const CustodyCertificate& certificate) {
   PROOFLEDGER_RETURN_IF_ERROR(check_custody_policy(chain.membership, certificate.attestations));
+  const Hash digest = hash_custody_claim(chain, certificate.block);
+  std::vector<SignedDigest> digests;
+  digests.reserve(certificate.attestations.size());
   for (const CustodyAttestation& attestation : certificate.attestations) {
-    PROOFLEDGER_RETURN_IF_ERROR(verify_custody_attestation(chain, certificate.block, attestation));
+    digests.push_back(
+        {chain.membership.producers[attestation.producer_index].identity_key, digest, attestation.signature});
   }
-  return {};
+  const std::vector<uint32_t> invalid_indexes = find_invalid_digest_signatures(digests);
+  if (invalid_indexes.empty()) return {};
+  return verify_custody_attestation(chain, certificate.block, certificate.attestations[invalid_indexes.front()]);
 }
 
 }  // namespace proofledger
