@@ -21,7 +21,7 @@ constexpr Duration timeout = 120s;
 constexpr const char* csv_header =
     "validators,proof_kib,seed,p50_ms,p99_ms,unfinalized_blocks,views,votes_per_s,fetches_per_s,producer_out_mbit_s,"
     "producer_connections,relay_up_mbit_s,relay_up_max_mbit_s,validator_down_mbit_s,validator_signature_cpu_percent,"
-    "relay_signature_cpu_percent";
+    "relay_signature_cpu_percent,round_mean_ms,round_max_ms,producer_in_mbit_s";
 
 struct Options {
   uint32_t validator_count = 4000;
@@ -39,6 +39,8 @@ struct Options {
   /// "none", "crash" or "partition": what hits the leader, fault_delay_ms after the epoch's last block is proven.
   std::string leader_fault = "none";
   uint32_t fault_delay_ms = 0;
+  /// "none", "crash", "partition" or "slow_link": what hits a failure domain when the measurement begins.
+  std::string domain_fault = "none";
   /// From the start of a view of the new epoch until its first block is ordered and proven.
   uint32_t first_block_delay_ms = 300;
   ConsensusSettings settings;
@@ -78,8 +80,10 @@ class FanOutRun {
         host->crash();
     }
     network_.loss_percent = options_.loss_percent;
+    ballot_count_ = get_number(make_producer_id(0), "ballots_total");
     add_blocks_for(options_.warm_up_seconds * 1s);
     first_measured_height_ = ledger_.get_height() + 1;
+    inject_domain_fault();
     const std::map<NodeId, Usage> initial_usage = read_usage();
     add_blocks_for(options_.duration_seconds * 1s);
     for (auto [node, usage] : read_usage()) {
@@ -126,13 +130,15 @@ class FanOutRun {
       if (is_producer) connection_count = std::max(connection_count, get_number(node, "subscriber_count"));
     }
     std::ranges::sort(latencies_);
-    fmt::print("{},{},{},{},{},{},{},{:.1f},{:.2f},{:.1f},{},{:.2f},{:.2f},{:.2f},{:.1f},{:.1f}\n",
+    fmt::print("{},{},{},{},{},{},{},{:.1f},{:.2f},{:.1f},{},{:.2f},{:.2f},{:.2f},{:.1f},{:.1f},{:.1f},{},{:.1f}\n",
                options_.validator_count, options_.proof_kib, options_.seed, get_latency_ms(50), get_latency_ms(99),
                ready_times_.size(), get_number(make_producer_id(observer_index), "view"),
                get_mean(members, &Usage::vote_count), get_mean(members, &Usage::fetch_count),
                get_maximum(producers, &Usage::sent_mbit), connection_count, get_mean(relays, &Usage::sent_mbit),
                get_maximum(relays, &Usage::sent_mbit), get_mean(members, &Usage::received_mbit),
-               get_mean(members, &Usage::cpu_percent), get_mean(relays, &Usage::cpu_percent));
+               get_mean(members, &Usage::cpu_percent), get_mean(relays, &Usage::cpu_percent),
+               round_sum_ / 1.0ms / std::max(round_count_, 1U), round_max_ / 1ms,
+               get_maximum(producers, &Usage::received_mbit));
   }
 
  private:
@@ -249,8 +255,39 @@ class FanOutRun {
     }
   }
 
+  /// A round lasts from the first leader's proposal to its certificate.
+  void measure_rounds() {
+    const NodeId leader = make_producer_id(0);
+    if (!simulator_.get_host(leader).is_running()) return;
+    const TimePoint now = simulator_.get_time();
+    if (const uint64_t round = get_number(leader, "certified_round"); round > certified_round_) {
+      for (; certified_round_ < round && !proposal_times_.empty(); ++certified_round_, proposal_times_.pop_front()) {
+        if (first_measured_height_ == 0 || !rates_.empty()) continue;
+        ++round_count_;
+        round_sum_ += now - proposal_times_.front();
+        round_max_ = std::max(round_max_, now - proposal_times_.front());
+      }
+      certified_round_ = round;
+    }
+    for (const uint64_t count = get_number(leader, "ballots_total"); ballot_count_ < count; ++ballot_count_) {
+      proposal_times_.push_back(now);
+    }
+  }
+
+  /// Hits failure domain 1, which has neither the first leader nor the observer.
+  void inject_domain_fault() {
+    std::vector<SimulatedHost*> hosts;
+    for (uint32_t index = 1; index < producer_count; index += 4) {
+      hosts.push_back(&simulator_.get_host(make_producer_id(index)));
+      if (options_.domain_fault == "crash") hosts.back()->crash();
+      if (options_.domain_fault == "slow_link") network_.links[make_producer_id(index)].round_trip = 120ms;
+    }
+    if (options_.domain_fault == "partition") simulator_.get_network().isolate(hosts);
+  }
+
   void run_step() {
     simulator_.run_for(1ms);
+    measure_rounds();
     const Height final_height = get_number(make_producer_id(observer_index), "finalized_height");
     finality_gap_max_ = std::max(finality_gap_max_, simulator_.get_time() - finality_time_);
     if (std::exchange(final_height_, final_height) != final_height) finality_time_ = simulator_.get_time();
@@ -271,6 +308,13 @@ class FanOutRun {
   std::deque<TimePoint> ready_times_;
   std::vector<Duration> latencies_;
   std::map<NodeId, Usage> rates_;
+  /// At the first leader.
+  std::deque<TimePoint> proposal_times_;
+  uint64_t ballot_count_ = 0;
+  uint64_t certified_round_ = 0;
+  uint32_t round_count_ = 0;
+  Duration round_sum_{};
+  Duration round_max_{};
   /// At the observer.
   Height final_height_ = 0;
   TimePoint finality_time_;
@@ -305,6 +349,8 @@ int run_benchmark(int argc, char** argv) {
   auto* added = app.add_option("--added-validators", options.added_count)->check(CLI::Range(1, 64));
   app.add_option("--removed-validators", options.removed_count)->check(CLI::Range(1, 1000))->excludes(added);
   app.add_option("--leader-fault", options.leader_fault)->check(CLI::IsMember({"none", "crash", "partition"}));
+  app.add_option("--domain-fault", options.domain_fault)
+      ->check(CLI::IsMember({"none", "crash", "partition", "slow_link"}));
   app.add_option("--fault-delay-ms", options.fault_delay_ms);
   app.add_option("--first-block-delay-ms", options.first_block_delay_ms);
   add_setting_options(app, options.settings);
