@@ -24,6 +24,14 @@ ConsensusContext::ConsensusContext(const Runtime& node_runtime, EpochStart epoch
             self.role == NodeRole::producer
                 ? Links::Limits{settings.fallback_validator_count_max, settings.direct_validator_count_max}
                 : Links::Limits{.guest_count_max = relay_guest_count_max}),
+      hub_selector({.runtime = runtime,
+                    .topology = topology,
+                    .self = self,
+                    .send_ping = [this](NodeId relay, Ping ping) { send(relay, ping); },
+                    .send_to_producers =
+                        [this](RoundTripReport report) {
+                          links.send_to_upstreams(encode_consensus_message(std::move(report)));
+                        }}),
       crypto_queue(runtime.scheduler.create_job_queue("consensus", self.role == NodeRole::producer
                                                                        ? producer_crypto_thread_count
                                                                        : validator_crypto_thread_count)) {}

@@ -3,6 +3,7 @@
 #include "chain/epoch_source.hpp"
 #include "consensus/messages.hpp"
 #include "consensus/settings.hpp"
+#include "overlay/hub_selector.hpp"
 #include "overlay/links.hpp"
 
 namespace proofledger {
@@ -43,6 +44,8 @@ struct ConsensusContext {
   const NodeId self;
   const Topology topology;
   Links links;
+  /// Idle on a validator.
+  HubSelector hub_selector;
   /// Runs all BLS work and proof verification.
   JobQueue& crypto_queue;
 };

@@ -43,7 +43,12 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
                                    (context.self.role == NodeRole::producer ? producer_provisional_divisor : 1),
            .is_relay = context.self.role == NodeRole::validator,
            .send_up =
-               [this](VoteBatch batch) { context_.links.send_to_parents(encode_consensus_message(std::move(batch))); },
+               [this](VoteBatch batch) {
+                 const bool is_provisional = batch.is_provisional;
+                 const SharedBytes message = encode_consensus_message(std::move(batch));
+                 if (is_provisional) return context_.links.send_to_nearest_parent(message);
+                 context_.links.send_to_parents(message);
+               },
            .on_quorum = [this](const Hash& digest, const AggregateSignature& sum) { adopt_quorum(digest, sum); }}),
       challenge_router_({.scheduler = context.runtime.scheduler,
                          .chain = context.chain,
@@ -99,6 +104,7 @@ void Follower::remove_peer(NodeId peer) {
 
 void Follower::run_maintenance() {
   challenge_router_.remove_expired();
+  context_.hub_selector.measure_round_trips();
   if (restart_.is_report_due()) restart_.report_challenge(get_pending_join().has_value());
   finality_.advance();
   header_repairer_.run_maintenance();
@@ -204,6 +210,7 @@ void Follower::adopt_proposal(NodeId source, SignedProposal proposal, const Vote
 
 void Follower::adopt_join_request(NodeId source, JoinRequest request) {
   context_.links.send_down(encode_consensus_message(request), source);
+  aggregator_.set_verification_deferred(false);
   joins_.add_request(std::move(request), source == context_.self);
   const Hash digest = get_pending_join()->digest;
   verify_certificate(QuorumCertificate(joins_.get_pending()->request.base),
@@ -251,6 +258,8 @@ void Follower::publish_certificate(const QuorumCertificate& certificate) {
 }
 
 void Follower::forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat) {
+  hubs_ = heartbeat.heartbeat.hubs;
+  aggregator_.set_verification_deferred(heartbeat.heartbeat.defers_verification && !get_pending_join());
   // The heartbeat names the certificate, so every validator would request it.
   forwarder_.send_held_certificate();
   context_.links.send_down(encode_consensus_message(heartbeat), source);

@@ -97,6 +97,8 @@ class Follower {
   /// Returns true if an earlier epoch has shown that no previous process of this node ran the current one.
   bool is_first_process() const { return restart_.is_first_process(); }
   SyncState get_sync_state() const;
+  /// Returns those of the latest heartbeat.
+  const HubList& get_hubs() const { return hubs_; }
   VoteAggregator& get_aggregator() { return aggregator_; }
   const VoteAggregator& get_aggregator() const { return aggregator_; }
   ChallengeRouter& get_challenge_router() { return challenge_router_; }
@@ -161,6 +163,7 @@ class Follower {
   Rank equivocation_rank_;
   HeartbeatCursor certified_heartbeat_;
   HeartbeatCursor pending_heartbeat_;
+  HubList hubs_;
   bool is_updating_ = false;
   bool needs_update_ = false;
 };

@@ -79,7 +79,22 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             if (is_upstream && guard_.try_admit(peer)) listener_.on_proposal_announced(peer, announcement.ballot);
             return Status();
           },
-          [&](VoteBatch& batch) { return is_downstream ? aggregator_.add_votes(peer, std::move(batch)) : Status(); },
+          [&](VoteBatch& batch) {
+            if (!is_downstream && !context_.topology.is_hub_candidate(context_.self, peer)) return Status();
+            return aggregator_.add_votes(peer, std::move(batch));
+          },
+          [&](Ping& ping) {
+            if (is_upstream && guard_.try_admit(peer)) context_.send(peer, Pong{ping.nonce});
+            return Status();
+          },
+          [&](Pong& pong) {
+            context_.hub_selector.handle_pong(peer, pong);
+            return Status();
+          },
+          [&](RoundTripReport& report) {
+            if (is_upstream && is_downstream) context_.hub_selector.handle_report(peer, report);
+            return Status();
+          },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);

@@ -142,13 +142,20 @@ void Leader::send_heartbeat() {
       heartbeat.tallies.push_back({.digest = ballot.digest});
   }
   ballot_times_ = std::move(ballot_times);
-  if (now < heartbeat_time_ + (heartbeat.tallies.empty() ? idle_heartbeat_interval : slow_heartbeat_interval)) return;
+  const VoteAggregator& aggregator = dependencies_.follower.get_aggregator();
+  // With large proofs, the path of the votes is a small part of a round.
+  const bool uses_hubs = context.topology.get_supergroup_count() != 0 && context.estimate_relay_delay() == 0s;
+  heartbeat.defers_verification = uses_hubs && heartbeat.tallies.empty() && aggregator.may_defer_verification();
+  const bool ends_deferral = aggregator.is_verification_deferred() && !heartbeat.defers_verification;
+  if (!ends_deferral &&
+      now < heartbeat_time_ + (heartbeat.tallies.empty() ? idle_heartbeat_interval : slow_heartbeat_interval)) {
+    return;
+  }
 
+  if (uses_hubs) heartbeat.hubs = context.hub_selector.select_hubs(dependencies_.follower.get_hubs());
   heartbeat_time_ = now;
   heartbeat.sequence = ++heartbeat_sequence_;
-  for (Tally& tally : heartbeat.tallies) {
-    tally.counted = dependencies_.follower.get_aggregator().get_counted_signers(tally.digest);
-  }
+  for (Tally& tally : heartbeat.tallies) tally.counted = aggregator.get_counted_signers(tally.digest);
   const Signature signature = dependencies_.identity_key.sign(hash_heartbeat(context.chain, heartbeat).bytes);
   dependencies_.follower.publish_heartbeat({std::move(heartbeat), signature});
 }

@@ -121,6 +121,10 @@ struct Heartbeat {
   uint64_t sequence = 0;
   SyncState state;
   std::vector<Tally> tallies;
+  /// Empty if no hubs are in use.
+  HubList hubs;
+  /// Provisional sums suffice, so forwarders need not verify votes. See VoteAggregator::set_verification_deferred().
+  bool defers_verification = false;
 };
 
 struct SignedHeartbeat {
@@ -170,7 +174,7 @@ struct FinalityRequest {
 using ConsensusMessage =
     std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
                  SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
-                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement>;
+                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);

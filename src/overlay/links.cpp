@@ -51,7 +51,19 @@ Status Links::add_subscriber(NodeId peer, SubscriptionMode mode) {
   return {};
 }
 
+void Links::evict_subscriber(NodeId peer) {
+  remove_peer(peer);
+  runtime_.transport.disconnect(peer);
+}
+
 Status Links::admit_direct_subscriber(NodeId peer) {
+  // A relay asks as a hub, which carries the votes of a whole supergroup. It may be lying, so members keep half.
+  const auto is_relay = [&](NodeId node) { return topology_.is_relay(node); };
+  const size_t relay_count = std::ranges::count_if(direct_subscribers_, is_relay);
+  if (direct_subscribers_.size() >= limits_.direct_count_max && is_relay(peer) &&
+      2 * relay_count < limits_.direct_count_max) {
+    evict_subscriber(*std::ranges::find_if_not(direct_subscribers_, is_relay));
+  }
   if (direct_subscribers_.size() >= limits_.direct_count_max) {
     return make_error("overlay_full", "{} has no spare connection: {} are in use", format_node_id(self_),
                       direct_subscribers_.size());
@@ -68,11 +80,7 @@ Status Links::admit_guest(NodeId peer) {
     return make_error("overlay_full", "{} has {} fallback subscribers and admits no more now", format_node_id(self_),
                       guests_.size());
   }
-  if (is_full) {
-    const NodeId evicted = oldest->first;
-    remove_peer(evicted);
-    runtime_.transport.disconnect(evicted);
-  }
+  if (is_full) evict_subscriber(oldest->first);
   guests_[peer] = now;
   return {};
 }
@@ -90,12 +98,13 @@ void Links::send_down(const SharedBytes& message, NodeId source) const {
   send_to_subscribers(message, source);
 }
 
-void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const {
+void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) {
   if (leader_ == self_) send_to_upstreams(proposal);
+  proposal_sender_.flush_queue();
   for (const bool is_announcing : {false, true}) {
     for (const auto& [peer, mode] : subscribers_) {
       if (peer == source || (mode == SubscriptionMode::standby) != is_announcing) continue;
-      send(peer, is_announcing ? announcement : proposal);
+      proposal_sender_.send_message(peer, is_announcing ? announcement : proposal);
     }
   }
 }
@@ -110,6 +119,13 @@ void Links::send_to_parents(const SharedBytes& message) const {
   for (const NodeId peer : upstreams_) {
     if (self_.role == NodeRole::producer ? peer == leader_ : peer.role == NodeRole::producer) send(peer, message);
   }
+}
+
+void Links::send_to_nearest_parent(const SharedBytes& message) const {
+  for (const NodeId peer : upstreams_) {
+    if (get_upstream_mode(peer) == SubscriptionMode::direct) return send(peer, message);
+  }
+  send_to_parents(message);
 }
 
 void Links::send_to_upstreams(const SharedBytes& message) const {

@@ -14,7 +14,7 @@ enum class SubscriptionMode : uint8_t {
   push,
   /// Announces them only.
   standby,
-  /// Pushes them over one of a producer's spare connections; see DirectLink.
+  /// Pushes them over one of a producer's spare connections; see DirectLink and HubLink.
   direct,
 };
 
@@ -41,6 +41,30 @@ struct VoteBatch {
   /// The sender has not verified the parts, and is not penalized for them. See ProvisionalVotes.
   bool is_provisional = false;
 };
+
+/// From a producer to a relay, which returns the random nonce in a Pong.
+struct Ping {
+  uint64_t nonce = 0;
+};
+
+struct Pong {
+  uint64_t nonce = 0;
+};
+
+struct RelayRoundTrip {
+  uint32_t validator_index = 0;
+  /// UINT16_MAX if the relay does not answer.
+  uint16_t milliseconds = 0;
+};
+
+/// From a producer to the others, about its own relays.
+struct RoundTripReport {
+  std::vector<RelayRoundTrip> relays;
+};
+
+/// For each supergroup, an index into Topology::list_hub_candidates(). See HubSelector.
+using HubList = std::vector<uint8_t>;
+inline constexpr uint8_t no_hub = UINT8_MAX;
 
 /// Restart challenges that wait for a certificate. A node repeats its challenge until it is covered, and
 /// during a view change until it has recovered.

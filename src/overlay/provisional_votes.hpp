@@ -32,6 +32,8 @@ class ProvisionalVotes : public std::enable_shared_from_this<ProvisionalVotes> {
   /// The groups and members of `parts` must be in range. Keeps only those that name a signer for the first time among
   /// the parts of `sender`, which bounds the work for a sender by the validator count.
   void add_parts(NodeId sender, const std::vector<VotePart>& parts);
+  /// For a collector: returns the signers of `group` in the selected claims.
+  MemberMask get_claimed_members(uint32_t group) const { return claims_ ? claims_->get_selected_members(group) : 0; }
 
  private:
   /// The single signatures of one group that reached a forwarder from their signers.

@@ -12,6 +12,8 @@ constexpr Duration penalty_duration = 10s;
 constexpr Duration provisional_exclusion_duration = 1h;
 /// Bounds how long a false claim can hide a missing vote from the tallies.
 constexpr Duration claim_interval = 400ms;
+/// From the end of a deferral at the collector until verified votes reach it.
+constexpr Duration verification_start_delay = 250ms;
 
 // Parts that one sender may have verified for one ballot in each quota period.
 constexpr Duration quota_period = 1s;
@@ -46,6 +48,7 @@ std::shared_ptr<ProvisionalVotes> VoteAggregator::create_provisional_votes(const
   const auto on_checked = [this, digest](const std::optional<AggregateSignature>& quorum) {
     if (!quorum) {
       ++invalid_sum_count_;
+      invalid_sum_time_ = dependencies_.runtime.scheduler.get_time();
     } else if (const auto ballot = ballots_.find(digest); ballot != ballots_.end()) {
       complete_ballot(*std::shared_ptr(ballot->second), *quorum);
     }
@@ -60,6 +63,20 @@ std::shared_ptr<ProvisionalVotes> VoteAggregator::create_provisional_votes(const
                                      .send_up = dependencies_.send_up,
                                      .on_checked = on_checked},
       digest, is_collector);
+}
+
+bool VoteAggregator::may_defer_verification() const {
+  return dependencies_.provisional_interval != Duration::zero() &&
+         dependencies_.runtime.scheduler.get_time() >= invalid_sum_time_ + provisional_exclusion_duration;
+}
+
+void VoteAggregator::set_verification_deferred(bool is_deferred) {
+  if (!std::exchange(is_deferred_, is_deferred && may_defer_verification()) || is_deferred_) return;
+  deferral_end_time_ = dependencies_.runtime.scheduler.get_time();
+  for (const auto& [digest, ballot] : ballots_) {
+    ballot->is_flush_due = true;
+    flush_when_due(ballot);
+  }
 }
 
 void VoteAggregator::complete_ballot(Ballot& ballot, const AggregateSignature& quorum) const {
@@ -150,8 +167,11 @@ void VoteAggregator::queue_part(Ballot& ballot, NodeId sender, const VotePart& p
 
 std::vector<ReceivedPart> VoteAggregator::take_due_parts(Ballot& ballot) const {
   const bool is_flush_due = std::exchange(ballot.is_flush_due, false);
-  if (!ballot.claims) return is_flush_due ? std::exchange(ballot.queued_parts, {}) : std::vector<ReceivedPart>();
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  if (!ballot.claims) {
+    if (!is_flush_due || (is_deferred_ && now < ballot.claim_deadline)) return {};
+    return std::exchange(ballot.queued_parts, {});
+  }
   if (now >= ballot.claim_deadline || dependencies_.chain.is_quorum(ballot.claims->get_selected_stake())) {
     ballot.claim_deadline = now + claim_interval;
     return ballot.claims->take_selected_parts(true);
@@ -218,8 +238,12 @@ SignerSet VoteAggregator::get_counted_signers(const Hash& digest) const {
   SignerSet signers = SignerSet::create_empty(dependencies_.chain.membership.validators.size());
   const auto ballot = ballots_.find(digest);
   if (ballot == ballots_.end() || !ballot->second->claims) return signers;
+  // Without the provisional claims, the first tally after a deferral would make every validator send its vote again.
+  const bool counts_provisional_claims =
+      is_deferred_ || dependencies_.runtime.scheduler.get_time() < deferral_end_time_ + verification_start_delay;
   for (uint32_t group = 0; group < dependencies_.topology.get_group_count(); ++group) {
-    const MemberMask members = ballot->second->claims->get_selected_members(group);
+    MemberMask members = ballot->second->claims->get_selected_members(group);
+    if (counts_provisional_claims) members |= ballot->second->provisional_votes->get_claimed_members(group);
     for (const uint32_t signer : dependencies_.topology.list_validators(group, members)) signers.insert(signer);
   }
   return signers;

@@ -35,6 +35,15 @@ class VoteAggregator {
   /// Fails if the batch is malformed, or holds votes that `sender` may not pass on.
   Status add_votes(NodeId sender, VoteBatch batch);
   void remove_peer(NodeId peer) { early_batches_.erase(peer); }
+  /// Applies to later ballots.
+  void set_provisional_interval(Duration interval) { dependencies_.provisional_interval = interval; }
+
+  /// For a collector: returns true if provisional sums have sufficed lately, so that forwarders need not verify votes.
+  bool may_defer_verification() const;
+  /// While it is set, a forwarder verifies only the votes of ballots that stay open for long. A collector must set what
+  /// it has told the forwarders.
+  void set_verification_deferred(bool is_deferred);
+  bool is_verification_deferred() const { return is_deferred_; }
 
   /// Returns the validators whose signatures the collector would put into a certificate now, if they are valid.
   SignerSet get_counted_signers(const Hash& digest) const;
@@ -63,6 +72,7 @@ class VoteAggregator {
     /// The unverified parts of a collector; empty for a forwarder.
     std::optional<ClaimSet> claims;
     /// When a collector next verifies incomplete groups, if their claims have not reached a quorum by then.
+    /// For a forwarder, when it stops deferring verification.
     TimePoint claim_deadline;
     /// The unverified parts of a forwarder.
     std::vector<ReceivedPart> queued_parts;
@@ -97,6 +107,9 @@ class VoteAggregator {
   std::map<NodeId, TimePoint> penalty_ends_;
   uint64_t penalty_count_ = 0;
   uint64_t invalid_sum_count_ = 0;
+  TimePoint invalid_sum_time_ = TimePoint::min();
+  bool is_deferred_ = false;
+  TimePoint deferral_end_time_ = TimePoint::min();
 };
 
 }  // namespace proofledger

@@ -60,7 +60,8 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
                    context_.estimate_relay_delay()),
         standby_(runtime.scheduler, context_.topology, context_.links, options.validator_index),
         direct_link_(runtime, context_.chain, upstreams_, context_.links),
-        voter_({context_, follower_, upstreams_, [this](const Error& error) { count_rejection(error); }},
+        hub_link_(runtime, context_.chain, context_.topology, upstreams_, context_.links, context_.self),
+        voter_({context_, follower_, upstreams_, hub_link_, [this](const Error& error) { count_rejection(error); }},
                options.key_seed, *stores.record_file),
         challenge_path_time_(context_.get_time()),
         isolation_check_time_(context_.get_time()) {
@@ -85,6 +86,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     voter_.add_status(status);
     status.numbers["upstream_count"] = context_.links.get_upstreams().size();
     status.numbers["fallbacks_total"] = upstreams_.get_fallback_count();
+    status.numbers["is_hub"] = hub_link_.is_hub() ? 1 : 0;
     status.numbers["fetches_total"] = fetch_count_;
     uint64_t& rejection_total = status.numbers["proposals_rejected_total"];
     for (const auto& [code, count] : rejection_counts_) {
@@ -102,7 +104,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   }
 
   void on_connected(NodeId peer) override {
-    if (upstreams_.is_selected(peer) || peer == direct_link_.get_producer()) subscribe(peer);
+    if (upstreams_.is_selected(peer) || peer == direct_link_.get_producer() || peer == hub_link_.get_producer()) {
+      subscribe(peer);
+    }
   }
 
   void on_disconnected(NodeId peer) override {
@@ -144,6 +148,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   void on_equivocation(const SignedProposal&, const SignedProposal&) override { ++rejection_counts_["equivocation"]; }
 
   void on_heartbeat(const Heartbeat& heartbeat) override {
+    update_hub_link(heartbeat);
     voter_.handle_tallies(heartbeat.tallies);
     if (!follower_.is_first_process() && !follower_.get_challenge().is_covered() && heartbeat.tallies.empty() &&
         context_.get_time() >= challenge_path_time_ + challenge_timeout + context_.estimate_relay_delay()) {
@@ -151,6 +156,19 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     }
     check_announced_state(heartbeat.state);
     sync_if_still_behind(heartbeat.state, context_.links.get_upstreams());
+  }
+
+  void update_hub_link(const Heartbeat& heartbeat) {
+    const ConsensusSettings& settings = context_.settings;
+    std::optional<uint32_t> leader_index;
+    if (settings.direct_validator_count_max != 0) leader_index = context_.chain.get_leader(heartbeat.view);
+    hub_link_.update_link(heartbeat.hubs, leader_index);
+    // Proofs may take half of a relay's uplink.
+    context_.links.set_push_rate(hub_link_.is_hub() ? 2 * uint64_t{settings.relay_uplink_kbit_s} : 0);
+    // A hub's sums complete most quorums. Those of the other relays mostly replace lost ones.
+    Duration interval = settings.provisional_vote_interval;
+    if (hub_link_.get_hub()) interval *= 2;
+    follower_.get_aggregator().set_provisional_interval(interval);
   }
 
   void on_proposal_announced(NodeId peer, const BallotId& ballot) override {
@@ -182,7 +200,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   Links::UpstreamModes select_upstream_modes() const {
     Links::UpstreamModes modes;
     const std::optional<NodeId> producer = direct_link_.get_producer();
-    if (producer && !upstreams_.is_selected(*producer)) modes[*producer] = SubscriptionMode::direct;
+    for (const std::optional<NodeId>& peer : {producer, hub_link_.get_producer()}) {
+      if (peer && !upstreams_.is_selected(*peer)) modes[*peer] = SubscriptionMode::direct;
+    }
     if (context_.settings.redundant_push != 0) return modes;
     if (producer && context_.links.is_upstream(*producer)) {
       for (const NodeId peer : context_.topology.get_home_upstreams(context_.self.index))
@@ -199,6 +219,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
 
   void on_heartbeat_delivered(NodeId peer, TimePoint time) override {
     upstreams_.note_heartbeat(peer, time);
+    hub_link_.note_heartbeat(peer, time);
     heard_upstreams_.insert(peer);
   }
 
@@ -256,6 +277,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   UpstreamSelector upstreams_;
   StandbySelector standby_;
   DirectLink direct_link_;
+  HubLink hub_link_;
   Voter voter_;
   /// Of the latest certificate that direct_link_ was told of.
   Rank noted_rank_;

@@ -163,6 +163,9 @@ VoteBatch Voter::make_batch(const SentSignature& sent, bool is_individual) const
 void Voter::send_signature(const SentSignature& sent, bool is_individual) {
   ConsensusContext& context = dependencies_.context;
   const bool is_relay = context.topology.is_relay(context.self);
+  // The hub is first because its path is the shortest. Repairs do not rely on it.
+  const std::optional<NodeId> hub = is_individual ? std::nullopt : dependencies_.hub_link.get_hub();
+  if (hub) context.send(*hub, make_batch(sent, false));
   if (is_relay) {
     const Status status =
         dependencies_.follower.get_aggregator().add_votes(context.self, make_batch(sent, is_individual));
@@ -170,7 +173,7 @@ void Voter::send_signature(const SentSignature& sent, bool is_individual) {
   }
   for (const NodeId peer : context.links.get_upstreams()) {
     // A relay's producers get its vote within its aggregate.
-    if (is_relay && peer.role == NodeRole::producer) continue;
+    if (peer == hub || (is_relay && peer.role == NodeRole::producer)) continue;
     context.send(peer, make_batch(sent, is_individual || !dependencies_.upstreams.is_home(peer)));
   }
 }

@@ -2,7 +2,7 @@
 
 #include "chain/halt_recovery.hpp"
 #include "consensus/follower.hpp"
-#include "overlay/upstream_selector.hpp"
+#include "overlay/hub_link.hpp"
 
 namespace proofledger {
 
@@ -14,6 +14,7 @@ class Voter {
     ConsensusContext& context;
     Follower& follower;
     UpstreamSelector& upstreams;
+    const HubLink& hub_link;
     std::function<void(const Error&)> on_refused;
   };
 
