@@ -141,8 +141,13 @@ void GroupLayout::balance_producers() {
   const auto get_partner = [](const Group& group, const uint32_t& slot) {
     return &slot == &group.producers.front() ? group.producers.back() : group.producers.front();
   };
+  std::map<uint32_t, size_t> domain_sizes;
+  for (const auto& [index, failure_domain] : failure_domains_) ++domain_sizes[failure_domain];
+  // A domain with most of the producers is exempt, because the few others would serve half of all relays.
   const auto shares_domain = [&](uint32_t index, uint32_t partner) {
-    return failure_domains_.contains(partner) && failure_domains_.at(index) == failure_domains_.at(partner);
+    const uint32_t domain = failure_domains_.at(index);
+    return failure_domains_.contains(partner) && failure_domains_.at(partner) == domain &&
+           2 * domain_sizes.at(domain) <= failure_domains_.size();
   };
   for (Group& group : groups_) {
     for (uint32_t& producer : group.producers) {

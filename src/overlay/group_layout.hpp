@@ -19,7 +19,8 @@ class GroupLayout {
   struct Group {
     /// Validator indexes. If has_relays(), the first relays_per_group are the relays.
     std::vector<uint32_t> members;
-    /// The producer of each relay; without relays, those of every member. They are in different failure domains.
+    /// The producer of each relay; without relays, those of every member. They are in different failure domains, unless
+    /// one domain has most producers.
     std::array<uint32_t, relays_per_group> producers{};
   };
 
