@@ -98,13 +98,12 @@ void Links::send_down(const SharedBytes& message, NodeId source) const {
   send_to_subscribers(message, source);
 }
 
-void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) {
+void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const {
   if (leader_ == self_) send_to_upstreams(proposal);
-  proposal_sender_.flush_queue();
   for (const bool is_announcing : {false, true}) {
     for (const auto& [peer, mode] : subscribers_) {
       if (peer == source || (mode == SubscriptionMode::standby) != is_announcing) continue;
-      proposal_sender_.send_message(peer, is_announcing ? announcement : proposal);
+      send(peer, is_announcing ? announcement : proposal);
     }
   }
 }

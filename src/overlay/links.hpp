@@ -4,7 +4,6 @@
 #include <optional>
 #include <set>
 
-#include "overlay/paced_sender.hpp"
 #include "overlay/rate_limiter.hpp"
 #include "overlay/topology.hpp"
 #include "runtime/runtime.hpp"
@@ -49,9 +48,7 @@ class Links {
   void send(NodeId peer, const SharedBytes& message) const;
   void send_down(const SharedBytes& message, NodeId source) const;
   /// As send_down(), but subscribers in SubscriptionMode::standby get `announcement`, after the others got `proposal`.
-  void send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source);
-  /// Paces send_proposal_down(), so that votes do not queue behind all copies of a proposal. 0 turns that off.
-  void set_push_rate(uint64_t kbit_per_second) { proposal_sender_.set_rate(kbit_per_second); }
+  void send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const;
   void send_to_subscribers(const SharedBytes& message, NodeId source) const;
   void send_to_parents(const SharedBytes& message) const;
   /// As send_to_parents(), but a hub uses only its link to the leader's failure domain.
@@ -75,7 +72,6 @@ class Links {
   std::map<NodeId, TimePoint> guests_;
   std::set<NodeId> direct_subscribers_;
   RateLimiter guest_limiter_;
-  PacedSender proposal_sender_{runtime_};
 };
 
 }  // namespace proofledger

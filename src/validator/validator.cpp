@@ -163,8 +163,6 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     std::optional<uint32_t> leader_index;
     if (settings.direct_validator_count_max != 0) leader_index = context_.chain.get_leader(heartbeat.view);
     hub_link_.update_link(heartbeat.hubs, leader_index);
-    // Proofs may take half of a relay's uplink.
-    context_.links.set_push_rate(hub_link_.is_hub() ? 2 * uint64_t{settings.relay_uplink_kbit_s} : 0);
     // A hub's sums complete most quorums. Those of the other relays mostly replace lost ones.
     Duration interval = settings.provisional_vote_interval;
     if (hub_link_.get_hub()) interval *= 2;
