@@ -14,12 +14,11 @@ constexpr int hedge_burst_count = 32;
 /// A few submissions leave the preferred failure domain, so that a late domain is seen to be late. They are at least
 /// this far apart, in time and in sequence numbers.
 constexpr Duration reference_interval = 100ms;
-constexpr int64_t reference_sequence_interval = 32;
+constexpr int64_t reference_sequence_interval = 8;
 /// If more than one in this many attempts shows another sender to be refused, the producer refuses regardless of
 /// sender.
-constexpr size_t attempts_per_throttle = 64;
-constexpr size_t throttle_credit_max = 256 * attempts_per_throttle;
-constexpr size_t probation_attempt_count_max = 16;
+constexpr size_t attempts_per_throttle = 32;
+constexpr size_t throttle_credit_max = 2048 * attempts_per_throttle;
 constexpr Duration unroutable_delay = 100ms;
 
 }  // namespace
@@ -54,7 +53,7 @@ bool SubmissionSender::has_capacity(AccountId sender, uint32_t producer_index, T
 
 std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) const {
   std::vector<uint32_t> available =
-      pool_.list_candidates([this](uint32_t index) { return links_[index].probation_attempt_count == 0; });
+      pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe(); });
   std::erase_if(available, [&](uint32_t index) {
     return !links_[index].congestion.can_send(now) ||
            runtime_.transport.get_queued_size(make_producer_id(index), Channel::client) > transport_queue_size_max;
@@ -84,7 +83,7 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
     if (const std::optional<uint32_t> archive = find_successor(pool_.list_healthy_archives())) return archive;
   }
   // The whole failure domain may be at fault.
-  if (entry.is_abandoned) {
+  if (entry.leaves_domain) {
     if (const auto other = choose_outside_domain(entry, *entry.producer_index, now)) return other;
   }
   // First retries are spread, because all those of one producer could overload a single successor.
@@ -144,7 +143,7 @@ std::optional<uint32_t> SubmissionSender::choose_outside_domain(const Submission
                                                                 TimePoint now) const {
   std::vector<uint32_t> others = pool_.list_healthy_outside_domain(producer_index);
   std::erase_if(others, [&](uint32_t index) {
-    return index == entry.rejecting_producer || links_[index].probation_attempt_count == 0 ||
+    return index == entry.rejecting_producer || links_[index].awaits_probe() ||
            !has_capacity(entry.submission.transaction.sender, index, now);
   });
   if (others.empty()) return std::nullopt;
@@ -160,7 +159,7 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   if (entry.is_resent) ++statistics_.resend_count;
   entry.producer_index = index;
   entry.is_sent = true;
-  entry.is_abandoned = false;
+  entry.leaves_domain = false;
   entry.height_at_send = pool_.get_polled_height();
   throttles_.add_attempt(sender, *index);
   Link& link = links_[*index];
@@ -168,9 +167,8 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   link.batch.push_back(&entry);
   link.congestion.record_submission();
   if (link.throttle_credit < throttle_credit_max && !throttles_.is_throttled(sender)) ++link.throttle_credit;
-  if (link.probation_attempt_count > 0) --*link.probation_attempt_count;
   if (link.batch.size() == submit_transaction_count_max) send_batch(*index);
-  if (!has_capacity(sender, *index, now) || link.probation_attempt_count == 0) std::erase(available, *index);
+  if (!has_capacity(sender, *index, now) || link.awaits_probe()) std::erase(available, *index);
 }
 
 void SubmissionSender::send_batch(uint32_t producer_index) {
@@ -212,12 +210,13 @@ void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionE
   if (is_due_to_attempt) frontier_.record_delivery(TimePoint(TimePoint::duration(entry.queue_key)));
   if (is_due_to_attempt || entry.queue_key == link.attempts.get_front()->queue_key) {
     link.last_delivery_time = runtime_.scheduler.get_time();
-    link.probation_attempt_count.reset();
+    link.is_on_probation = false;
   }
 }
 
 void SubmissionSender::handle_disconnection(uint32_t producer_index) {
   links_[producer_index].congestion.record_disconnection();
+  links_[producer_index].hedged_send_time = TimePoint::max();
   requeue_attempts(producer_index, TimePoint::max());
 }
 
@@ -226,16 +225,18 @@ void SubmissionSender::requeue_attempts(uint32_t producer_index, TimePoint time,
     SubmissionEntry* entry = links_[producer_index].attempts.get_front_before(time);
     if (entry == nullptr) break;
     entry->has_abandoned_attempt = true;
-    entry->is_abandoned = true;
+    entry->leaves_domain = true;
     enqueue_entry(*entry);
   }
 }
 
 bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
-  SubmissionQueue& attempts = links_[producer_index].attempts;
-  if (attempts.get_front() == nullptr) return false;
-  const bool is_silent = pool_.is_silent(producer_index);
-  if (!is_silent && attempts.get_front_before(frontier_.get_cutoff_time()) == nullptr) return false;
+  Link& link = links_[producer_index];
+  const bool is_silent = !link.attempts.is_empty() && pool_.is_silent(producer_index);
+  const TimePoint cutoff_time = frontier_.get_cutoff_time();
+  if (!is_silent && link.hedged_send_time >= cutoff_time && link.attempts.get_front_before(cutoff_time) == nullptr) {
+    return false;
+  }
   // Under overload every producer is late at times, and moving its attempts would add load.
   const size_t healthy_count = std::ranges::count_if(pool_.get_indexes(), [&](uint32_t index) {
     return index != producer_index && pool_.is_healthy(index) && !pool_.is_silent(index) &&
@@ -246,7 +247,8 @@ bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
 
 void SubmissionSender::abandon_producer(uint32_t producer_index) {
   pool_.penalize(producer_index);
-  links_[producer_index].probation_attempt_count = probation_attempt_count_max;
+  links_[producer_index].is_on_probation = true;
+  links_[producer_index].hedged_send_time = TimePoint::max();
   requeue_attempts(producer_index, TimePoint::max());
 }
 
@@ -256,6 +258,8 @@ void SubmissionSender::hedge_old_attempts(uint32_t producer_index, TimePoint now
   link.hedge_budget_time = std::max(link.hedge_budget_time, now - hedge_burst_count * hedge_interval);
   while (link.hedge_budget_time < now && link.attempts.get_front_before(cutoff_time) != nullptr) {
     link.hedge_budget_time += hedge_interval;
+    link.hedged_send_time =
+        std::min(link.hedged_send_time, TimePoint(TimePoint::duration(link.attempts.get_front()->queue_key)));
     requeue_attempts(producer_index, cutoff_time, 1);
   }
 }
@@ -291,8 +295,6 @@ void SubmissionSender::handle_tick() {
     if (is_outlier(index, now)) abandon_producer(index);
     detect_losses(index, now);
     hedge_old_attempts(index, now);
-    // The attempts of the probation ended without a verdict.
-    if (link.probation_attempt_count == 0 && link.attempts.get_front() == nullptr) link.probation_attempt_count = 1;
   }
   throttles_.handle_tick(now);
   send_queued_entries();

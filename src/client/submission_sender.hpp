@@ -29,6 +29,8 @@ class SubmissionSender {
   void end_attempt(SubmissionEntry& entry);
   /// Notes that the producer sent the receipt of `entry`, from the block at `height`.
   void record_receipt(uint32_t producer_index, const SubmissionEntry& entry, Height height);
+  /// Notes that the producer sent receipts, even if another producer has sent the same ones before.
+  void record_receipt_notice(uint32_t producer_index) { links_[producer_index].hedged_send_time = TimePoint::max(); }
   void handle_disconnection(uint32_t producer_index);
   /// Sends the entries whose delay has ended, whose attempt is late or lost, or whose sender is throttled.
   void handle_tick();
@@ -41,13 +43,19 @@ class SubmissionSender {
     CongestionControl congestion;
     /// The last receipt which shows that the producer orders what it accepts.
     std::optional<TimePoint> last_delivery_time;
-    /// Set from a failure until the next delivery: how many more attempts the producer gets while others are available.
-    std::optional<size_t> probation_attempt_count;
+    /// From a failure until the next delivery, the producer gets one attempt at a time while others are available.
+    bool is_on_probation = false;
     /// The time up to which the budget for hedges is spent.
     TimePoint hedge_budget_time;
+    /// The send time of the oldest attempt that was hedged since the last receipt notice.
+    TimePoint hedged_send_time = TimePoint::max();
     /// Recent attempts of unthrottled senders. Throttling another sender spends some.
     size_t throttle_credit = 0;
     TimePoint last_overload_time = TimePoint::min();
+
+    bool awaits_probe() const {
+      return is_on_probation && (!attempts.is_empty() || hedged_send_time != TimePoint::max());
+    }
   };
 
   bool has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const;

@@ -25,8 +25,8 @@ struct SubmissionEntry {
   std::optional<uint32_t> producer_index;
   /// True while that attempt is unanswered.
   bool is_sent = false;
-  /// True if the latest attempt was abandoned, until the next is sent.
-  bool is_abandoned = false;
+  /// True if the next attempt should go to another failure domain than the latest.
+  bool leaves_domain = false;
   bool is_resent = false;
   /// True once an attempt was abandoned without an answer, so that a receipt may be due to either attempt.
   bool has_abandoned_attempt = false;
@@ -55,6 +55,7 @@ class SubmissionQueue {
   }
   void push_entry(SubmissionEntry& entry, TimePoint time) { push_entry(entry, time.time_since_epoch().count()); }
 
+  bool is_empty() const { return entries_.empty(); }
   /// Returns null if the queue is empty.
   SubmissionEntry* get_front() { return entries_.empty() ? nullptr : &*entries_.begin(); }
   /// Returns null unless the lowest key is a time before `time`.

@@ -54,6 +54,7 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
     return {};
   }
   PROOFLEDGER_RETURN_IF_ERROR(dependencies_.verifier.verify_outcomes(notice.proof));
+  sender_.record_receipt_notice(producer_index);
   const auto proof = std::make_shared<const OutcomeProof>(std::move(notice.proof));
   const auto other_transactions = index_by_hash(notice.other_transactions);
 
@@ -132,6 +133,7 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
       sender_.handle_overload(entry, delay);
     } else {
       sender_.throttle_producer(*entry.producer_index, delay);
+      entry.leaves_domain = refusal.reason == RefusalReason::not_ready;
     }
     sender_.enqueue_entry(entry);
   } else {

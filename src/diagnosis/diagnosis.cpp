@@ -144,10 +144,8 @@ class Examination {
     if (!is_behind || is_effect) return std::nullopt;
     return Finding{"proving_behind",
                    fmt::format("Proving is behind. {} transfers await a proof, the oldest block for {:.1f} s, and {} "
-                               "prover threads are connected. Add provers or reduce the load; transfers are refused "
-                               "once {} wait.",
-                               get_field("unproven_transfers"), get_seconds("unproven_age_ms"), thread_count,
-                               get_field("unproven_transfers_max"))};
+                               "prover threads are connected. Add provers or reduce the load.",
+                               get_field("unproven_transfers"), get_seconds("unproven_age_ms"), thread_count)};
   }
 
   std::span<const NodeReport> reports_;

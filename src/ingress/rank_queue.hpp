@@ -51,8 +51,11 @@ class RankQueue {
     Item item;
   };
 
-  /// A heavy sender waits less than the 400 ms after which its client takes this producer to be late.
-  static Duration get_timeout(uint32_t rank) { return rank <= light_sender_rank_max ? 3000ms : 300ms; }
+  /// The heaviest senders wait less than the 400 ms after which a client takes this producer to be late.
+  static Duration get_timeout(uint32_t rank) {
+    const uint32_t halving_count = rank - std::min(rank, light_sender_rank_max);
+    return std::max<Duration>(3000ms / (1 << halving_count), 300ms);
+  }
 
   bool has_item_before(uint32_t rank, TimePoint time) const {
     return size_ > 0 && std::any_of(queues_.begin(), queues_.begin() + rank + 1,

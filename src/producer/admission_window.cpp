@@ -17,7 +17,7 @@ constexpr Duration saturation_timeout = 5s;
 constexpr double nominal_window_factor = 2;
 /// The window by sender rank. Lower ranks get more, so that a light sender at one producer takes precedence over a
 /// heavy one at another, and does not wait when the heavy ones have just filled the window.
-constexpr std::array rank_factors{1.5, 1.5, 1.5, 1.45, 1.35, 1.08, 1.06, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
+constexpr std::array rank_factors{1.5, 1.5, 1.5, 1.45, 1.35, 1.15, 1.08, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
 
 }  // namespace
 
