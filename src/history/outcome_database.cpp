@@ -200,17 +200,19 @@ Status OutcomeDatabase::load() {
     return convert_status(rocksdb::Status::Corruption("corrupt data was found while it was open"));
   }
 
+  rocksdb::ReadOptions read_once;
+  read_once.fill_cache = false;
   std::string value;
-  if (const rocksdb::Status status = database_->Get({}, pruned_height_key, &value); !status.IsNotFound()) {
+  if (const rocksdb::Status status = database_->Get(read_once, pruned_height_key, &value); !status.IsNotFound()) {
     PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
     recovered_pruned_height_ = Reader(as_byte_span(value)).read<Height>();
   }
   gap_ = {};
-  if (const rocksdb::Status status = database_->Get({}, gap_key, &value); !status.IsNotFound()) {
+  if (const rocksdb::Status status = database_->Get(read_once, gap_key, &value); !status.IsNotFound()) {
     PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
     gap_ = Reader(as_byte_span(value)).read<IndexGap>();
   }
-  const rocksdb::Status status = database_->Get({}, metadata_key, &value);
+  const rocksdb::Status status = database_->Get(read_once, metadata_key, &value);
   if (status.IsNotFound()) return convert_status(ingest_table({}));
   PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
   const auto metadata = Reader(as_byte_span(value)).read<Metadata>();
