@@ -20,6 +20,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/cluster")
 harness = importlib.import_module("harness")
 failure_case = importlib.import_module("failure_case")
 membership_case = importlib.import_module("membership_case")
+degradation_scenarios = importlib.import_module("degradation_scenarios")
 
 FULL_SCALE = failure_case.Scale(
     wallet_count=1_000_000, validator_count=32, link_profile="home", rate=20_000, load_seconds=15,
@@ -27,38 +28,12 @@ FULL_SCALE = failure_case.Scale(
     rolling_restart_seconds=30,
     relay_validator_count=502, relay_rate=1000, fallback_validator_count_max=256, settings=())
 
-LEADER_TARGETS = {"finality_gap_ms_max": (0, 2000), "latency_ms_max": (0, 5000)}
+FAULT_TARGETS = {"finality_gap_ms_max": (0, 1000), "latency_ms_max": (0, 2000)}
 # The inclusive range of each figure, by a part of the scenario's name.
-TARGETS = {"MembershipGapTest": LEADER_TARGETS, "test_leader_is": LEADER_TARGETS, "test_leader_forges": LEADER_TARGETS,
-           "test_leader_withholds": LEADER_TARGETS, "test_full_tail": {"goodput_percent": (95, 100)},
+TARGETS = {"MembershipGapTest": FAULT_TARGETS, "DegradationTest": FAULT_TARGETS | {"late_latency_ms_p99": (0, 1000)},
+           "test_full_tail": {"goodput_percent": (95, 100)},
            "test_graceful_restarts": {"latency_ms_p99": (0, 2000)},
            "RelayFaultTest": {"producer_connections": (0, 64), "producer_mbit_per_second": (0, 20)}}
-
-
-class LeaderGapTest(failure_case.FailureTestCase):
-    """Measures the leader faults whose correctness test_leader_faults.py checks."""
-
-    def check_signalled_leader(self, signal_number):
-        self.start_cluster()
-        self.start_load(self.scale.rate, self.scale.load_seconds)
-        self.cluster.send_signal(self.cluster.wait_for_leader(), signal_number)
-        self.finish_load()
-        self.assert_audit_passes(self.cluster)
-
-    def test_leader_is_killed(self):
-        self.check_signalled_leader(signal.SIGKILL)
-
-    def test_leader_is_paused(self):
-        self.check_signalled_leader(signal.SIGSTOP)
-
-    def test_leader_forges(self):
-        self.start_cluster()
-        faulty_names = [self.get_successor(self.cluster.wait_for_leader())]
-        self.install_fault("forge-proof", faulty_names)
-        self.start_load(self.scale.rate, self.scale.load_seconds)
-        self.restart_leaders_until_rejection(faulty_names, "proof_signature_invalid")
-        self.finish_load()
-        self.assert_audit_passes(self.cluster)
 
 
 class MembershipGapTest(membership_case.MembershipTestCase):
@@ -144,7 +119,8 @@ class RestartTest(importlib.import_module("test_rolling_restart").RollingRestart
 
 
 def list_scenarios():
-    classes = [LeaderGapTest, MembershipGapTest, OutageTest, RestartTest,
+    classes = [degradation_scenarios.LeaderDegradationTest, degradation_scenarios.FollowerDegradationTest,
+               MembershipGapTest, OutageTest, RestartTest,
                importlib.import_module("test_withholding").WithholdingTest,
                importlib.import_module("test_proving_backlog").ProvingBacklogTest,
                importlib.import_module("test_relay_faults").RelayFaultTest]

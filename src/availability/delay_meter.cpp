@@ -49,7 +49,8 @@ void DelayMeter::update(Height final_height) {
 Duration DelayMeter::get_usual_latency(const ResponseTimer& timer) const {
   std::vector<Duration> latencies;
   for (const uint32_t index : context_.chain->leader_candidates) {
-    if (context_.peers.has_current_state(index)) latencies.push_back(timer.get_latency(index, context_.get_time()));
+    if (context_.peers.is_live(index) && context_.peers.has_current_state(index))
+      latencies.push_back(timer.get_latency(index, context_.get_time()));
   }
   std::ranges::sort(latencies, std::greater());
   return latencies.empty() ? 0s : latencies[(latencies.size() - 1) / 3];

@@ -29,10 +29,8 @@ class PeerTable {
   bool is_live(uint32_t index) const;
   /// Returns true for a live holder that is not draining.
   bool is_serving(uint32_t index) const { return is_live(index) && !get_status(index).is_draining; }
-  /// Returns true for a live holder that has caught up since its start.
-  bool has_current_state(uint32_t index) const {
-    return is_live(index) && get_status(index).history.state != HistoryState::catching_up;
-  }
+  /// Returns true for a connected holder that has caught up since its start.
+  bool has_current_state(uint32_t index) const { return get_status(index).history.state != HistoryState::catching_up; }
   /// Returns how much slower than its peers this holder found another one at its last status.
   Duration get_excess_delay(uint32_t index) const;
   const HolderStatus& get_status(uint32_t index) const { return peers_[index].status; }

@@ -23,12 +23,12 @@ DegradationMonitor::DegradationMonitor(const HolderContext& context, Duration le
       producers_(producer_count_max) {}
 
 Duration DegradationMonitor::compute_median_delay(uint32_t producer_index) const {
+  if (context_.get_time() < producers_[producer_index].grace_end_time) return 0s;
   const std::vector<uint32_t>& candidates = context_.chain->leader_candidates;
   std::vector<uint16_t> delays_ms;
   for (const uint32_t reporter_index : candidates) {
     const std::vector<uint16_t>& report = context_.peers.get_status(reporter_index).excess_delays_ms;
-    if (reporter_index != producer_index && producer_index < report.size() && report[producer_index] != 0 &&
-        context_.peers.is_live(reporter_index)) {
+    if (reporter_index != producer_index && producer_index < report.size() && report[producer_index] != 0) {
       delays_ms.push_back(report[producer_index]);
     }
   }
@@ -41,22 +41,24 @@ void DegradationMonitor::update(Duration interval) {
   const TimePoint now = context_.get_time();
   for (const uint32_t index : context_.chain->leader_candidates) {
     ProducerState& producer = producers_[index];
-    if (context_.peers.get_status(index).history.state == HistoryState::catching_up) {
+    if (!context_.peers.has_current_state(index)) {
       producer = {.grace_end_time = now + grace_duration};
     }
-    const Duration delay = now < producer.grace_end_time ? 0s : compute_median_delay(index);
+    const Duration delay = compute_median_delay(index);
     producer.average_delay += (delay - producer.average_delay) * interval.count() / averaging_duration.count();
     producer.average_delay = std::min(producer.average_delay, average_delay_factor_max * leader_delay_max_);
-    if (index != context_.self_index) continue;
-    const bool is_degraded = delay > serving_delay_max_ || (is_degraded_ && producer.average_delay > leader_delay_max_);
-    if (std::exchange(is_degraded_, is_degraded) == is_degraded) continue;
-    context_.runtime.logger.warn("{}: the other producers report an excess delay of {} ms",
-                                 is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded",
-                                 delay / 1ms);
   }
+  preference_ = compute_preference();
+  // A producer can be fast only because it has no clients, so it stays degraded while it is among the slow ones.
+  const Duration delay = compute_median_delay(context_.self_index);
+  const bool is_slow = std::ranges::count(preference_.slow_indexes, context_.self_index) != 0;
+  const bool is_degraded = delay > serving_delay_max_ || (is_degraded_ && is_slow);
+  if (std::exchange(is_degraded_, is_degraded) == is_degraded) return;
+  context_.runtime.logger.warn("{}: the other producers report an excess delay of {} ms",
+                               is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded", delay / 1ms);
 }
 
-LeaderPreference DegradationMonitor::compute_leader_preference() const {
+LeaderPreference DegradationMonitor::compute_preference() const {
   std::vector<std::pair<Duration, uint32_t>> ranking;
   for (const uint32_t index : context_.chain->leader_candidates) {
     ranking.emplace_back(producers_[index].average_delay, index);

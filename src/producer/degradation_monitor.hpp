@@ -17,7 +17,8 @@ class DegradationMonitor {
   /// Returns true while other producers would serve this one's clients and leases much sooner.
   bool is_degraded() const { return is_degraded_; }
   Duration get_average_delay() const { return producers_[context_.self_index].average_delay; }
-  LeaderPreference compute_leader_preference() const;
+  /// It names under a third of the candidates.
+  const LeaderPreference& get_preference() const { return preference_; }
 
  private:
   struct ProducerState {
@@ -27,6 +28,7 @@ class DegradationMonitor {
   };
 
   Duration compute_median_delay(uint32_t producer_index) const;
+  LeaderPreference compute_preference() const;
 
   const HolderContext& context_;
   /// A leader whose average delay is higher is replaced.
@@ -34,6 +36,7 @@ class DegradationMonitor {
   /// A producer whose current delay is higher becomes degraded.
   Duration serving_delay_max_;
   std::vector<ProducerState> producers_;
+  LeaderPreference preference_;
   bool is_degraded_ = false;
 };
 

@@ -6,9 +6,11 @@ namespace proofledger {
 namespace {
 
 constexpr Duration custody_timeout = 800ms;
-/// The data of a block is overdue after this fraction of leader_timeout, plus this many round trips.
+/// The data of a block is overdue after this fraction of leader_timeout.
 constexpr int data_timeout_divisor = 3;
-constexpr int data_round_trip_count = 4;
+/// The timeouts that depend on transfers of batches grow by this many usual round trips, up to the maximum.
+constexpr int transfer_round_trip_count = 4;
+constexpr Duration transfer_duration_max = 8s;
 constexpr Duration ordering_timeout = 2s;
 constexpr Duration forward_timeout = 300ms;
 constexpr Duration forward_interval_max = 10s;
@@ -29,6 +31,8 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
       context_.is_epoch_ending()) {
     full_tail_time_ = now;
   }
+  transfer_duration_ =
+      std::min(transfer_round_trip_count * context_.delay_meter.get_usual_round_trip(), transfer_duration_max);
   bool is_any_lane_stalled = false;
   for (uint32_t index = 0; index < lanes_.size(); ++index) is_any_lane_stalled |= is_lane_stalled(index);
 
@@ -43,9 +47,10 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const Duration block_wait =
       ordering_timer_.update(awaits_block ? std::optional(tree.get_final_height()) : std::nullopt, now);
 
-  is_data_overdue_ = is_data_overdue(leader_head);
+  is_data_overdue_ =
+      measure_data_wait(leader_head) > context_.leader_timeout / data_timeout_divisor + transfer_duration_;
   if (is_data_overdue_) return "no holder delivers the data of its block";
-  if (custody_wait > custody_timeout) return "its blocks get no custody certificate";
+  if (custody_wait > custody_timeout + transfer_duration_) return "its blocks get no custody certificate";
   if (is_any_lane_stalled) return "it does not order a lane";
   const Duration block_interval_max = std::max(context_.settings.idle_block_interval, context_.get_block_interval());
   if (block_wait > ordering_timeout + (leader_head ? block_interval_max : 0s)) return "it orders no blocks";
@@ -54,16 +59,14 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   return std::nullopt;
 }
 
-bool LeaderMonitor::is_data_overdue(const std::optional<BlockKey>& leader_head) {
+Duration LeaderMonitor::measure_data_wait(const std::optional<BlockKey>& leader_head) {
   const BlockTree& tree = context_.tree;
   const Height height = context_.pipeline.get_executed_height() + 1;
   const bool is_uncertified = leader_head && height <= leader_head->height && tree.is_on_chain(*leader_head) &&
                               height > context_.custody.get_available_height();
   const BlockTree::Entry* entry = is_uncertified ? tree.find_entry(tree.get_key(height)) : nullptr;
-  const Duration wait = data_timer_.update(entry != nullptr && !entry->data ? std::optional(height) : std::nullopt,
-                                           context_.holder.get_time());
-  return wait > context_.leader_timeout / data_timeout_divisor +
-                    data_round_trip_count * context_.delay_meter.get_usual_round_trip();
+  return data_timer_.update(entry != nullptr && !entry->data ? std::optional(height) : std::nullopt,
+                            context_.holder.get_time());
 }
 
 std::vector<uint32_t> LeaderMonitor::list_withholders() const {
@@ -85,8 +88,8 @@ bool LeaderMonitor::is_lane_stalled(uint32_t source_index) {
   // While the tail is full a batch may wait indefinitely, but not while many of other lanes are ordered.
   const bool is_passed_over =
       context_.pool.get_executed_batch_count() - lane.initial_batch_count > passed_over_batch_count * lanes_.size();
-  const Duration overdue =
-      (is_passed_over ? wait : std::min(wait, now - full_tail_time_)) - context_.get_block_interval();
+  const Duration overdue = (is_passed_over ? wait : std::min(wait, now - full_tail_time_)) -
+                           context_.get_block_interval() - transfer_duration_;
   // The interval grows once the leader is suspected, because the view change may take arbitrarily long.
   const Duration forward_interval =
       std::clamp(overdue / (lane_timeout / forward_timeout), forward_timeout, forward_interval_max);

@@ -38,8 +38,8 @@ class LeaderMonitor {
   };
 
   bool is_lane_stalled(uint32_t source_index);
-  /// Returns true if no holder has delivered the next block in several round trips. No disk takes part in that.
-  bool is_data_overdue(const std::optional<BlockKey>& leader_head);
+  /// Returns for how long the data of the next block has been missing. No disk takes part in that time.
+  Duration measure_data_wait(const std::optional<BlockKey>& leader_head);
 
   const ProducerContext& context_;
   ActiveView view_;
@@ -47,6 +47,8 @@ class LeaderMonitor {
   StallTimer<Height> custody_timer_;
   StallTimer<Height> data_timer_;
   bool is_data_overdue_ = false;
+  /// The time that links and queues add, whoever leads.
+  Duration transfer_duration_{};
   std::vector<LaneState> lanes_;
   /// The last time that the tail had no room for more batches.
   TimePoint full_tail_time_;

@@ -318,7 +318,11 @@ void ProducerNode::update() {
 void ProducerNode::handle_tick() {
   proving_.handle_tick();
   update();
+  monitor_leader();
   monitor_degradation();
+}
+
+void ProducerNode::monitor_leader() {
   // A producer that is catching up cannot tell whose fault a stall is.
   if (!pipeline_.has_state() ||
       pipeline_.get_finalized_height() + finality_lag_max < final_headers_.get_final_height()) {
@@ -336,7 +340,7 @@ void ProducerNode::monitor_degradation() {
   const bool was_degraded = degradation_.is_degraded();
   degradation_.update(tick_interval);
   if (degradation_.is_degraded() && !was_degraded) clients_->refuse_open_submissions();
-  LeaderPreference preference = degradation_.compute_leader_preference();
+  LeaderPreference preference = degradation_.get_preference();
   for (const uint32_t index : ordering_.list_withholders()) {
     if (std::ranges::count(preference.skipped_indexes, index) == 0) preference.skipped_indexes.push_back(index);
   }

@@ -78,6 +78,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void request_update();
   void update();
   void handle_tick();
+  void monitor_leader();
   void monitor_degradation();
   void roll_back_to_chain();
   /// Returns how many transactions the tail may hold before the block at `height` is executed.

@@ -34,6 +34,7 @@ std::span<const Fault> get_faults() {
       Fault{"flood-leases", NodeRole::producer, create_lease_flooder},
       Fault{"flood-jobs", NodeRole::producer, create_job_flooder},
       Fault{"send-oversized-jobs", NodeRole::producer, create_oversized_job_sender},
+      Fault{"accuse-leader", NodeRole::producer, create_leader_accuser},
       Fault{"corrupt-votes", NodeRole::validator, create_vote_corrupter},
       Fault{"inflate-aggregates", NodeRole::validator, create_aggregate_inflater},
       Fault{"stall-relay", NodeRole::validator, create_stalling_relay},

@@ -61,6 +61,8 @@ std::unique_ptr<Transport> create_colluding_withholder(const FaultContext& conte
 std::unique_ptr<Transport> create_service_refuser(const FaultContext& context);
 /// As leader, signs two valid proposals for every rank, and sends each to half of its peers.
 std::unique_ptr<Transport> create_equivocator(const FaultContext& context);
+/// Reports the highest possible delay for every leader.
+std::unique_ptr<Transport> create_leader_accuser(const FaultContext& context);
 /// Ignores the batches of the next producer's lane, and so never orders them.
 std::unique_ptr<Transport> create_lane_censor(const FaultContext& context);
 /// As leader, starts its view and sends heartbeats, but no block, lease or proposal.
