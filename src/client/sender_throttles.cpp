@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-/// A window that is in use grows by a quarter in this time.
+/// A window that is in use grows by at least a quarter in this time.
 constexpr Duration growth_interval = 100ms;
 constexpr Duration throttle_idle_timeout = 2s;
 
@@ -41,7 +41,7 @@ void SenderThrottles::handle_tick(TimePoint now) {
     auto& [sender, throttle] = *next;
     for (auto& [producer_index, window] : throttle.windows) {
       if (now < window.growth_time || get_attempt_count(sender, producer_index) < window.size / 2) continue;
-      window = {window.size + window.size / 4 + 1, now + growth_interval};
+      window = {window.size + window.size / 4 + window.increment, now + growth_interval, 2 * window.increment};
     }
     const bool is_idle =
         throttle.backlog.get_front() == nullptr && now >= throttle.last_refusal_time + throttle_idle_timeout;

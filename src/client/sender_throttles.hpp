@@ -14,6 +14,8 @@ class SenderThrottles {
     uint32_t size = UINT32_MAX;
     /// The window grows at this time, unless another refusal postpones it.
     TimePoint growth_time;
+    /// It doubles with each growth, so that capacity which other senders free is taken within about a second.
+    uint32_t increment = 1;
   };
   struct Throttle {
     /// By sequence number.

@@ -12,12 +12,16 @@ constexpr double lane_window_min = 128;
 constexpr int sequential_proof_step_count = 64;
 /// The capacity is the higher of the rates over one target delay and over this many.
 constexpr int long_average_factor = 6;
+/// Offsets the noise of the short average, which would otherwise enlarge the window.
+constexpr double short_average_weight = 0.9;
 constexpr Duration saturation_timeout = 5s;
 /// Without saturation, the window is this multiple of what the provers can prove at best, which absorbs a view change.
-constexpr double nominal_window_factor = 2;
+constexpr double nominal_window_factor = 1.3;
+/// How far any sender rank can exceed that.
+constexpr double light_nominal_factor = 1.1;
 /// The window by sender rank. Lower ranks get more, so that a light sender at one producer takes precedence over a
 /// heavy one at another, and does not wait when the heavy ones have just filled the window.
-constexpr std::array rank_factors{1.5, 1.5, 1.5, 1.45, 1.35, 1.15, 1.08, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
+constexpr std::array rank_factors{1.3, 1.3, 1.28, 1.24, 1.18, 1.12, 1.08, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
 
 }  // namespace
 
@@ -59,13 +63,14 @@ void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
   if (tail_count_ > 2 * size_min) last_busy_time_ = now;
 
   const auto count_recent = [&](const StageMeter& meter) {
-    return std::max(static_cast<double>(meter.count_departures_since(now - target_delay)),
+    return std::max(short_average_weight * static_cast<double>(meter.count_departures_since(now - target_delay)),
                     static_cast<double>(meter.count_departures_since(now - history_length)) / long_average_factor);
   };
   const double measured_size = count_recent(tail_);
   const double nominal_size = nominal_window_factor * static_cast<double>(sample.prover_thread_count) *
                               static_cast<double>(target_delay / transfer_proving_time_);
   size_ = std::max(size_min, now < saturation_end_time_ ? std::min(measured_size, nominal_size) : nominal_size);
+  light_size_max_ = std::max(nominal_size * light_nominal_factor, size_min * rank_factors.front());
   lane_share_ = std::clamp(count_recent(lane_) / std::max(measured_size, 1.0), 1.0 / sample.lane_count, 1.0);
 }
 
@@ -82,7 +87,8 @@ void AdmissionWindow::update_base_delay(TimePoint now, Duration delay) {
 
 size_t AdmissionWindow::get_lane_limit(uint32_t sender_rank) const {
   const double factor = rank_factors[std::min<size_t>(sender_rank, rank_factors.size() - 1)];
-  return static_cast<size_t>(std::ceil(std::max(size_ * factor - tail_count_, 0.0) * lane_share_));
+  return static_cast<size_t>(
+      std::ceil(std::max(std::min(size_ * factor, light_size_max_) - tail_count_, 0.0) * lane_share_));
 }
 
 }  // namespace proofledger

@@ -79,6 +79,7 @@ class AdmissionWindow {
   /// Until this time, the rate of departures is taken to be the capacity.
   TimePoint saturation_end_time_ = TimePoint::min();
   double size_ = 0;
+  double light_size_max_ = 0;
   double tail_count_ = 0;
   double lane_share_ = 1;
 };

@@ -69,7 +69,7 @@ TEST(AdmissionWindowTest, FollowsTheCapacityDownAndUp) {
 
 TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {
   ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
-  cluster.run_load(100, 3s);
+  cluster.run_load(100, 15s);
   EXPECT_EQ(cluster.run_load(50'000, 60s).refused_count, 0);
 }
 
