@@ -79,7 +79,8 @@ TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
     for (RunRecorder* recorder : {&whole, &shards.at(index % shards.size())}) {
       recorder->record_scheduled(index * 10ms, 1);
       recorder->record_sent(index * 10ms, index * 10ms + 1ms, 1);
-      if (index != 77) recorder->record_receipt(index * 10ms, index * 10ms + index * 7919 % 900 * 1ms, make_result(0));
+      // The longest gap is that of the whole run only if the shard with the first receipt has the unresolved transfer.
+      if (index != 78) recorder->record_receipt(index * 10ms, index * 10ms + index * 7919 % 900 * 1ms, make_result(0));
     }
   }
   RunRecord merged;
