@@ -61,7 +61,7 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
   const std::span<const Transaction> transactions = block.transactions;
   std::vector<ExecutionResult> results(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
-    prefetch_both_versions(find_prefetch_batch(transactions, index));
+    prefetch_ahead(transactions, index);
     results[index] = evaluate(transactions[index], context);
     if (const auto* outcome = std::get_if<Outcome>(&results[index])) {
       apply_transaction(transactions[index], *outcome, block.descriptor);
@@ -73,7 +73,7 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
 
 void AccountStore::apply(ExecutedSpan executed) {
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
-    prefetch_both_versions(find_prefetch_batch(executed.transactions, index));
+    prefetch_ahead(executed.transactions, index);
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome != nullptr) apply_transaction(executed.transactions[index], *outcome, executed.descriptor);
   }
@@ -103,7 +103,7 @@ void AccountStore::finalize(ExecutedSpan executed) {
     return is_modified ? &finalized_records_[record->store_value] : nullptr;
   };
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
-    prefetch_both_versions(find_prefetch_batch(executed.transactions, index));
+    prefetch_ahead(executed.transactions, index);
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
@@ -159,6 +159,16 @@ void AccountStore::remove_modification(AccountId account_id) {
   nonce_table_.release_set(finalized);
   free_finalized_indexes_.push_back(finalized_index);
   record.store_value = 0;
+}
+
+void AccountStore::prefetch_ahead(std::span<const Transaction> transactions, size_t index) const {
+  if (index % prefetch_batch_size == 0) prefetch_both_versions(find_prefetch_batch(transactions, index));
+  if (index + prefetch_batch_size >= transactions.size()) return;
+  // Each batch is first read in a burst, which outruns the processor's own prefetcher.
+  const Transaction& later = transactions[index + prefetch_batch_size];
+  prefetch_address(&later);
+  prefetch_address(later.public_key.bytes.data());
+  prefetch_address(&later.public_key.bytes.back());
 }
 
 void AccountStore::prefetch_records(std::span<const Transaction> transactions) const {

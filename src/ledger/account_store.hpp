@@ -67,6 +67,8 @@ class AccountStore {
   void add_modification(AccountId account_id);
   /// Uncounts a modification that was reverted or finalized. The last one releases the finalized version.
   void remove_modification(AccountId account_id);
+  /// Is called for each `index` of a forward pass.
+  void prefetch_ahead(std::span<const Transaction> transactions, size_t index) const;
   void prefetch_records(std::span<const Transaction> transactions) const;
 
   FlatArray<AccountRecord> records_;
