@@ -87,6 +87,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   const IngressHost& host = dependencies_.host;
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   const std::vector<Hash> hashes = hash_transactions(request.transactions);
+  for (const Hash& hash : hashes) verified_hashes_.prefetch_slot(hash);
   // A loop of its own overlaps the cache misses of the senders' accounts.
   std::vector<uint64_t> usage_keys(hashes.size());
   std::ranges::transform(request.transactions, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "crypto/hash.hpp"
+#include "ledger/flat_array.hpp"
 
 namespace proofledger {
 
@@ -17,6 +18,7 @@ class VerifiedHashCache {
     if (account_count >= large_account_count_min) slots_.resize(slot_count_max);
   }
 
+  void prefetch_slot(const Hash& hash) const { prefetch_address(&slots_[get_slot_index(hash)]); }
   bool contains_hash(const Hash& hash) const { return slots_[get_slot_index(hash)] == hash; }
 
   void insert_hash(const Hash& hash) {

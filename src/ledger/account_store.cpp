@@ -51,10 +51,8 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
 }
 
 ExecutionResult AccountStore::evaluate(const Transaction& transaction, TransitionContext& context) const {
-  const auto [sender, recipient] =
-      find_participants(transaction, [this](AccountId account_id) { return find_record(records_, account_id); });
   context.account_count = get_account_count();
-  return evaluate_transaction(transaction, context, sender, recipient, nonce_table_);
+  return evaluate_transaction(transaction, context, find_record(records_, transaction.sender), nullptr, nonce_table_);
 }
 
 std::vector<ExecutionResult> AccountStore::execute(const Block& block, TransitionContext& context) {
@@ -62,7 +60,10 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
   std::vector<ExecutionResult> results(transactions.size());
   for (size_t index = 0; index < transactions.size(); ++index) {
     prefetch_ahead(transactions, index);
-    results[index] = evaluate(transactions[index], context);
+    const auto [sender, recipient] = find_participants(
+        transactions[index], [this](AccountId account_id) { return find_record(records_, account_id); });
+    context.account_count = get_account_count();
+    results[index] = evaluate_transaction(transactions[index], context, sender, recipient, nonce_table_);
     if (const auto* outcome = std::get_if<Outcome>(&results[index])) {
       apply_transaction(transactions[index], *outcome, block.descriptor);
     }

@@ -39,7 +39,8 @@ class AccountStore {
   void append_accounts(std::span<const Account> accounts);
 
   // The next two take context.account_count from the store.
-  /// Returns the result that `transaction` would have in the current state.
+  /// Returns the result that `transaction` would have in the current state if its recipient did not exist. No skip
+  /// depends on the recipient, and reading it would miss the cache.
   ExecutionResult evaluate(const Transaction& transaction, TransitionContext& context) const;
   /// Evaluates and applies the transactions of `block`. Resets context.membership if they change it.
   std::vector<ExecutionResult> execute(const Block& block, TransitionContext& context);

@@ -20,6 +20,8 @@ void ThreadJobQueue::submit(Callback work, Callback on_done) {
     if (jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_) {
       threads_.emplace_back([this] { run_worker(); });
     }
+    // The worker that takes the earlier job wakes the next one, which spares the protocol thread a system call.
+    if (jobs_.size() > 1) return;
   }
   condition_.notify_one();
 }
@@ -45,6 +47,9 @@ std::optional<ThreadJobQueue::Job> ThreadJobQueue::wait_for_job() {
   if (is_stopping_) return std::nullopt;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  const bool has_more_jobs = !jobs_.empty();
+  lock.unlock();
+  if (has_more_jobs) condition_.notify_one();
   return job;
 }
 
