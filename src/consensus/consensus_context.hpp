@@ -35,6 +35,8 @@ struct ConsensusContext {
   /// Returns the whole seconds for which the largest proposal can hold up other messages on a relay's uplink, if the
   /// uplink has twice relay_uplink_kbit_s: 0 for proofs of a few kilobytes, and 8 for 256 KiB and groups of 20.
   Duration estimate_relay_delay() const;
+  /// Returns the shortest time between this node's batches of provisional votes. `view` is ignored if `hubs` is empty.
+  Duration select_provisional_interval(const HubList& hubs, View view) const;
   void send(NodeId peer, const ConsensusMessage& message) const { links.send(peer, encode_consensus_message(message)); }
 
   Runtime runtime;

@@ -7,8 +7,6 @@ namespace {
 
 /// A producer's votes have mostly waited at a relay already, and it has the cores to verify more often.
 constexpr int producer_flush_divisor = 4;
-/// Bounds the leader's inbound batches by about 4,000 a second, with 16 producers.
-constexpr int producer_provisional_divisor = 2;
 
 }  // namespace
 
@@ -39,8 +37,7 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
            .crypto_queue = context.crypto_queue,
            .flush_interval = context.settings.vote_flush_interval /
                              (context.self.role == NodeRole::producer ? producer_flush_divisor : 1),
-           .provisional_interval = context.settings.provisional_vote_interval /
-                                   (context.self.role == NodeRole::producer ? producer_provisional_divisor : 1),
+           .provisional_interval = context.select_provisional_interval({}, 0),
            .is_relay = context.self.role == NodeRole::validator,
            .send_up =
                [this](VoteBatch batch) {
@@ -87,6 +84,7 @@ void Follower::adopt_epoch_base() {
 void Follower::inherit_state(const Follower& previous) {
   headers_.copy_headers(previous.headers_);
   restart_.inherit_state(previous.restart_);
+  hubs_ = previous.hubs_;
 }
 
 void Follower::restore_state(View view, const QuorumCertificate& certificate) {
@@ -259,6 +257,7 @@ void Follower::publish_certificate(const QuorumCertificate& certificate) {
 
 void Follower::forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat) {
   hubs_ = heartbeat.heartbeat.hubs;
+  aggregator_.set_provisional_interval(context_.select_provisional_interval(hubs_, heartbeat.heartbeat.view));
   aggregator_.set_verification_deferred(heartbeat.heartbeat.defers_verification && !get_pending_join());
   // The heartbeat names the certificate, so every validator would request it.
   forwarder_.send_held_certificate();

@@ -10,6 +10,18 @@ constexpr Duration heartbeat_lag_max = 20ms;
 
 }  // namespace
 
+void HubLink::inherit_state(const HubLink& previous) {
+  if (!previous.hub_ || !previous.peer_ || !chain_.is_member(*previous.peer_) ||
+      !topology_.is_hub_candidate(*previous.hub_, self_)) {
+    return;
+  }
+  hub_ = previous.hub_;
+  peer_ = previous.peer_;
+  producer_deadline_ = runtime_.scheduler.get_time() + 2 * producer_timeout;
+  attempt_count_ = previous.attempt_count_;
+  runtime_.transport.connect(*peer_);
+}
+
 void HubLink::update_link(const HubList& hubs, std::optional<uint32_t> leader_index) {
   hub_ = topology_.find_hub(hubs, self_.index);
   const std::optional<NodeId> previous =

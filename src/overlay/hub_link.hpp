@@ -14,6 +14,8 @@ class HubLink {
           const UpstreamSelector& upstreams, Links& links, NodeId self)
       : runtime_(runtime), chain_(chain), topology_(topology), upstreams_(upstreams), links_(links), self_(self) {}
 
+  /// Keeps the link of the previous epoch, if its hub can still serve this validator.
+  void inherit_state(const HubLink& previous);
   /// Call it with each heartbeat. `hubs` is untrusted. Without `leader_index`, a hub dials no producer.
   void update_link(const HubList& hubs, std::optional<uint32_t> leader_index);
   /// Notes that `peer` delivered a heartbeat, which first reached this validator at `time`.

@@ -66,7 +66,8 @@ uint16_t HubSelector::get_round_trip_ms(NodeId relay) const {
 
 HubList HubSelector::select_hubs(const HubList& previous) const {
   const Topology& topology = dependencies_.topology;
-  HubList hubs(topology.get_supergroup_count(), no_hub);
+  HubList hubs = previous;
+  hubs.resize(topology.get_supergroup_count(), no_hub);
   for (uint32_t supergroup = 0; supergroup < hubs.size(); ++supergroup) {
     const std::vector<NodeId> candidates = topology.list_hub_candidates(supergroup);
     int best_cost_ms = unknown_round_trip_ms;

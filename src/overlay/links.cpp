@@ -100,11 +100,15 @@ void Links::send_down(const SharedBytes& message, NodeId source) const {
 
 void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const {
   if (leader_ == self_) send_to_upstreams(proposal);
-  for (const bool is_announcing : {false, true}) {
+  // Relays are first, because their copies have another hop to go.
+  for (const bool is_relay : {true, false}) {
     for (const auto& [peer, mode] : subscribers_) {
-      if (peer == source || (mode == SubscriptionMode::standby) != is_announcing) continue;
-      send(peer, is_announcing ? announcement : proposal);
+      if (peer != source && mode != SubscriptionMode::standby && topology_.is_relay(peer) == is_relay)
+        send(peer, proposal);
     }
+  }
+  for (const auto& [peer, mode] : subscribers_) {
+    if (peer != source && mode == SubscriptionMode::standby) send(peer, announcement);
   }
 }
 

@@ -72,6 +72,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   void inherit_state(const ValidatorEngine& previous) {
     follower_.inherit_state(previous.follower_);
     upstreams_.inherit_state(previous.upstreams_);
+    hub_link_.inherit_state(previous.hub_link_);
     if (!context_.topology.get_relays().empty() && !context_.topology.is_relay(context_.self)) {
       direct_link_.inherit_state(previous.direct_link_);
     }
@@ -159,14 +160,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   }
 
   void update_hub_link(const Heartbeat& heartbeat) {
-    const ConsensusSettings& settings = context_.settings;
     std::optional<uint32_t> leader_index;
-    if (settings.direct_validator_count_max != 0) leader_index = context_.chain.get_leader(heartbeat.view);
+    if (context_.settings.direct_validator_count_max != 0) leader_index = context_.chain.get_leader(heartbeat.view);
     hub_link_.update_link(heartbeat.hubs, leader_index);
-    // A hub's sums complete most quorums. Those of the other relays mostly replace lost ones.
-    Duration interval = settings.provisional_vote_interval;
-    if (hub_link_.get_hub()) interval *= 2;
-    follower_.get_aggregator().set_provisional_interval(interval);
   }
 
   void on_proposal_announced(NodeId peer, const BallotId& ballot) override {
