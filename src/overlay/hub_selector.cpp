@@ -10,8 +10,21 @@ constexpr Duration ping_interval = 400ms;
 constexpr Duration report_lifetime = 1s;
 /// A new hub costs each validator of the supergroup a handshake.
 constexpr int hub_gain_min_ms = 5;
+constexpr size_t sample_count_min = 4;
+constexpr size_t sample_count_max = 16;
+constexpr size_t recent_sample_count = 3;
+/// How long a pong can wait behind the copies of a proposal.
+constexpr int queueing_delay_max_ms = 40;
 
 }  // namespace
+
+// The minimum leaves out queueing and retransmissions. A rise that queueing cannot explain counts early.
+uint16_t HubSelector::Probe::estimate_round_trip_ms() const {
+  if (samples_ms.size() < sample_count_min) return unknown_round_trip_ms;
+  const uint16_t recent_ms = *std::min_element(samples_ms.begin(), samples_ms.begin() + recent_sample_count);
+  const uint16_t lowest_ms = std::ranges::min(samples_ms);
+  return recent_ms > lowest_ms + queueing_delay_max_ms ? recent_ms : lowest_ms;
+}
 
 HubSelector::HubSelector(Dependencies dependencies) : dependencies_(std::move(dependencies)) {
   const Topology& topology = dependencies_.topology;
@@ -27,9 +40,9 @@ void HubSelector::measure_round_trips() {
   ping_time_ = now;
   RoundTripReport report;
   for (auto& [relay, probe] : probes_) {
-    report.relays.push_back({relay.index, std::ranges::min(probe.samples_ms)});
-    std::shift_right(probe.samples_ms.begin(), probe.samples_ms.end(), 1);
-    probe.samples_ms.front() = unknown_round_trip_ms;
+    report.relays.push_back({relay.index, probe.estimate_round_trip_ms()});
+    if (probe.samples_ms.size() == sample_count_max) probe.samples_ms.pop_back();
+    probe.samples_ms.push_front(unknown_round_trip_ms);
     const Ping ping{dependencies_.runtime.random.draw_uint64()};
     probe.nonce = ping.nonce;
     dependencies_.send_ping(relay, ping);

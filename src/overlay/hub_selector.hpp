@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -40,8 +40,10 @@ class HubSelector {
   struct Probe {
     /// Of the unanswered ping.
     std::optional<uint64_t> nonce;
-    /// Newest first. The minimum leaves out queueing and retransmissions.
-    std::array<uint16_t, 3> samples_ms{unknown_round_trip_ms, unknown_round_trip_ms, unknown_round_trip_ms};
+    /// Newest first.
+    std::deque<uint16_t> samples_ms;
+
+    uint16_t estimate_round_trip_ms() const;
   };
   struct ReportedRoundTrip {
     uint16_t milliseconds = 0;

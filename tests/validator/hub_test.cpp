@@ -22,7 +22,7 @@ class HubTest : public testing::Test {
     set_latency(fastest_relay, 5ms);
     set_latency(second_fastest_relay, 20ms);
     ASSERT_TRUE(cluster.wait_until_final(3s));
-    cluster.simulator.run_for(2s);
+    cluster.simulator.run_for(2500ms);
     ASSERT_EQ(list_hubs(), std::vector{fastest_relay});
   }
 
@@ -82,7 +82,8 @@ TEST_F(HubTest, HubChangesOnlyForAClearGain) {
   cluster.simulator.run_for(3s);
   EXPECT_EQ(list_hubs(), std::vector{fastest_relay});
   set_latency(fastest_relay, 20ms);
-  cluster.simulator.run_for(3s);
+  // Queueing could explain a rise of 30 ms, so it counts only after 16 samples.
+  cluster.simulator.run_for(8s);
   EXPECT_EQ(list_hubs(), std::vector{second_fastest_relay});
   EXPECT_EQ(cluster.get_number(hub, "upstream_count"), 2);
 }
