@@ -1,7 +1,10 @@
 #include "ingress/query_server.hpp"
 
+#include <bit>
+
 #include "ingress/history_queries.hpp"
 #include "ingress/nonce_state.hpp"
+#include "ledger/nonce_tree.hpp"
 
 namespace proofledger {
 namespace {
@@ -12,8 +15,17 @@ constexpr size_t unconfirmed_query_cost = 256;
 /// An account proof waits for the state tree's thread, so more queries run than there are reader threads.
 constexpr size_t running_queries_per_thread = 4;
 constexpr size_t header_count_target = 1024;
-/// Keeps an AccountsAnswer below message_size_max.
+/// Keeps an AccountsAnswer below message_size_max, and bounds its time on the protocol thread.
 constexpr size_t answer_nonce_range_count_max = message_size_max / 2 / sizeof(NonceRange);
+
+/// Counts a used range as the most leaves that it can have in a nonce tree, because listing it visits them all.
+size_t count_weighted_ranges(const Account& account) {
+  size_t range_count = account.omitted_nonces.size();
+  for (const NonceRange& range : account.used_nonces) {
+    range_count += 1 + 2 * static_cast<size_t>(std::bit_width((range.last - range.first) >> nonce_page_level));
+  }
+  return range_count;
+}
 
 QueryError make_not_final_error(Height height, Height finalized_height) {
   return make_retryable_error("not_found", "height {} is above the finalized height {}", height, finalized_height);
@@ -182,10 +194,10 @@ Answer QueryServer::read_accounts(const AccountsQuery& query) const {
     if (!account) continue;
     // Only a proof needs the salt.
     account->salt = 0;
-    range_count += account->used_nonces.size();
+    range_count += count_weighted_ranges(*account);
     if (range_count > answer_nonce_range_count_max) {
       return QueryError{"answer_too_large",
-                        fmt::format("the first {} accounts have {} nonce ranges, expected at most {}",
+                        fmt::format("the first {} accounts count as {} nonce ranges, expected at most {}",
                                     answer.accounts.size(), range_count, answer_nonce_range_count_max)};
     }
   }

@@ -5,23 +5,16 @@
 namespace proofledger {
 namespace {
 
-bool cancels_used_nonce(const Transaction& transaction, const std::optional<Account>& account) {
-  return account && std::ranges::any_of(account->used_nonces, [&](const NonceRange& used) {
-           return used.first <= get_last_nonce(transaction) && transaction.nonce <= used.last;
-         });
-}
-
 bool is_caused_by_tail(const Executor& executor, const Transaction& transaction, SkipReason reason) {
   if (reason == SkipReason::wrong_key) {
-    const std::optional<Account> account = executor.find_finalized_account(transaction.sender);
-    return !account || account->key == transaction.public_key;
+    const std::optional<PublicKey> key = executor.find_finalized_key(transaction.sender);
+    return !key || *key == transaction.public_key;
   }
   if (reason == SkipReason::invalid_fields) {
-    // Only a used nonce makes a well-formed range invalid. One that the final account omits may not be final.
+    // Only a used nonce makes a well-formed range invalid.
     const Nonce last_nonce = get_last_nonce(transaction);
     return transaction.nonce < last_nonce && last_nonce <= nonce_max &&
-           executor.get_executed_height() > executor.get_finalized_height() &&
-           !cancels_used_nonce(transaction, executor.find_finalized_account(transaction.sender));
+           !executor.is_any_nonce_finalized(transaction.sender, {transaction.nonce, last_nonce});
   }
   return reason == SkipReason::expired;
 }

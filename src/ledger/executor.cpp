@@ -102,6 +102,16 @@ class SequentialExecutor final : public Executor {
     return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
   }
 
+  std::optional<PublicKey> find_finalized_key(AccountId account_id) const override {
+    if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
+    return store_.get_finalized_record(account_id).key;
+  }
+
+  bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const override {
+    return account_id < store_.get_finalized_account_count() &&
+           store_.get_nonce_table().is_any_nonce_used(store_.get_finalized_record(account_id), range);
+  }
+
   std::optional<Account> find_executed_account(AccountId account_id) const override {
     if (account_id >= store_.get_account_count()) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_record(account_id));

@@ -61,7 +61,11 @@ class Executor {
   virtual Amount get_executed_balance(AccountId account_id) const = 0;
   /// Returns an account without a salt that the finalized proof of the existing `account_id` would expose to guesses.
   virtual std::optional<AccountId> find_exposed_account(AccountId account_id) const = 0;
-  // The next two have no nonce_tree, and omit the nonces beyond nonce_range_count_max ranges.
+  /// Returns nothing if the finalized state lacks the account.
+  virtual std::optional<PublicKey> find_finalized_key(AccountId account_id) const = 0;
+  virtual bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const = 0;
+  // The next two have no nonce_tree, and omit the nonces beyond nonce_range_count_max ranges. For an account with a
+  // full tree they take milliseconds.
   virtual std::optional<Account> find_executed_account(AccountId account_id) const = 0;
   virtual std::optional<Account> find_finalized_account(AccountId account_id) const = 0;
 

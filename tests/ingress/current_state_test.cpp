@@ -54,6 +54,16 @@ TEST_F(CurrentStateTest, InvalidCancellationRequiresAFinalNonce) {
   expect_refusal_only_after_finality(make_transfer({.nonce = 5}), make_cancellation(0, 9), invalid_fields);
 }
 
+TEST_F(CurrentStateTest, CancellationOfAFinalNonceBeyondTheListedRangesIsInvalidDespiteATail) {
+  std::vector<Transaction> transfers;
+  for (Nonce index = 1; index <= nonce_range_count_max + 2; ++index)
+    transfers.push_back(make_transfer({.nonce = 4 * index}));
+  commit_block(transfers);
+  execute_block({});
+  submit(first_client, {make_cancellation(transfers.back().nonce - 1, transfers.back().nonce + 1)});
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(invalid_fields));
+}
+
 TEST_F(CurrentStateTest, SkipWhoseReasonHasEndedIsNotReportedByThatReason) {
   execute_block({make_rotation()});
   submit(first_client, {make_transfer_with_new_key()});

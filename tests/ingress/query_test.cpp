@@ -92,6 +92,15 @@ TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
   EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(query_account_count_max)}), "answer_too_large");
 }
 
+TEST_F(QueryTest, AccountsQueryCountsTheTreeLeavesOfWideRanges) {
+  std::vector<Transaction> cancellations;
+  for (Nonce index = 0; index < 64; ++index)
+    cancellations.push_back(make_cancellation((index << 52) + 1, ((index + 1) << 52) - 2));
+  execute_block(cancellations);
+  EXPECT_THAT(std::get<AccountsAnswer>(query(AccountsQuery{{0}})).accounts.at(0).value().used_nonces, SizeIs(64));
+  EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(128)}), "answer_too_large");
+}
+
 TEST_F(QueryTest, AccountProofKeepsItsHeightWhileLaterBlocksFinalize) {
   EXPECT_EQ(query_error(AccountProofQuery{1}), "not_ready retryable");
   commit_block({make_transfer({.amount = 5})});
