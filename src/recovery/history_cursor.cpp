@@ -12,6 +12,8 @@ constexpr size_t live_transaction_count_max = 262'144;
 /// Holders that restart advertise their index within this time. Recomputing results takes a second copy of the
 /// accounts.
 constexpr Duration replay_delay = 10s;
+/// A holder that claims results, and has delivered none in this time, no longer delays their recomputation.
+constexpr Duration silent_source_timeout = 5s;
 constexpr Duration retry_delay = 20ms;
 constexpr Duration results_timeout = 250ms;
 constexpr uint32_t results_timeout_factor_max = 16;
@@ -195,7 +197,11 @@ void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
 
 void HistoryCursor::request_results(Height height, Slot& slot) {
   const std::set<uint32_t> holders = context_.list_claiming_holders(height, height);
-  if (std::ranges::includes(slot.lacking_holders, holders) && !skip_block(height, slot)) replay_results(height, slot);
+  const bool is_skipped = std::ranges::includes(slot.lacking_holders, holders) && skip_block(height, slot);
+  const auto is_unusable = [&](uint32_t index) {
+    return slot.lacking_holders.contains(index) || results_sources_.estimate_delay(index) >= silent_source_timeout;
+  };
+  if (!is_skipped && std::ranges::all_of(holders, is_unusable)) replay_results(height, slot);
   if (slot.state != Slot::State::fetching_results ||
       (context_.holder.get_time() < slot.next_time && !results_sources_.is_overdue(slot.results_attempts))) {
     return;

@@ -122,6 +122,15 @@ TEST_F(SnapshotSyncTest, BlocksAreReplayedIfEveryIndexIsLost) {
   expect_recovery();
 }
 
+TEST_F(SnapshotSyncTest, ResultsAreRecomputedIfTheOnlyHolderWithAnIndexIsSilent) {
+  ClusterMember& faulty_peer = get_follower(cluster, 1);
+  const std::array honest_peers{&cluster.get_leader(), &target, &get_follower(cluster, 3)};
+  faulty_peer.restart("refuse-to-serve");
+  cluster.wait_until_ready();
+  for (ClusterMember* producer : honest_peers) producer->discard_outcome_index();
+  expect_recovery();
+}
+
 TEST_F(SnapshotSyncTest, PowerLossDuringDownloadAndBackfillResumes) {
   erase_target();
   wait_for_number("snapshot_downloaded_bytes_total");
