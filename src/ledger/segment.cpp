@@ -4,8 +4,10 @@
 #include <map>
 
 #include "base/assert.hpp"
+#include "base/overloaded.hpp"
 #include "ledger/block_progress.hpp"
 #include "ledger/currency_totals.hpp"
+#include "ledger/packed_transactions.hpp"
 #include "ledger/partial_tree.hpp"
 #include "ledger/state_hash.hpp"
 #include "ledger/transition.hpp"
@@ -235,6 +237,17 @@ Result<Checkpoint> derive_end_checkpoint(const ChainContext& chain, const Segmen
 }
 
 }  // namespace
+
+void SegmentWitness::encode_to(Writer& writer) const {
+  boost::pfr::for_each_field(*this, Overloaded{[&](const std::vector<Transaction>& field) { write_packed_transactions(writer, field); },
+                                               [&](const auto& field) { writer.write(field); }});
+}
+
+void SegmentWitness::decode_from(Reader& reader) {
+  transactions.clear();
+  boost::pfr::for_each_field(*this, Overloaded{[&](std::vector<Transaction>& field) { read_packed_transactions(reader, field); },
+                                               [&](auto& field) { reader.read(field); }});
+}
 
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count) {
   if (account_count == 0) return {};

@@ -28,6 +28,10 @@ struct SegmentWitness {
   std::vector<AccountId> account_ids;
   std::vector<Account> accounts;
   std::vector<Hash> state_siblings;
+
+  /// The transactions are packed.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 /// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing sender,
