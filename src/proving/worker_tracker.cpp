@@ -170,7 +170,7 @@ Duration WorkerTracker::estimate_delay(uint32_t worker_index, Duration duration)
 Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration duration) const {
   const double slowdown = workers_[worker_index].current_slowdown;
   if (slowdown <= noise_ratio * median_current_slowdown_) return {};
-  return scale_duration(duration, slowdown - median_current_slowdown_);
+  return scale_duration(duration, (slowdown / median_current_slowdown_) - 1);
 }
 
 bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const {

@@ -47,7 +47,7 @@ class WorkerTracker {
   Duration estimate_queue_time(uint32_t worker_index) const;
   /// Returns what the worker adds to work of `duration`.
   Duration estimate_delay(uint32_t worker_index, Duration duration) const;
-  /// Returns how much more it adds than the median worker.
+  /// Returns how much more it adds than the median worker, as the work that the latter does in that time.
   Duration estimate_excess_delay(uint32_t worker_index, Duration duration) const;
 
   /// Returns true if the worker gets no work because it is late or slow, and should be measured again. With a backlog,
