@@ -19,6 +19,20 @@ TEST_F(SingleProverTest, PausedProverCausesNoViewChange) {
   EXPECT_EQ(cluster.get_view(), view);
 }
 
+using HaltedFinalityTest = LoadedClusterTest;
+
+TEST_F(HaltedFinalityTest, EveryProducerKeepsProving) {
+  for (const uint32_t index : {0, 1}) get_validator(index).host.pause();
+  expect_finality_halt(5s);
+  for (uint32_t index = 0; index < 4; ++index) {
+    const ClusterMember& producer = cluster.get_member(make_producer_id(index));
+    EXPECT_GT(producer.get_number("unfinalized_transfers"), 500);
+    EXPECT_LT(producer.get_number("unproven_transfers"), 50);
+  }
+  for (const uint32_t index : {0, 1}) get_validator(index).host.resume();
+  cluster.finish();
+}
+
 class MergingLeaderTest : public LoadedClusterTest {
  protected:
   // Each block takes several leases, which the leader must merge.
