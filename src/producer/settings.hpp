@@ -41,6 +41,8 @@ struct ProducerSettings {
   uint32_t retention_archive_count = 4;
   /// It is part of the storage format, and so not a configuration key. Tests lower it to get old segments.
   uint64_t block_segment_height_count = BlockStore::default_segment_height_count;
+  /// Not a configuration key. A simulation in which one transaction stands for many lowers it.
+  uint64_t block_size_max = block_transaction_count_max;
 
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {

@@ -89,13 +89,18 @@ struct ProverTime {
 TestChainOptions make_chain_options(const ProvingBenchmarkOptions& options) {
   ProofProfile profile = find_proof_profile(options.profile_name).value();
   profile.transfer_cpu_us *= options.scale;
-  return {.producer_count = producer_count, .prover_count = prover_count, .proof_profile = profile};
+  TestChainOptions chain{.producer_count = producer_count, .prover_count = prover_count, .proof_profile = profile};
+  if (options.has_relays) chain.relay_indexes = {0, 1};
+  return chain;
 }
 
 NodeSettings make_node_settings(const ProvingBenchmarkOptions& options) {
   NodeSettings settings{.producer = options.producer, .prover = {.thread_count = options.prover_thread_count}};
   settings.producer.segment_size = (settings.producer.segment_size + options.scale - 1) / options.scale;
   settings.producer.unproven_transfers_max /= options.scale;
+  settings.producer.block_size_max /= options.scale;
+  // A relay here sends one copy of a proof, and one in a group of 20 sends nine.
+  settings.consensus.relay_uplink_kbit_s /= 9;
   return settings;
 }
 

@@ -42,6 +42,8 @@ struct ProvingBenchmarkOptions {
   std::string profile_name = "reference";
   /// Mean one-way latency of a validator's links. 100 ms gives about the vote round of 4,000 home validators.
   Duration validator_latency = 40ms;
+  /// Makes the leader pace proofs as it does for 4,000 validators.
+  bool has_relays = false;
   ProducerSettings producer;
 };
 

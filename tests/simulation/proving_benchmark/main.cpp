@@ -49,6 +49,7 @@ int run_program(int argc, const char* const* argv) {
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
   app.add_option("--validator-latency-ms", validator_latency_ms, "One-way latency of validators")
       ->check(CLI::Range(10, 1000));
+  app.add_flag("--relays", options.has_relays, "Pace proofs as for 4,000 validators");
   app.add_flag("--header", has_header, "Print the column names first");
   try {
     app.parse(argc, argv);
