@@ -239,14 +239,16 @@ Result<Checkpoint> derive_end_checkpoint(const ChainContext& chain, const Segmen
 }  // namespace
 
 void SegmentWitness::encode_to(Writer& writer) const {
-  boost::pfr::for_each_field(*this, Overloaded{[&](const std::vector<Transaction>& field) { write_packed_transactions(writer, field); },
-                                               [&](const auto& field) { writer.write(field); }});
+  boost::pfr::for_each_field(
+      *this, Overloaded{[&](const std::vector<Transaction>& field) { write_packed_transactions(writer, field); },
+                        [&](const auto& field) { writer.write(field); }});
 }
 
 void SegmentWitness::decode_from(Reader& reader) {
   transactions.clear();
-  boost::pfr::for_each_field(*this, Overloaded{[&](std::vector<Transaction>& field) { read_packed_transactions(reader, field); },
-                                               [&](auto& field) { reader.read(field); }});
+  boost::pfr::for_each_field(
+      *this, Overloaded{[&](std::vector<Transaction>& field) { read_packed_transactions(reader, field); },
+                        [&](auto& field) { reader.read(field); }});
 }
 
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count) {

@@ -91,7 +91,9 @@ bool LeaderRole::order_block() {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
   last_block_time_ = now;
-  OrderedBlockPtr block = create_block(context_.tree.get_tip(), *timestamp_ms, context_.pool.select_batches(std::min(capacity, context_.settings.block_size_max)));
+  OrderedBlockPtr block =
+      create_block(context_.tree.get_tip(), *timestamp_ms,
+                   context_.pool.select_batches(std::min(capacity, context_.settings.block_size_max)));
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));
   const BlockKey key = block->block->get_key();

@@ -130,10 +130,21 @@ class Prover final : public Node {
       return_job(producer_index, job_id, "the prover is stopping");
       return {};
     }
+    fit_segment_count(job);
     queues_[producer_index].steps.add_job(std::move(job), encoded_size);
     return_job_if_over_quota(producer_index, job_id);
     start_steps();
     return {};
+  }
+
+  /// Spreads `job` over the idle threads if most are idle.
+  /// A segment that waits for the last steps of an earlier job ends late, and then makes the next job wait in turn.
+  void fit_segment_count(JobRequest& job) const {
+    const auto* witness = std::get_if<SegmentWitness>(&job.input);
+    if (witness == nullptr || job.segment_count > thread_count_ || running_count_ > thread_count_ / 4) return;
+    const size_t size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
+    const auto count_min = static_cast<uint32_t>((witness->transactions.size() + size_max - 1) / size_max);
+    job.segment_count = std::clamp(thread_count_ - running_count_, count_min, job.segment_count);
   }
 
   void return_job_if_over_quota(uint32_t producer_index, uint64_t job_id) {
