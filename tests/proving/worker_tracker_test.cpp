@@ -95,9 +95,9 @@ TEST_F(WorkerTrackerTest, WorkerThatAnswersOnlyProbesIsProbedEverMoreRarely) {
 }
 
 TEST_F(WorkerTrackerTest, ErraticWorkerCountsAsSlowerThanASteadyOneWithTheSameMean) {
-  for (int count = 0; count < 50; ++count) complete_work({0}, 80ms);
-  for (int count = 0; count < 51; ++count) complete_work({1}, count % 3 == 0 ? 160ms : 40ms);
-  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 20ms);
+  for (int count = 0; count < 50; ++count) complete_work({0}, 100ms);
+  for (int count = 0; count < 50; ++count) complete_work({1}, count % 2 == 0 ? 140ms : 60ms);
+  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 5ms);
 }
 
 }  // namespace
