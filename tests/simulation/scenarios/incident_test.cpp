@@ -45,7 +45,7 @@ TEST_F(LongTailTest, FullTailIsRolledBackAcrossPowerLosses) {
     cluster.get_network().partition({&leader.host}, peers);
     cluster.start_load({.transactions_per_second = 1500});
     cluster.wait_until(
-        "the tail is full", [&] { return leader.get_number("unproven_transfers") >= tail_size_max; }, 3s);
+        "the tail is full", [&] { return leader.get_number("unfinalized_transfers") >= tail_size_max; }, 3s);
     cluster.stop_load();
     for (ClusterMember* other : others) other->restart();
     wait_for_progress(60s);
