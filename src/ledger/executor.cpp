@@ -123,19 +123,15 @@ class SequentialExecutor final : public Executor {
   }
 
   uint32_t begin_snapshot() override {
-    snapshot_.emplace(store_);
+    snapshot_.emplace(store_, initial_totals_);
     return store_.get_finalized_account_count();
   }
 
-  std::vector<Account> read_snapshot_accounts(uint32_t count_max) override {
-    if (!snapshot_) return {};
-    std::vector<Account> accounts = snapshot_->read_accounts(count_max);
-    if (snapshot_->is_fully_read()) {
-      PROOFLEDGER_ASSERT(snapshot_->get_read_totals() == initial_totals_,
-                         "the balances of a snapshot do not sum to the initial supply");
-      snapshot_.reset();
-    }
-    return accounts;
+  AccountChunkReader copy_snapshot_accounts(uint32_t count_max) override {
+    if (!snapshot_) return [] { return std::vector<Account>(); };
+    AccountChunkReader read_chunk = snapshot_->copy_accounts(count_max);
+    if (snapshot_->is_fully_read()) snapshot_.reset();
+    return read_chunk;
   }
 
  private:

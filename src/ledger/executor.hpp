@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -25,6 +26,9 @@ struct ExecutedBlock {
   std::optional<uint32_t> change_index;
 };
 using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
+
+/// Returns copied accounts. The readers of one snapshot may run on any thread, each at most once and in order.
+using AccountChunkReader = std::function<std::vector<Account>()>;
 
 enum class NonceState : uint8_t { unused, pending, finalized };
 
@@ -72,8 +76,9 @@ class Executor {
   /// Pins the finalized state for read_snapshot_accounts() and returns its account count. Execution, rollback and
   /// finalization may continue meanwhile. It replaces any unfinished snapshot.
   virtual uint32_t begin_snapshot() = 0;
-  /// Returns the next at most `count_max` accounts of the pinned state, and unpins it after the last one.
-  virtual std::vector<Account> read_snapshot_accounts(uint32_t count_max) = 0;
+  /// Copies the next at most `count_max` accounts of the pinned state, and unpins it after the last one.
+  virtual AccountChunkReader copy_snapshot_accounts(uint32_t count_max) = 0;
+  std::vector<Account> read_snapshot_accounts(uint32_t count_max) { return copy_snapshot_accounts(count_max)(); }
 };
 
 }  // namespace proofledger

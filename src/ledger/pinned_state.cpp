@@ -1,5 +1,7 @@
 #include "ledger/pinned_state.hpp"
 
+#include "base/assert.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -8,11 +10,12 @@ constexpr size_t prefetch_batch_size = 64;
 
 }  // namespace
 
-PinnedState::PinnedState(const AccountStore& store)
+PinnedState::PinnedState(const AccountStore& store, const CurrencyTotals& supply)
     : store_(store),
       account_count_(store.get_finalized_account_count()),
       saved_bits_(account_count_ / 64 + 1),
-      buckets_(account_count_ / bucket_account_count + 1) {}
+      buckets_(account_count_ / bucket_account_count + 1),
+      totals_(std::make_shared<Totals>(Totals{.expected = supply})) {}
 
 void PinnedState::save_overwritten_accounts(ExecutedSpan executed) {
   for (size_t begin = 0; begin < executed.transactions.size(); begin += prefetch_batch_size) {
@@ -50,32 +53,51 @@ Account PinnedState::export_account(AccountId account_id) const {
   return store_.get_nonce_table().export_account(store_.get_finalized_record(account_id), {&all_nonces, 1});
 }
 
-std::vector<Account> PinnedState::read_accounts(uint32_t count_max) {
+AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
   const AccountId begin = next_account_id_;
   const AccountId end = begin + std::min(count_max, account_count_ - begin);
-  std::vector<Account> accounts;
-  accounts.reserve(end - begin);
-  for (AccountId account_id = begin; account_id < end; ++account_id) {
-    accounts.push_back(export_account(account_id));
-  }
+  next_account_id_ = end;
+  Chunk chunk{.first_id = begin};
+  chunk.records.reserve(end - begin);
   while (!saved_accounts_.empty() && saved_accounts_.begin()->first < end) {
-    auto saved = saved_accounts_.extract(saved_accounts_.begin());
-    accounts[saved.key() - begin] = std::move(saved.mapped());
+    chunk.accounts.insert(chunk.accounts.end(), saved_accounts_.extract(saved_accounts_.begin()));
+  }
+  for (AccountId account_id = begin; account_id < end; ++account_id) {
+    if (end - account_id > prefetch_batch_size) prefetch_address(&store_.get_record(account_id) + prefetch_batch_size);
+    AccountRecord& record = chunk.records.emplace_back(store_.get_finalized_record(account_id));
+    if (!record.has_nonce_set) continue;
+    if (!chunk.accounts.contains(account_id)) chunk.accounts.emplace(account_id, export_account(account_id));
+    record.has_nonce_set = false;
   }
   for (size_t index = begin / bucket_account_count; index * bucket_account_count < end; ++index) {
-    for (const auto& [account_id, balance, next_nonce] : buckets_[index]) {
-      if (account_id < begin || account_id >= end) continue;
-      Account& account = accounts[account_id - begin];
-      account.balance = balance;
-      account.next_nonce = next_nonce;
-      account.used_nonces.clear();
-      account.omitted_nonces.clear();
-      account.nonce_tree.clear();
+    for (const SavedCounters& counters : buckets_[index]) {
+      if (counters.account_id >= begin && counters.account_id < end) chunk.counters.push_back(counters);
     }
     if ((index + 1) * bucket_account_count <= end) buckets_[index].clear();
   }
-  for (const Account& account : accounts) read_totals_.add_balance(account.currency, account.balance);
-  next_account_id_ = end;
+  return [chunk = std::move(chunk), totals = totals_, is_last = is_fully_read()]() mutable {
+    std::vector<Account> accounts = expand_chunk(std::move(chunk));
+    for (const Account& account : accounts) totals->read.add_balance(account.currency, account.balance);
+    PROOFLEDGER_ASSERT(!is_last || totals->read == totals->expected,
+                       "the balances of a snapshot do not sum to the initial supply");
+    return accounts;
+  };
+}
+
+std::vector<Account> PinnedState::expand_chunk(Chunk chunk) {
+  const NonceTable empty_table;
+  std::vector<Account> accounts;
+  accounts.reserve(chunk.records.size());
+  for (const AccountRecord& record : chunk.records) accounts.push_back(empty_table.export_account(record, {}));
+  for (auto& [account_id, account] : chunk.accounts) accounts[account_id - chunk.first_id] = std::move(account);
+  for (const auto& [account_id, balance, next_nonce] : chunk.counters) {
+    Account& account = accounts[account_id - chunk.first_id];
+    account.balance = balance;
+    account.next_nonce = next_nonce;
+    account.used_nonces.clear();
+    account.omitted_nonces.clear();
+    account.nonce_tree.clear();
+  }
   return accounts;
 }
 

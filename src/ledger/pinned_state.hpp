@@ -12,17 +12,15 @@ namespace proofledger {
 /// keeps a copy of only those unread accounts that finalization has overwritten.
 class PinnedState {
  public:
-  /// `store` must outlive this object.
-  explicit PinnedState(const AccountStore& store);
+  /// `store` must outlive this object. Reading the last account aborts unless the balances sum to `supply`.
+  PinnedState(const AccountStore& store, const CurrencyTotals& supply);
 
   /// Must be called before the store finalizes `executed`.
   void save_overwritten_accounts(ExecutedSpan executed);
-  /// Returns the next at most `count_max` accounts.
-  std::vector<Account> read_accounts(uint32_t count_max);
+  /// Copies the next at most `count_max` accounts.
+  AccountChunkReader copy_accounts(uint32_t count_max);
 
   bool is_fully_read() const { return next_account_id_ == account_count_; }
-  /// Returns the sum of the balances that were read.
-  const CurrencyTotals& get_read_totals() const { return read_totals_; }
 
  private:
   /// All that transfers change in an account that had no nonce set.
@@ -32,6 +30,20 @@ class PinnedState {
     Nonce next_nonce = 0;
   };
 
+  /// Each list takes precedence over the ones before it.
+  struct Chunk {
+    AccountId first_id = 0;
+    std::vector<AccountRecord> records;
+    std::map<AccountId, Account> accounts;
+    std::vector<SavedCounters> counters;
+  };
+
+  struct Totals {
+    CurrencyTotals expected;
+    CurrencyTotals read;
+  };
+
+  static std::vector<Account> expand_chunk(Chunk chunk);
   void save_account(AccountId account_id, bool is_transfer);
   Account export_account(AccountId account_id) const;
 
@@ -44,7 +56,8 @@ class PinnedState {
   std::vector<std::deque<SavedCounters>> buckets_;
   /// The accounts that had a nonce set, or that another operation than a transfer changed.
   std::map<AccountId, Account> saved_accounts_;
-  CurrencyTotals read_totals_;
+  /// Used only by the chunks' readers.
+  std::shared_ptr<Totals> totals_;
 };
 
 }  // namespace proofledger

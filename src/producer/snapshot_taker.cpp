@@ -105,12 +105,12 @@ void SnapshotTaker::write_next_chunk() {
         [this] { finish_snapshot(); });
     return;
   }
-  // The accounts are read even after a failure, because only the last read unpins the state.
-  auto accounts = dependencies_.pipeline.get_executor().read_snapshot_accounts(chunk_account_count);
-  written_count_ += static_cast<uint32_t>(accounts.size());
+  // The accounts are copied even after a failure, because only the last copy unpins the state.
+  AccountChunkReader read_chunk = dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count);
+  written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
   run_step(
-      [this, accounts = std::move(accounts)] {
-        writer_->append_accounts(accounts);
+      [this, read_chunk = std::move(read_chunk)] {
+        writer_->append_accounts(read_chunk());
         return Status();
       },
       [this] { dependencies_.runtime.scheduler.schedule(chunk_interval, [this] { write_next_chunk(); }); });
