@@ -207,13 +207,10 @@ class FanOutRun {
 
   /// Keeps only the attestations that the policy requires, as producers do, and splits the proof if the options say so.
   void shape_extension(ChainExtension& extension) const {
-    if (options_.has_proof_per_block) {
-      extension.headers.resize(std::min(extension.headers.size(), extension_proof_count_max));
+    if (options_.has_proof_per_block && extension.headers.size() <= extension_proof_count_max) {
       extension.proofs.clear();
       for (const BlockHeader& header : extension.headers)
         extension.proofs.push_back(chain_.make_proof(ledger_.get_headers()[header.height - 1], header));
-      extension.custody =
-          chain_.make_custody_certificate({extension.headers.back().height, extension.headers.back().ordering_id});
     }
     extension.custody.attestations.resize(chain_.get_context().membership.custody_policy.signer_count_min);
   }

@@ -20,9 +20,9 @@ inline choose_justify() {
   :: CERTIFICATE(ballot.justify_rank, 0) -> break
   :: CERTIFICATE(ballot.justify_rank, 1) -> ballot.justify_tip = 1; break
   :: CERTIFICATE(ballot.justify_rank, 2) -> ballot.justify_tip = 2; break
-#ifdef INVALID_BLOCKS
+#if TIP_COUNT > 3
   :: ballot.justify_tip = 3;
-    CHOOSE(ballot.justify_tip, BLOCK_COUNT - 1);
+    CHOOSE(ballot.justify_tip, TIP_COUNT - 1);
     REQUIRE(CERTIFICATE(ballot.justify_rank, ballot.justify_tip));
     break
 #endif
@@ -47,7 +47,7 @@ inline choose_ballot() {
     :: else -> goto end_step
     od;
     do
-    :: ballot.tip < (has_branched || IS_SET(INVALID_BLOCKS) -> BLOCK_COUNT - 1 : 1) -> ballot.tip++
+    :: ballot.tip < (has_branched || TIP_COUNT > 3 -> TIP_COUNT - 1 : 1) -> ballot.tip++
     :: IS_TIP_VALID -> break
     :: else -> goto end_step
     od
@@ -182,7 +182,7 @@ inline lose_record(v) {
 
 /* An old disk that may sign Joins counts as faulty until it has completed rule (a), and there is a finality certificate
  * in a view that is at least every view it has forgotten. */
-#define COUNTS_AS_FAULTY(v) (v.has_old_disk || (!IS_SET(NO_FORGOTTEN_VIEW_WAIT) && v.forgotten_view > finality_view))
+#define COUNTS_AS_FAULTY(v) (v.has_old_disk || v.forgotten_view > finality_view)
 
 /* The set `signers` restarts from file copies, and the others with intact disks. record.pml checks the detection. */
 inline restore_validators() {

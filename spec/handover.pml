@@ -41,7 +41,7 @@ byte final_blocks[2];
 byte restart_count;
 
 /* Temporaries of one step. They are zero between steps. */
-byte step_epoch, step_block, step_index, signers;
+byte step_epoch, step_block, step_order, step_index, signers;
 hidden byte i, signer_count;
 hidden byte is_chain_single, is_progress_possible, is_restart_rule_skipped, is_unreached;
 
@@ -56,14 +56,15 @@ hidden byte is_chain_single, is_progress_possible, is_restart_rule_skipped, is_u
 #define ACCEPTS_BLOCK(v) \
   (v.epoch == step_epoch && !v.is_abstaining && IS_RECORD_USABLE(v) && EXTENDS(step_block, LOCK_OF(v)))
 
-/* Epoch 0 votes for nothing above its last block, and epoch 1 only for what extends it. */
+/* Epoch 0 commits nothing above its last block, and epoch 1 only what extends it. */
 #define IS_BLOCK_VALID (step_epoch == 0 -> step_block <= LAST || IS_SET(NO_LAST_BLOCK_CHECK) : step_block >= LAST)
 
 #define HANDOVER_EXISTS HAS_BIT((IS_SET(NO_HANDOVER_FINALITY) -> certified_blocks[0] : final_blocks[0]), LAST)
 
 /* A certificate for the last block of its epoch covers no challenge: a hand-over certificate may have existed when the
  * process started. Any other one shows that none did, and so that no earlier process has signed in a later epoch. */
-#define MAY_COVER (IS_SET(NO_COVERING_TIP_CHECK) || step_epoch == 1 || step_block != LAST)
+#define COVERING_TIP (IS_SET(NO_COVERING_COMMIT_TIP) -> step_order : step_block)
+#define MAY_COVER (IS_SET(NO_COVERING_TIP_CHECK) || step_epoch == 1 || COVERING_TIP != LAST)
 #define IS_FIRST_PROCESS(v) (!IS_SET(NO_CARRY_OVER) && v.is_covered)
 
 inline enter_epoch(v) {
@@ -97,12 +98,14 @@ inline write_record(v, block) {
 #define BYZANTINE_SIGNER_COUNT \
   (1 + (final_blocks[1] != 0 && (step_epoch == 0 -> IS_SET(RETIRED_KEY_LEAKS) : IS_SET(NO_MEMBER_CHECK))))
 
-/* Any smallest quorum certifies any valid block. A second certificate of the block finalizes it, and locks its signers. Each
- * certificate may cover the challenge of one validator. */
+/* Any smallest quorum certifies any valid commit tip, with any order tip above it, even beyond the last block. If an
+ * earlier certificate has ordered the commit tip, it may become final and lock the signers. Each certificate may cover
+ * the challenge of one validator. */
 inline form_certificate() {
   CHOOSE(step_epoch, 1);
   CHOOSE(step_block, RIGHT);
-  REQUIRE(IS_BLOCK_VALID);
+  CHOOSE(step_order, RIGHT);
+  REQUIRE(IS_BLOCK_VALID && EXTENDS(step_order, step_block));
   do
   :: step_index < VALIDATOR_COUNT -> step_index++
   :: step_index < VALIDATOR_COUNT && IS_MEMBER(step_index, step_epoch) && ACCEPTS_BLOCK(SELECTED) ->
@@ -123,8 +126,11 @@ inline form_certificate() {
   fi;
   if
   :: HAS_BIT(certified_blocks[step_epoch], step_block) -> finalize_block()
-  :: certified_blocks[step_epoch] = certified_blocks[step_epoch] | BIT(step_block)
-  fi
+  :: true
+  fi;
+  /* An order tip that its epoch cannot commit is never read. */
+  step_block = step_order;
+  certified_blocks[step_epoch] = certified_blocks[step_epoch] | BIT((IS_BLOCK_VALID -> step_order : LAST))
 }
 
 inline finalize_block() {
@@ -241,6 +247,7 @@ active proctype run_handover() {
 end_step:
     step_epoch = 0;
     step_block = 0;
+    step_order = 0;
     step_index = 0;
     signers = 0
   }

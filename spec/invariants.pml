@@ -1,13 +1,13 @@
 /* What is asserted. */
 
-hidden byte is_chain_single, is_certified_block_valid, is_view_linear, is_final_block_kept, is_rank_unused;
-hidden byte is_progress_possible, is_unreached;
+hidden byte is_chain_single, is_certified_block_valid, is_final_block_extended, is_final_block_kept, is_rank_unused;
+hidden byte is_progress_possible, is_unreached, provable_block;
 
 #define MARK_REACHED(event, condition) CHECK(is_unreached, !(REACH == event && (condition)))
 
 /* The final blocks lie on one chain. `final_blocks` includes their ancestors. */
 inline finalize_block() {
-  j = FINALIZED_BLOCK;
+  j = COMMIT_TIP;
   CHECK(is_chain_single, HAS_BIT(final_blocks, j) || (final_blocks & ~CHAIN(j)) == 0);
   final_blocks = final_blocks | CHAIN(j);
   MARK_REACHED(FINALITY, j != 0);
@@ -16,15 +16,24 @@ inline finalize_block() {
 
 /* Checks the quorum certificate that `ballot` is about to become. */
 inline check_certificate() {
-  CHECK(is_certified_block_valid, (CHAIN(ballot.tip) & (BLOCKS_WITHOUT_PROOF | BLOCKS_WITHOUT_CUSTODY)) == 0);
+  CHECK(is_certified_block_valid, HAS_PROOF(COMMIT_TIP) && HAS_CUSTODY(COMMIT_TIP));
+  MARK_REACHED(DROPPED_ORDER_TIP,
+               IS_JUSTIFY_IN_VIEW && !HAS_PROOF(JUSTIFY_ORDER_TIP) && HAS_PROOF(ORDER_OF(ballot.tip)));
 #ifdef LEMMAS
-  /* The certified tips of a view lie on one chain, ordered by round, even if a signer has lost its record. */
-  for (scan_rank : RANK(VIEW_OF(ballot.rank), 1) .. RANK(VIEW_OF(ballot.rank), ROUND_LIMIT(VIEW_OF(ballot.rank)))) {
-    for (j : 0 .. BLOCK_COUNT - 1) {
-      CHECK(is_view_linear, !CERTIFICATE(scan_rank, j) || ((scan_rank > ballot.rank || EXTENDS(ballot.tip, j)) &&
-                                                           (scan_rank < ballot.rank || EXTENDS(j, ballot.tip))))
+  /* Each certificate at or above a finality certificate extends the final block, even if a signer has lost its record. */
+  scan_rank = 0;
+  do
+  :: VIEW_OF(NEXT_RANK(scan_rank)) <= VIEW_COUNT ->
+    scan_rank = NEXT_RANK(scan_rank);
+    for (j : 0 .. TIP_COUNT - 1) {
+      CHECK(is_final_block_extended,
+            !CERTIFICATE(scan_rank, j) ||
+            ((scan_rank > ballot.rank || !HAS_BIT(CERTIFICATE(scan_rank, j), FINALIZING) ||
+              EXTENDS(COMMIT_TIP, COMMIT_OF(j))) &&
+             (scan_rank < ballot.rank || !IS_FINALIZING || EXTENDS(COMMIT_OF(j), COMMIT_TIP))))
     }
-  }
+  :: else -> break
+  od
 #endif
 }
 
@@ -63,8 +72,25 @@ inline collect_quorum() {
   }
 }
 
-/* An honest leader starts the view after the last one, on the highest lock that the validators report. Its proposals
- * must be certified, extend every final block, and let every validator complete rule (a). */
+/* Raises ballot.tip to the provable part of the order tip of the certificate at `certificate_rank`, or to its commit
+ * tip if the order tip is withheld. */
+inline inherit_ordered_blocks(certificate_rank) {
+  for (j : 0 .. TIP_COUNT - 1) {
+    if
+    :: CERTIFICATE(certificate_rank, j) ->
+      provable_block = (HAS_CUSTODY(ORDER_OF(j)) -> ORDER_OF(j) : COMMIT_OF(j));
+      do
+      :: !HAS_PROOF(provable_block) -> provable_block = (provable_block - 1) / 2
+      :: else -> break
+      od;
+      ballot.tip = (EXTENDS(provable_block, ballot.tip) -> provable_block : ballot.tip)
+    :: else
+    fi
+  }
+}
+
+/* An honest leader starts the view after the last one, on the highest certificate that the validators report. Its
+ * proposals must be certified, extend every final block, and let every validator complete rule (a). */
 inline run_honest_leader() {
   ballot_index = OPEN_BALLOT_COUNT;
   ballot.rank = RANK(VIEW_COUNT + 1, 0);
@@ -72,21 +98,29 @@ inline run_honest_leader() {
     RAISE(ballot.justify_rank, validators[i].record.lock);
     signers = signers | (validators[i].has_empty_disk || validators[i].has_old_disk) << i
   }
-  for (j : 0 .. BLOCK_COUNT - 1) {
-    ballot.tip = (CERTIFICATE(ballot.justify_rank, j) -> j : ballot.tip)
+  for (j : 0 .. TIP_COUNT - 1) {
+    ballot.justify_tip = (CERTIFICATE(ballot.justify_rank, j) -> j : ballot.justify_tip)
   }
-  ballot.justify_tip = ballot.tip;
+  ballot.tip = JUSTIFY_COMMIT_TIP;
+  for (i : 0 .. HONEST_COUNT - 1) {
+    if
+    :: validators[i].record.lock + !IS_SET(NO_PREVIOUS_CERTIFICATE) >= ballot.justify_rank ->
+      inherit_ordered_blocks(validators[i].record.lock)
+    :: else
+    fi
+  }
   if
   :: COUNT_BITS(signers) <= BYZANTINE_COUNT ->
-    CHECK(is_final_block_kept, (final_blocks & ~CHAIN(ballot.tip)) == 0);
     collect_quorum();
     do
     :: ROUND_OF(ballot.rank) < PROGRESS_ROUND_COUNT ->
       ballot.justify_rank = (IS_JOIN(ballot) -> ballot.justify_rank : ballot.rank);
+      ballot.justify_tip = (IS_JOIN(ballot) -> ballot.justify_tip : ballot.tip);
       ballot.rank++;
       collect_quorum()
     :: else -> break
     od;
+    CHECK(is_final_block_kept, (final_blocks & ~CHAIN(ballot.tip)) == 0);
     for (i : 0 .. HONEST_COUNT - 1) {
       CHECK(is_progress_possible, !validators[i].is_recovering)
     }

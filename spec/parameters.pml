@@ -63,7 +63,8 @@
  *   OPEN_BEFORE_RESTART   only ballots from before the first restart stay open
  *   EARLY_RESTART         no new vote reaches a quorum before the first restart
  *   SURPLUS_SIGNERS       more validators sign a ballot than its quorum needs
- *   INVALID_BLOCKS        seven blocks instead of three, one without a proof and one without custody
+ *   INVALID_BLOCKS        seven blocks instead of three, two without a proof and one without custody
+ *   ORDERING              votes have order tips, and follow the order rules; PROGRESS needs it
  *   IMPLICIT_FIRST_VIEW   view 1 needs no Join, as in every epoch but the first
  *   LOST_HANDOVER, SECOND_INITIALIZATION, RETIRED_KEY_LEAKS   faults of handover.pml
  *   DEVICE_SNAPSHOT, COPY_BEFORE_POWER_LOSS                    faults of record.pml
@@ -81,6 +82,7 @@
 #define NEW_VALIDATOR_VOTE 7
 #define RESTARTED_VALIDATOR_VOTE 8
 #define RESTORE_DETECTED 9
+#define DROPPED_ORDER_TIP 20
 #ifndef REACH
 #define REACH 0
 #endif

@@ -13,11 +13,24 @@
   (base_counts[VIEW_OF(ballot.rank)] > 0 && (IS_JUSTIFY_IN_VIEW || IS_JUSTIFY_BASE) && \
    (IS_SET(NO_DISTANCE_CHECK) || JUSTIFY_DISTANCE <= PIPELINE_DEPTH))
 
-#define CHECKED_BLOCKS (IS_SET(NO_RANGE_CHECK) -> BIT(ballot.tip) : CHAIN(ballot.tip) & ~CHAIN(ballot.justify_tip))
-#define IS_TIP_VALID \
-  ((IS_SET(NO_EXTENDS_JUSTIFY) || EXTENDS(ballot.tip, ballot.justify_tip)) && \
+#define COMMIT_TIP COMMIT_OF(ballot.tip)
+#define JUSTIFY_COMMIT_TIP COMMIT_OF(ballot.justify_tip)
+#define JUSTIFY_ORDER_TIP ORDER_OF(ballot.justify_tip)
+#define CHECKED_BLOCKS ((IS_SET(NO_RANGE_CHECK) -> BIT(COMMIT_TIP) : CHAIN(COMMIT_TIP)) & ~CHAIN(JUSTIFY_COMMIT_TIP))
+#define CUSTODY_BLOCK \
+  (IS_SET(ORDERING) && IS_JUSTIFY_IN_VIEW && !IS_SET(NO_ORDER_CUSTODY) -> JUSTIFY_ORDER_TIP : COMMIT_TIP)
+#define IS_COMMIT_VALID \
+  ((IS_SET(NO_EXTENDS_JUSTIFY) || EXTENDS(COMMIT_TIP, JUSTIFY_COMMIT_TIP)) && \
    (IS_SET(NO_PROOF_CHECK) || (CHECKED_BLOCKS & BLOCKS_WITHOUT_PROOF) == 0) && \
-   (IS_SET(NO_CUSTODY_CHECK) || (CHECKED_BLOCKS & BLOCKS_WITHOUT_CUSTODY) == 0))
+   (IS_SET(NO_CUSTODY_CHECK) || COMMIT_TIP == JUSTIFY_COMMIT_TIP || HAS_CUSTODY(CUSTODY_BLOCK)))
+
+/* The order rules serve progress alone, so the searches without ORDERING omit them. */
+#define IS_ORDER_VALID \
+  (!IS_SET(ORDERING) || !IS_JUSTIFY_IN_VIEW || \
+   (COMMIT_TIP == JUSTIFY_COMMIT_TIP && (JUSTIFY_DISTANCE > 1 || IS_SET(NO_SKIPPED_ROUND))) || \
+   (EXTENDS(ORDER_OF(ballot.tip), JUSTIFY_ORDER_TIP) && \
+    (IS_SET(NO_FIRST_PHASE) || EXTENDS(JUSTIFY_ORDER_TIP, COMMIT_TIP))))
+#define IS_TIP_VALID (COMMIT_TIP >= 0 && IS_COMMIT_VALID && IS_ORDER_VALID)
 
 /* Vote: the conditions on the validator's state. */
 
@@ -25,13 +38,14 @@
   ((IS_SET(NO_ABSTENTION) || !v.is_abstaining) && \
    (IS_SET(NO_VIEW_PROMISE) || VIEW_OF(ballot.rank) >= v.record.view) && \
    (IS_SET(NO_RANK_CHECK) || ballot.rank > v.record.last_rank) && \
+   (IS_SET(NO_LOCK_CHECK) || (!IS_SET(NO_LOCK_RELEASE) && ballot.justify_rank >= v.record.locked_rank) || \
+    EXTENDS(COMMIT_TIP, v.record.locked_block)) && \
    (IS_SET(NO_EXTENDS_LAST_VOTE) || VIEW_OF(v.record.last_rank) != VIEW_OF(ballot.rank) || \
-    EXTENDS(ballot.tip, v.record.last_tip)))
+    ballot.justify_rank >= v.record.last_rank || EXTENDS(ORDER_OF(ballot.tip), v.record.last_tip)))
 
-/* Commit */
+/* Finality */
 
-#define IS_FINALIZING (IS_SET(NO_SAME_VIEW_COMMIT) || IS_SET(NO_SECOND_PHASE) || IS_JUSTIFY_IN_VIEW)
-#define FINALIZED_BLOCK (IS_SET(NO_SECOND_PHASE) -> ballot.tip : ballot.justify_tip)
+#define IS_FINALIZING (IS_SET(NO_SAME_VIEW_COMMIT) || IS_JUSTIFY_IN_VIEW)
 
 /* Join and mass restart. The timeout may expire at any moment, except that an old disk that signs a Join is outside the
  * assumptions. */
@@ -41,11 +55,22 @@
    (IS_SET(OLD_DISK_JOINS) || !v.has_old_disk) && !HAS_BIT(v.stale_ballots, ballot_index))
 #define ACCEPTS_JOIN(v) \
   (VIEW_OF(ballot.rank) >= v.record.view && VIEW_OF(v.record.last_rank) < VIEW_OF(ballot.rank) && \
-   (IS_SET(NO_LOCK_CHECK) || ballot.justify_rank >= v.record.lock) && (!v.is_abstaining || MAY_JOIN_ABSTAINING(v)))
+   (IS_SET(NO_JOIN_LOCK_CHECK) || ballot.justify_rank >= v.record.lock) && \
+   (!v.is_abstaining || MAY_JOIN_ABSTAINING(v)))
 
 #define ACCEPTS_BALLOT(v) (IS_JOIN(ballot) -> ACCEPTS_JOIN(v) : ACCEPTS_VOTE(v))
 
 #define RAISE(variable, value) variable = ((value) > variable -> (value) : variable)
+
+/* Every block extends the genesis, so that lock needs no rank. */
+inline lock_block(v, vote_rank, block) {
+  if
+  :: vote_rank > v.record.locked_rank ->
+    v.record.locked_block = block;
+    v.record.locked_rank = (v.record.locked_block == 0 -> 0 : vote_rank)
+  :: else
+  fi
+}
 
 /* The record is durable before the signature exists, so both happen in one step. */
 inline sign_ballot(v) {
@@ -58,7 +83,8 @@ inline sign_ballot(v) {
   :: else ->
     RAISE(v.record.lock, ballot.justify_rank);
     v.record.last_rank = ballot.rank;
-    v.record.last_tip = ballot.tip
+    v.record.last_tip = IS_SET(ORDERING) * ORDER_OF(ballot.tip);
+    lock_block(v, IS_FINALIZING * ballot.rank, COMMIT_TIP)
   fi
 }
 
@@ -112,7 +138,9 @@ inline rejoin_by_finality(v) {
 #ifndef NO_RECORD_RAISE
   RAISE(v.record.view, VIEW_OF(ballot.justify_rank));
   RAISE(v.record.lock, ballot.justify_rank);
-  v.record.last_tip = (ballot.justify_rank > v.record.last_rank -> ballot.justify_tip : v.record.last_tip);
+  v.record.last_tip =
+      (IS_SET(ORDERING) && ballot.justify_rank > v.record.last_rank -> JUSTIFY_ORDER_TIP : v.record.last_tip);
+  lock_block(v, ballot.justify_rank, JUSTIFY_COMMIT_TIP);
   RAISE(v.record.last_rank, ballot.justify_rank);
 #endif
   end_abstention(v, QUORUM_AFTER_RULE_A);

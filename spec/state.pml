@@ -6,19 +6,33 @@
 #define ROUND_OF(rank) ((rank) % 16)
 #define ROUND_LIMIT(view_number) ((view_number) == LONG_VIEW -> LONG_ROUND_COUNT : ROUND_COUNT)
 
-/* Blocks form a binary tree in heap order. Block 0 is the genesis block. */
+/* Blocks form a binary tree in heap order. Block 0 is the genesis block. A block stands for a header, so without
+ * ORDERING two siblings may also be two headers of one ordering id, as a leaked proving key can prove them. */
 #ifdef INVALID_BLOCKS
 #define BLOCK_COUNT 7
-#define BLOCKS_WITHOUT_PROOF BIT(1)
+#define TREE_DEPTH 2
+#define BLOCKS_WITHOUT_PROOF (BIT(1) | BIT(6))
 #define BLOCKS_WITHOUT_CUSTODY BIT(5)
 #else
 #define BLOCK_COUNT 3
+#define TREE_DEPTH 1
 #define BLOCKS_WITHOUT_PROOF 0
 #define BLOCKS_WITHOUT_CUSTODY 0
 #endif
 /* The set of `block` and its ancestors. */
 #define CHAIN(block) (1 | BIT(block) | BIT(((block) - 1) / 2))
 #define EXTENDS(block, ancestor) HAS_BIT(CHAIN(block), ancestor)
+#define HAS_PROOF(block) ((CHAIN(block) & BLOCKS_WITHOUT_PROOF) == 0)
+#define HAS_CUSTODY(block) ((CHAIN(block) & BLOCKS_WITHOUT_CUSTODY) == 0)
+
+/* A tip is one byte: the order tip, and the number of blocks by which the commit tip is below it. */
+#define TIP_COUNT (BLOCK_COUNT * (1 + IS_SET(ORDERING) * TREE_DEPTH))
+#define ORDER_OF(tip) ((tip) % BLOCK_COUNT)
+#ifdef ORDERING
+#define COMMIT_OF(tip) (((ORDER_OF(tip) + 1) >> ((tip) / BLOCK_COUNT)) - 1)
+#else
+#define COMMIT_OF(tip) (tip)
+#endif
 
 /* Every certificate that has ever formed stays available to the leaders. There is one entry for each rank and tip. Its
  * bits 1 to VIEW_COUNT say for which views it is the base of a view certificate. */
@@ -29,8 +43,8 @@
                       (VIEW_OF(rank) > LONG_VIEW -> LONG_ROUND_COUNT - ROUND_COUNT : 0))
 #define NEXT_RANK(rank) \
   ((rank) == 0 || ROUND_OF(rank) == ROUND_LIMIT(VIEW_OF(rank)) -> RANK(VIEW_OF(rank) + 1, 1) : (rank) + 1)
-#define CERTIFICATE(rank, block) certificates[RANK_INDEX(rank) * BLOCK_COUNT + (block)]
-byte certificates[((VIEW_COUNT - 1) * ROUND_COUNT + LONG_ROUND_COUNT + 1) * BLOCK_COUNT];
+#define CERTIFICATE(rank, tip) certificates[RANK_INDEX(rank) * TIP_COUNT + (tip)]
+byte certificates[((VIEW_COUNT - 1) * ROUND_COUNT + LONG_ROUND_COUNT + 1) * TIP_COUNT];
 byte base_counts[VIEW_COUNT + 1];
 byte final_blocks;
 byte finality_view;
@@ -53,7 +67,10 @@ typedef Record {
   byte view;
   byte lock;
   byte last_rank;
-  byte last_tip
+  /* Only ORDERING reads it. */
+  byte last_tip;
+  byte locked_block;
+  byte locked_rank
 }
 
 typedef Validator {
@@ -108,21 +125,27 @@ inline copy_record(target, source) {
   target.view = source.view;
   target.lock = source.lock;
   target.last_rank = source.last_rank;
-  target.last_tip = source.last_tip
+  target.last_tip = source.last_tip;
+  target.locked_block = source.locked_block;
+  target.locked_rank = source.locked_rank
 }
 
 inline clear_record(target) {
   target.view = 0;
   target.lock = 0;
   target.last_rank = 0;
-  target.last_tip = 0
+  target.last_tip = 0;
+  target.locked_block = 0;
+  target.locked_rank = 0
 }
 
 #define SWAP(field) \
   swapped_value = validators[j].field; \
   validators[j].field = validators[j - 1].field; \
   validators[j - 1].field = swapped_value
-#define SWAP_RECORD(name) SWAP(name.view); SWAP(name.lock); SWAP(name.last_rank); SWAP(name.last_tip)
+#define SWAP_RECORD(name) \
+  SWAP(name.view); SWAP(name.lock); SWAP(name.last_rank); SWAP(name.last_tip); \
+  SWAP(name.locked_block); SWAP(name.locked_rank)
 #define SORT_KEY(v) \
   (v.record.view << 24 | v.record.last_rank << 16 | v.record.lock << 8 | v.signed_ballots << 2 | \
    v.is_abstaining << 1 | v.is_recovering)

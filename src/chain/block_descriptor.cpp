@@ -1,9 +1,16 @@
 #include "chain/block_descriptor.hpp"
 
+#include "chain/block_link.hpp"
+
 namespace proofledger {
 namespace {
 
 constexpr size_t transaction_count_size = 3;
+
+Hash hash_descriptor(const BlockDescriptor& descriptor) {
+  static constexpr HashDomain descriptor_domain("proofledger ordering id");
+  return hash_values(descriptor_domain, descriptor);
+}
 
 }  // namespace
 
@@ -28,9 +35,24 @@ void BlockDescriptor::decode_from(Reader& reader) {
   reader.read(batch_list_hash);
 }
 
+BlockLink make_block_link(const BlockDescriptor& descriptor) {
+  if (descriptor.rules_version == RulesVersion::version_1) return descriptor;
+  return hash_descriptor(descriptor);
+}
+
+BlockKey compute_child_key(const BlockKey& parent, const BlockLink& link) {
+  static constexpr HashDomain link_domain("proofledger ordering link");
+  const Height height = parent.height + 1;
+  if (const Hash* hash = std::get_if<Hash>(&link)) return {height, hash_values(link_domain, parent, *hash)};
+  BlockDescriptor descriptor = std::get<BlockDescriptor>(link);
+  descriptor.parent_ordering_id = parent.ordering_id;
+  descriptor.height = height;
+  return {height, hash_descriptor(descriptor)};
+}
+
 Hash compute_ordering_id(const BlockDescriptor& descriptor) {
-  static constexpr HashDomain ordering_id_domain("proofledger ordering id");
-  return hash_values(ordering_id_domain, descriptor);
+  return compute_child_key({descriptor.height - 1, descriptor.parent_ordering_id}, make_block_link(descriptor))
+      .ordering_id;
 }
 
 }  // namespace proofledger

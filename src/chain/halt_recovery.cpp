@@ -22,7 +22,7 @@ Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {
 }
 
 Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery) {
-  const auto& [view_floor, lock, process_ids] = recovery;
+  const auto& [view_floor, lock, process_ids, drops_ordered_blocks] = recovery;
   if (view_floor <= lock.vote.rank.view || view_floor > view_floor_max) {
     return make_error("recovery_invalid", "view_floor is {}, expected above the lock's view {} and at most {}",
                       view_floor, lock.vote.rank.view, view_floor_max);

@@ -6,8 +6,8 @@
 // A recovery names processes, not validators. A process without a record signs nothing, so all that it has forgotten
 // precedes its start, and an upper bound on that stays true however late it arrives. Any later process has another id.
 
-#include "chain/certificate.hpp"
 #include "chain/membership_delta.hpp"
+#include "chain/vote_tips.hpp"
 
 namespace proofledger {
 
@@ -21,6 +21,14 @@ struct HaltRecovery {
   QuorumCertificate lock;
   /// In strictly ascending order.
   std::vector<Hash> process_ids;
+  /// A lost certificate may have finalized any block up to the lock's order tip, so the chain normally resumes there.
+  /// This gives up those above its commit tip, for when one of them is lost or unprovable.
+  bool drops_ordered_blocks = false;
+
+  /// Returns the block that must be committed by a validator whose highest certificate is `certificate`.
+  const BlockReference& get_kept_block(const QuorumCertificate& certificate) const {
+    return drops_ordered_blocks ? get_commit_tip(certificate.vote) : certificate.vote.tip;
+  }
 };
 
 struct SignedRecovery {

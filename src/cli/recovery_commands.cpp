@@ -26,6 +26,7 @@ struct RecoveryOptions {
   std::vector<fs::path> governance_key_files;
   std::vector<fs::path> receipt_files;
   std::vector<std::string> accepted_warnings;
+  bool drops_ordered_blocks = false;
   std::string expected_digest;
   std::optional<View> view_floor;
   uint32_t survey_seconds = 20;
@@ -60,8 +61,8 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   const auto certificates = load_certificates(options, session);
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
   print_progress(fmt::format("collecting the nodes' reports for up to {} s", options.survey_seconds));
-  return session.collect_draft(
-      {*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s, options.view_floor});
+  return session.collect_draft({*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s,
+                                options.view_floor, options.drops_ordered_blocks});
 }
 
 Result<RecoveryDraft> load_draft(const RecoveryOptions& options, const RecoverySession& session,
@@ -187,6 +188,8 @@ struct CommandBuilder {
         .add_option("--survey-seconds", options->survey_seconds, "How long to repeat the survey while it has warnings")
         ->transform(make_decimal_range(1, 86400))
         ->capture_default_str();
+    command.add_flag("--drop-ordered-blocks", options->drops_ordered_blocks,
+                     "Give up blocks that are ordered but not known to be proven");
     command.add_option("--view-floor", options->view_floor, "Above all views used so far (default: from the clock)")
         ->transform(make_decimal_range(1, view_floor_max))
         ->type_name("N");

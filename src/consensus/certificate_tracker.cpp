@@ -15,12 +15,14 @@ bool CertificateTracker::add_certificate(const QuorumCertificate& certificate) {
     if (challenge_certificates_.size() == challenge_certificate_count_max) challenge_certificates_.pop_front();
     challenge_certificates_.push_back(certificate);
   }
+  if (is_previous_rank(vote.rank)) previous_ = certificate;
   if (!is_new(vote)) return false;
   if (is_new_finality(vote)) {
     finality_ = certificate;
     finality_time_ = context_.get_time();
   }
-  if (vote.rank > get_highest_rank()) highest_ = certificate;
+  if (vote.rank > get_highest_rank()) previous_ = std::exchange(highest_, certificate);
+  if (previous_ && !is_previous_rank(previous_->vote.rank)) previous_.reset();
   return true;
 }
 

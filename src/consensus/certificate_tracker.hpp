@@ -20,6 +20,9 @@ class CertificateTracker {
   bool is_recent(const Rank& rank) const;
 
   const QuorumCertificate& get_highest() const { return highest_; }
+  /// Returns the certificate of the round before the highest, if it is known. It may have justified an open ballot.
+  const std::optional<QuorumCertificate>& get_previous() const { return previous_; }
+  bool is_previous_rank(const Rank& rank) const { return Rank{rank.view, rank.round + 1} == get_highest_rank(); }
   const Rank& get_highest_rank() const { return highest_.vote.rank; }
   const std::optional<QuorumCertificate>& get_finality() const { return finality_; }
   Rank get_finality_rank() const { return finality_ ? finality_->vote.rank : Rank{}; }
@@ -35,6 +38,7 @@ class CertificateTracker {
 
   const ConsensusContext& context_;
   QuorumCertificate highest_;
+  std::optional<QuorumCertificate> previous_;
   std::optional<QuorumCertificate> finality_;
   TimePoint finality_time_;
   std::deque<QuorumCertificate> challenge_certificates_;

@@ -78,6 +78,7 @@ class Follower {
 
   const QuorumCertificate& get_highest_certificate() const { return certificates_.get_highest(); }
   const std::optional<QuorumCertificate>& get_finality_certificate() const { return certificates_.get_finality(); }
+  const std::optional<QuorumCertificate>& get_previous_certificate() const { return certificates_.get_previous(); }
   const std::optional<ViewCertificate>& get_view_certificate() const { return view_certificate_; }
   /// Returns 0 if there is no view certificate.
   View get_certified_view() const { return view_certificate_ ? view_certificate_->join.view : 0; }
@@ -117,6 +118,7 @@ class Follower {
   Status handle_certificate(NodeId peer, const QuorumCertificate& certificate);
   Status handle_join_request(NodeId peer, JoinRequest request);
   Status handle_join_refusal(NodeId peer, const JoinRefusal& refusal);
+  Status handle_lock_report(NodeId peer, const LockReport& report);
   Status handle_view_certificate(NodeId peer, const ViewCertificate& certificate);
   Status handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_heartbeat);
   Status handle_sync_request(NodeId peer, const SyncRequest& request);
@@ -164,6 +166,7 @@ class Follower {
   HeartbeatCursor certified_heartbeat_;
   HeartbeatCursor pending_heartbeat_;
   HubList hubs_;
+  TimePoint next_lock_report_time_ = TimePoint::min();
   bool is_updating_ = false;
   bool needs_update_ = false;
 };

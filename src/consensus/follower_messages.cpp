@@ -11,6 +11,7 @@ namespace {
 
 /// Bounds a proposal that is held before its signature is checked, beyond the proofs themselves.
 constexpr size_t message_overhead_max = size_t{4} << 20;
+constexpr Duration lock_report_interval_min = 200ms;
 
 Status check_sync_state(const SyncState& state) {
   if (state.ballots.size() <= sync_ballot_count_max) return {};
@@ -96,6 +97,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             return Status();
           },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
+          [&](LockReport& report) { return is_downstream ? handle_lock_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);
             return Status();
@@ -112,6 +114,10 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
 }
 
 Status Follower::handle_proposal(NodeId peer, SignedProposal proposal) {
+  if (proposal.proposal.links.size() > extension_header_count_max) {
+    return make_error("link_count_invalid", "proposal has {} links, expected at most {}",
+                      proposal.proposal.links.size(), extension_header_count_max);
+  }
   const Rank rank = proposal.proposal.rank;
   if (rank.view < get_certified_view() || !certificates_.is_recent(rank) || rank.view == 0) return {};
   if (rank.view > get_certified_view()) {
@@ -187,6 +193,19 @@ Status Follower::handle_join_request(NodeId peer, JoinRequest request) {
 Status Follower::handle_join_refusal(NodeId peer, const JoinRefusal& refusal) {
   joins_.raise_refused_view(refusal.view);
   return handle_certificate(peer, refusal.certificate);
+}
+
+// The report goes to all producers, because it may come too late for the current leader.
+Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
+  if (!certificates_.is_previous_rank(report.lock.vote.rank) || !guard_.try_admit(peer)) return {};
+  verify_certificate(report.lock, [this, peer](const QuorumCertificate* verified) {
+    if (verified == nullptr) return guard_.ban_peer(peer);
+    adopt_certificate(*verified);
+    if (peer.role == NodeRole::producer || context_.get_time() < next_lock_report_time_) return;
+    next_lock_report_time_ = context_.get_time() + lock_report_interval_min;
+    context_.links.send_to_upstreams(encode_consensus_message(LockReport{*verified}));
+  });
+  return {};
 }
 
 Status Follower::handle_view_certificate(NodeId peer, const ViewCertificate& certificate) {

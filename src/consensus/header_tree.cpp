@@ -1,9 +1,12 @@
 #include "consensus/header_tree.hpp"
 
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
 constexpr size_t cached_header_count_max = 2 * finality_header_count_max;
+constexpr size_t custody_block_count_max = 8 * pipeline_depth;
 
 }  // namespace
 
@@ -15,6 +18,15 @@ void HeaderTree::add_header(const BlockHeader& header, bool is_verified) {
   if (cache_.size() >= cached_header_count_max) cache_.clear();
   Entry& entry = cache_.try_emplace({header.height, hash_header(header)}, Entry{header}).first->second;
   entry.is_verified = entry.is_verified || is_verified;
+}
+
+void HeaderTree::add_custody(const BlockKey& block) {
+  if (custody_blocks_.size() == custody_block_count_max) custody_blocks_.pop_front();
+  custody_blocks_.push_back(block);
+}
+
+bool HeaderTree::has_custody(const BlockKey& block) const {
+  return std::ranges::count(custody_blocks_, block) != 0;
 }
 
 void HeaderTree::copy_headers(const HeaderTree& previous) {
@@ -53,7 +65,17 @@ bool HeaderTree::is_final(const Key& key) const {
   return key.height <= final_header_.height && find_header(key).has_value();
 }
 
+bool HeaderTree::has_ancestor(const BlockReference& tip, const BlockKey& ancestor) const {
+  if (tip.height <= ancestor.height) return get_block_key(tip) == ancestor;
+  const Key link = find_oldest_link(get_key(tip), ancestor.height);
+  if (const BlockHeader* header = find_cached_header(link)) return header->ordering_id == ancestor.ordering_id;
+  if (!is_final(link)) return false;
+  const Result<BlockHeader> header = store_.read_header(ancestor.height);
+  return header && header->ordering_id == ancestor.ordering_id;
+}
+
 bool HeaderTree::is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const {
+  if (!has_header_hash(ancestor)) return has_ancestor(tip, get_block_key(ancestor));
   if (tip.height <= ancestor.height) return tip == ancestor;
   const Key link = find_oldest_link(get_key(tip), ancestor.height);
   return link == get_key(ancestor) || (is_final(link) && is_final(get_key(ancestor)));

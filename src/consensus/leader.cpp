@@ -67,7 +67,7 @@ void Leader::request_joins() {
   JoinRequest request{.join = {.epoch = chain.membership.epoch,
                                .view = view_,
                                .base_rank = base.vote.rank,
-                               .base_tip = base.vote.tip,
+                               .base_tip = get_commit_tip(base.vote),
                                .challenge_root = follower.get_challenge_router().cover_challenges(),
                                .leader_incarnation = dependencies_.incarnation},
                       .attempt = ++join_attempt_,
@@ -79,10 +79,9 @@ void Leader::request_joins() {
 
 bool Leader::needs_empty_proposal() const {
   if (!last_vote_ || last_vote_->rank.round < required_round_) return true;
-  // A tip becomes final through a proposal whose justify is from this view and certifies it.
-  const Vote& certified = dependencies_.follower.get_highest_certificate().vote;
-  return certified.rank.view == view_ &&
-         (last_vote_->justify_rank.view != view_ || last_vote_->justify_tip != certified.tip);
+  // A commit tip becomes final only through a proposal whose justify is from this view.
+  return dependencies_.follower.get_highest_certificate().vote.rank.view == view_ &&
+         last_vote_->justify_rank.view != view_;
 }
 
 // Each certificate triggers the next proposal, so two proposals that leave close together stay so, and a block that
@@ -90,6 +89,38 @@ bool Leader::needs_empty_proposal() const {
 Duration Leader::get_proposal_interval(bool has_open_proposal) const {
   const Duration spacing = has_open_proposal ? round_duration_ * 9 / 10 / int{pipeline_depth} : Duration{};
   return std::max(dependencies_.context.settings.proposal_interval_min, spacing);
+}
+
+void Leader::select_order_tip(Proposal& proposal) const {
+  const std::vector<BlockDescriptor> blocks = dependencies_.host.list_ordered_blocks(
+      get_block_key(proposal.commit_tip), last_vote_ ? last_vote_->tip.height : 0);
+  proposal.links.clear();
+  std::ranges::transform(blocks, std::back_inserter(proposal.links), make_block_link);
+}
+
+bool Leader::select_commit_tip(Proposal& proposal) const {
+  ConsensusHost& host = dependencies_.host;
+  const Vote& justify = proposal.justify.vote;
+  select_order_tip(proposal);
+  if (last_vote_ && std::ranges::count(list_ordered_keys(proposal), get_block_key(last_vote_->tip)) == 0) {
+    ++proposal.rank.round;
+    return justify.rank == last_vote_->rank;
+  }
+  const bool has_view_justify = justify.rank.view == view_;
+  // If locks keep the first round from a quorum, the second is the view's last chance to commit the locked blocks.
+  const bool is_last_attempt = !has_view_justify && last_vote_ && proposal.commit_tip.height < justify.tip.height;
+  if (is_last_attempt && host.is_proving_inherited_blocks()) return false;
+  if (dependencies_.context.get_time() >= push_end_) {
+    proposal.extension = host.find_extension(
+        proposal.commit_tip, has_view_justify ? std::optional(get_block_key(justify.tip)) : std::nullopt);
+  }
+  if (proposal.extension) {
+    proposal.commit_tip = make_reference(proposal.extension->headers.back());
+    return true;
+  }
+  if (!has_view_justify) return !is_last_attempt;
+  // Only an extension brings the custody certificate for the justify's order tip.
+  return proposal.commit_tip == get_commit_tip(justify) || justify.rank == last_vote_->justify_rank;
 }
 
 std::optional<TimePoint> Leader::propose() {
@@ -107,24 +138,28 @@ std::optional<TimePoint> Leader::propose() {
 
   ChallengeRouter& challenges = follower.get_challenge_router();
   if (!last_vote_) challenges.restart_routing();
-  Proposal proposal{.rank = {view_, round}, .tip = last_vote_ ? last_vote_->tip : join.base_tip};
-  if (now >= push_end_) proposal.extension = dependencies_.host.find_extension(proposal.tip);
+  Proposal proposal{.rank = {view_, round},
+                    .commit_tip = last_vote_ ? last_vote_->justify_tip : join.base_tip,
+                    .justify = has_view_justify ? follower.get_highest_certificate() : bases_.at(join.base_rank)};
+  if (!select_commit_tip(proposal)) return std::nullopt;
   const bool covers_challenges = now >= challenge_time_ + challenge_interval_min && challenges.has_due_challenges();
-  if (!proposal.extension && !covers_challenges && !needs_empty_proposal()) return std::nullopt;
-
-  if (proposal.extension) {
-    proposal.tip = make_reference(proposal.extension->headers.back());
-    push_end_ = now + context.estimate_push_duration(proposal.extension->proofs.size());
+  if (!proposal.extension && !covers_challenges && !needs_empty_proposal() &&
+      make_vote(context.chain, proposal).tip == last_vote_->tip) {
+    return std::nullopt;
   }
-  proposal.justify = has_view_justify ? follower.get_highest_certificate() : bases_.at(join.base_rank);
+
+  dependencies_.host.cut_block();
+  select_order_tip(proposal);
+  if (proposal.extension) push_end_ = now + context.estimate_push_duration(proposal.extension->proofs.size());
   if (covers_challenges) {
     proposal.challenge_root = challenges.cover_challenges();
     challenge_time_ = now;
-    required_round_ = round + pipeline_depth + 1;
+    required_round_ = proposal.rank.round + pipeline_depth + 1;
   }
   std::erase(unsent_certificates_, proposal.justify);
   last_vote_ = make_vote(context.chain, proposal);
   proposal_time_ = now;
+  dependencies_.host.on_proposal_sent(*last_vote_);
   follower.publish_proposal(sign_proposal(context.chain, dependencies_.identity_key, std::move(proposal)));
   return now + context.settings.proposal_interval_min;
 }

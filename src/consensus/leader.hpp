@@ -31,6 +31,11 @@ class Leader {
   void request_joins();
   bool needs_empty_proposal() const;
   Duration get_proposal_interval(bool has_open_proposal) const;
+  /// Adds the blocks to commit to `proposal`, or moves it to the round that drops ordered blocks. Returns false if the
+  /// voting rules allow no proposal yet.
+  bool select_commit_tip(Proposal& proposal) const;
+  /// Sets the links of `proposal`.
+  void select_order_tip(Proposal& proposal) const;
   std::optional<TimePoint> propose();
   void send_heartbeat();
 

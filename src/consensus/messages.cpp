@@ -32,13 +32,21 @@ Status verify_view_requests(const ChainContext& chain, View view, std::span<cons
 
 }  // namespace
 
+std::vector<BlockKey> list_ordered_keys(const Proposal& proposal) {
+  std::vector keys{get_block_key(proposal.commit_tip)};
+  for (const BlockLink& link : proposal.links) keys.push_back(compute_child_key(keys.back(), link));
+  return keys;
+}
+
 Vote make_vote(const ChainContext& chain, const Proposal& proposal) {
-  return {.epoch = chain.membership.epoch,
-          .rank = proposal.rank,
-          .tip = proposal.tip,
-          .justify_rank = proposal.justify.vote.rank,
-          .justify_tip = proposal.justify.vote.tip,
-          .challenge_root = proposal.challenge_root};
+  const BlockKey order_tip = list_ordered_keys(proposal).back();
+  return {
+      .epoch = chain.membership.epoch,
+      .rank = proposal.rank,
+      .tip = proposal.links.empty() ? proposal.commit_tip : BlockReference{order_tip.height, {}, order_tip.ordering_id},
+      .justify_rank = proposal.justify.vote.rank,
+      .justify_tip = proposal.commit_tip,
+      .challenge_root = proposal.challenge_root};
 }
 
 Hash hash_proposal(const ChainContext& chain, const Proposal& proposal) {
@@ -93,7 +101,7 @@ Status verify_join_request(const ChainContext& chain, const JoinRequest& request
   PROOFLEDGER_RETURN_IF_ERROR(
       verify_leader_signature(chain, join.view, hash_join_request(chain.chain_id, request), request.signature));
   if (join.epoch != chain.membership.epoch || join.base_rank != request.base.vote.rank ||
-      join.base_tip != request.base.vote.tip || join.base_rank.view >= join.view) {
+      join.base_tip != get_commit_tip(request.base.vote) || join.base_rank.view >= join.view) {
     return make_error("join_invalid", "join for view {} has a wrong epoch ({}) or base (view {})", join.view,
                       join.epoch, join.base_rank.view);
   }

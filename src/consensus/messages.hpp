@@ -5,7 +5,8 @@
 #include <optional>
 #include <variant>
 
-#include "chain/certificate.hpp"
+#include "chain/block_link.hpp"
+#include "chain/vote_tips.hpp"
 #include "overlay/messages.hpp"
 #include "proof/proof.hpp"
 
@@ -17,11 +18,14 @@ inline constexpr uint64_t pipeline_depth = 2;
 
 struct Proposal {
   Rank rank;
-  BlockReference tip;
+  BlockReference commit_tip;
   QuorumCertificate justify;
   Hash challenge_root;
-  /// The blocks from the tip of the leader's previous proposal, or from the view's base, to `tip`.
+  /// The blocks from the commit tip of the leader's previous proposal, or from the view's base, to `commit_tip`. If the
+  /// justify is from this view, the custody certificate is for the justify's order tip.
   std::optional<ChainExtension> extension;
+  /// The blocks after `commit_tip` up to the order tip; at most extension_header_count_max.
+  std::vector<BlockLink> links;
 };
 
 struct SignedProposal {
@@ -34,7 +38,7 @@ struct SignedProposal {
 struct Join {
   Epoch epoch = 0;
   View view = 0;
-  /// Rank and tip of the quorum certificate that the view builds on.
+  /// Rank and commit tip of the quorum certificate that the view builds on.
   Rank base_rank;
   BlockReference base_tip;
   Hash challenge_root;
@@ -71,6 +75,12 @@ struct JoinRefusal {
   View view = 0;
   /// At least the sender's lock.
   QuorumCertificate certificate;
+};
+
+/// From a validator that refused a vote because of its locked block, which `lock` orders. The leader needs it if the
+/// order tip of the next certificate is withheld.
+struct LockReport {
+  QuorumCertificate lock;
 };
 
 /// A Join signed by over two-thirds of the stake.
@@ -171,15 +181,17 @@ struct FinalityRequest {
   Height first_height = 0;
 };
 
-using ConsensusMessage =
-    std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
-                 SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
-                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport>;
+using ConsensusMessage = std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal,
+                                      ViewCertificate, SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport,
+                                      ChallengePaths, HeaderRequest, HeaderResponse, FinalityRequest, FinalityProof,
+                                      ProposalAnnouncement, Ping, Pong, RoundTripReport, LockReport>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);
 }
 
+/// Returns the commit tip and the blocks of the links.
+std::vector<BlockKey> list_ordered_keys(const Proposal& proposal);
 /// Returns what a validator signs, through hash_vote(), to vote for `proposal`.
 Vote make_vote(const ChainContext& chain, const Proposal& proposal);
 

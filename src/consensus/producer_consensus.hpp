@@ -7,7 +7,8 @@
 #include <optional>
 #include <string_view>
 
-#include "chain/certificate.hpp"
+#include "chain/block_descriptor.hpp"
+#include "chain/vote_tips.hpp"
 #include "consensus/leader_preference.hpp"
 #include "consensus/settings.hpp"
 #include "membership/handover_store.hpp"
@@ -35,15 +36,32 @@ class ConsensusHost {
   virtual void on_epoch_started(std::shared_ptr<const ChainContext> chain) = 0;
   /// Views are reported in ascending order. A producer is reported as leader only of a view that this process started.
   virtual void on_view_started(const ActiveView& view) = 0;
-  /// Reports the tip of each verified quorum certificate that is ranked above all earlier ones.
-  virtual void on_block_certified(const BlockReference& tip) = 0;
+  /// Reports each verified quorum certificate that is ranked above all earlier ones.
+  virtual void on_block_certified(const Vote& vote) = 0;
+  /// Validators may be locked on any ancestor of `tips`, which descend along one chain, and the view gets no quorum
+  /// certificate unless it commits those blocks. A tip may be withheld or unprovable; a locked block is neither. The
+  /// list is empty from the view's first certificate on.
+  virtual void set_inherited_tips(std::vector<BlockKey> tips) = 0;
+  /// Returns true while proofs are on their way for the inherited blocks on this producer's chain.
+  virtual bool is_proving_inherited_blocks() const = 0;
+  /// Called when a view certificate covers this process's restart challenge. The holder must then attest: after a power
+  /// loss, no finality certificate forms before the locked blocks have custody again.
+  virtual void on_challenge_joined() = 0;
   /// `proof` continues the previous one, and is already readable from the HeaderStore.
   virtual void on_finalized(const FinalityProof& proof) = 0;
   /// Called once, when a certificate covers this process's restart challenge. Every block that was final before the
   /// process started is at or below `height`, and consensus will finalize at least that height.
   virtual void on_challenge_covered(Height height) = 0;
   /// Returns proven, custody-certified blocks that follow `parent`, if there are any. The leader must propose them.
-  virtual std::optional<ChainExtension> find_extension(const BlockReference& parent) = 0;
+  /// With `order_tip`, they do not pass that block, and the custody certificate is for it.
+  virtual std::optional<ChainExtension> find_extension(const BlockReference& parent,
+                                                       const std::optional<BlockKey>& order_tip) = 0;
+  /// Returns the leader's blocks after `parent` whose first vote round is due, and at least those up to `height_min`.
+  /// At most extension_header_count_max; none if `parent` is not on its chain.
+  virtual std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const = 0;
+  /// Lets the leader order the waiting transactions, because a proposal is about to leave.
+  virtual void cut_block() = 0;
+  virtual void on_proposal_sent(const Vote& vote) = 0;
   /// Returns true if there are such blocks. It tells a stalled leader from slow proving.
   virtual bool has_extension(const BlockReference& parent) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
@@ -67,7 +85,7 @@ class ProducerConsensus : public TransportHandler {
   /// events. Consensus calls the host only from later events.
   static std::unique_ptr<ProducerConsensus> create(const Dependencies& dependencies);
 
-  /// Tells a leader that ConsensusHost::find_extension() may have more to return.
+  /// Tells a leader that ConsensusHost::find_extension() or list_ordered_blocks() may have more to return.
   virtual void notify_extension_available() = 0;
   /// Supplies a header that this producer computed, so that it can link certificates and serve validators even if every
   /// copy of the proposal was lost.

@@ -293,6 +293,26 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (leader_ && !leader_->is_valid()) leader_.reset();
   }
 
+  std::vector<BlockKey> list_inherited_tips() const {
+    const Vote& highest = follower_.get_highest_certificate().vote;
+    if (highest.rank.view >= reported_view_) return {};
+    std::vector tips{get_block_key(highest.tip)};
+    if (const auto& previous = follower_.get_previous_certificate()) {
+      tips.push_back(get_block_key(previous->vote.tip));
+      tips.push_back(get_block_key(get_commit_tip(previous->vote)));
+    }
+    std::erase_if(tips, [&](const BlockKey& tip) { return tip.height <= get_commit_tip(highest).height; });
+    return tips;
+  }
+
+  bool is_challenge_joined() const {
+    const RestartChallenge& challenge = follower_.get_challenge();
+    const auto& certificate = follower_.get_view_certificate();
+    // A covered challenge is no longer reported, so a later Join may omit it.
+    return (certificate && challenge.is_covered_by(certificate->join.challenge_root)) ||
+           (challenge.is_covered() && !inherited_tips_.empty());
+  }
+
   void report_to_host() {
     if (const View view = follower_.get_certified_view(); view > reported_view_) {
       const Join join = follower_.get_view_certificate()->join;
@@ -309,7 +329,15 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (const Vote vote = follower_.get_highest_certificate().vote;
         vote.rank > reported_rank_ && vote.rank.view >= reported_view_) {
       reported_rank_ = vote.rank;
-      host_.on_block_certified(vote.tip);
+      host_.on_block_certified(vote);
+    }
+    if (std::vector<BlockKey> tips = list_inherited_tips(); tips != inherited_tips_) {
+      inherited_tips_ = tips;
+      host_.set_inherited_tips(std::move(tips));
+    }
+    if (!has_reported_join_ && is_challenge_joined()) {
+      has_reported_join_ = true;
+      host_.on_challenge_joined();
     }
     if (follower_.get_recovery_height() && !std::exchange(has_reported_recovery_, true)) {
       host_.on_challenge_covered(*follower_.get_recovery_height());
@@ -364,6 +392,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   Hash join_digest_;
   View reported_view_ = 0;
   Rank reported_rank_;
+  std::vector<BlockKey> inherited_tips_;
+  bool has_reported_join_ = false;
   bool has_reported_recovery_ = false;
   /// No Join names the incarnation of that view's leader, so only the first process of the epoch leads it, and once.
   bool may_lead_implicit_view_ = false;

@@ -9,12 +9,15 @@ constexpr size_t entry_count_max = 4 * pipeline_depth;
 
 Status check_proposal_shape(const Proposal& proposal, const Vote& vote, const Join& view_join) {
   PROOFLEDGER_RETURN_IF_ERROR(check_justify_is_recent(vote, view_join));
+  PROOFLEDGER_RETURN_IF_ERROR(check_order(proposal));
   if (!proposal.extension) return {};
+  const Height justify_height = get_commit_tip(proposal.justify.vote).height;
   const std::vector<BlockHeader>& headers = proposal.extension->headers;
-  if (headers.empty() || headers.size() > extension_header_count_max ||
-      headers.front().height <= vote.justify_tip.height || make_reference(headers.back()) != proposal.tip) {
-    return make_error("extension_misplaced", "{} headers do not lead from above height {} to the tip at height {}",
-                      headers.size(), vote.justify_tip.height, proposal.tip.height);
+  if (headers.empty() || headers.size() > extension_header_count_max || headers.front().height <= justify_height ||
+      make_reference(headers.back()) != proposal.commit_tip) {
+    return make_error("extension_misplaced",
+                      "{} headers do not lead from above height {} to the commit tip at height {}", headers.size(),
+                      justify_height, proposal.commit_tip.height);
   }
   return {};
 }
@@ -56,10 +59,13 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
     return;
   }
   entry->stage = Stage::verifying_extension;
+  const Vote& justify = entry->signed_proposal.proposal.justify.vote;
+  const auto custody_block =
+      justify.rank.view == entry->vote.rank.view ? std::optional(get_block_key(justify.tip)) : std::nullopt;
   run_job(
       dependencies_.context.crypto_queue,
-      [this, &extension, parent] {
-        return verify_extension(dependencies_.context.chain, dependencies_.verifier, *parent, extension);
+      [this, &extension, parent, custody_block] {
+        return verify_extension(dependencies_.context.chain, dependencies_.verifier, *parent, extension, custody_block);
       },
       [this, &extension, entry](const Status& status) {
         if (!status) {
@@ -67,6 +73,7 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
           return;
         }
         for (const BlockHeader& header : extension.headers) dependencies_.headers.add_header(header, true);
+        dependencies_.headers.add_custody(extension.custody.block);
         if (entry->stage != Stage::rejected) entry->stage = Stage::extension_verified;
         dependencies_.on_job_finished();
       });
@@ -74,7 +81,8 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
 
 void ProposalPool::link_entry(Entry& entry) {
   const Vote& vote = entry.vote;
-  if (dependencies_.headers.is_range_verified(vote.justify_tip, vote.tip)) {
+  const Status status = check_evidence(vote, entry.justify->vote, dependencies_.headers);
+  if (status) {
     entry.stage = Stage::verified;
     return;
   }
@@ -84,9 +92,7 @@ void ProposalPool::link_entry(Entry& entry) {
     const auto earlier = entries_.find(round);
     if (earlier == entries_.end() || earlier->second->stage < Stage::extension_verified) return;
   }
-  reject_entry(entry, make_error("range_unverified", "no proof and custody certificate lead from height {} to {}",
-                                 vote.justify_tip.height, vote.tip.height)
-                          .value());
+  reject_entry(entry, status.error());
 }
 
 }  // namespace proofledger

@@ -30,7 +30,7 @@ bool RestartChallenge::is_covered_by(const Hash& challenge_root) const {
 void RestartChallenge::observe_certificate(const QuorumCertificate& certificate) {
   if (covering_rank_ || !is_covered_by(certificate.vote.challenge_root)) return;
   covering_rank_ = certificate.vote.rank;
-  covering_tip_ = certificate.vote.tip;
+  covering_tip_ = get_commit_tip(certificate.vote);
 }
 
 bool RestartChallenge::is_confirmed_by(const QuorumCertificate& certificate) const {

@@ -7,14 +7,13 @@
 // certificate of a higher rank, and no certificate of a later view, existed before the start: it would share an honest
 // signer with this one, and that signer's ranks only rise. So every vote of an earlier process is at most (v, r + K).
 //
-// A finality certificate above (v, r + K) then outranks all those votes. Its signers are locked above every base that
-// an earlier process can have signed a Join for, so a forgotten Join of a later view cannot become part of a
-// certificate.
+// A finality certificate above (v, r + K) then outranks all those votes. Its commit tip extends every block that
+// one of them can finalize, so it replaces the forgotten lock.
 //
 // Both steps hold within one epoch. An epoch's validators can go on certifying its last block while others, who have
 // the hand-over certificate, already run later epochs. So a certificate for that block proves nothing about the start.
 // One for any other block shows that no hand-over certificate existed then, because every later certificate would have
-// the last block as its tip. No earlier process has then signed in a later epoch.
+// the last block as its commit tip. No earlier process has then signed in a later epoch.
 
 #include <deque>
 #include <map>
@@ -35,7 +34,7 @@ class RestartChallenge {
 
   /// `certificate` must be verified.
   void observe_certificate(const QuorumCertificate& certificate);
-  /// Returns the tip of the covering certificate, if there is one.
+  /// Returns the commit tip of the covering certificate, if there is one.
   const std::optional<BlockReference>& get_covering_tip() const { return covering_tip_; }
   /// Notes that the covering tip is not the last block of the epoch.
   void note_ordinary_tip() { is_tip_ordinary_ = true; }

@@ -26,11 +26,9 @@ void RestartTracker::report_challenge(bool is_view_changing) {
   if (recovery_height_ || (challenge_.is_covered() && !is_view_changing)) return;
   next_report_time_ = context_.get_time() + report_interval;
   const ChallengeReport report{{challenge_.get_value()}};
-  if (context_.self.role == NodeRole::producer) {
-    router_.add_report(context_.self, report);
-  } else {
-    context_.links.send_to_upstreams(encode_consensus_message(report));
-  }
+  if (context_.self.role == NodeRole::producer) router_.add_report(context_.self, report);
+  // A producer's upstreams are all other producers, so the first Join of the next leader covers its challenge.
+  context_.links.send_to_upstreams(encode_consensus_message(report));
 }
 
 void RestartTracker::update_recovery(const CertificateTracker& certificates, const HeaderTree& headers,

@@ -5,7 +5,14 @@ namespace proofledger {
 std::optional<TimePoint> StallDetector::measure_stall(Follower& follower, ConsensusHost& host, TimePoint now) {
   const Join join = follower.get_view_certificate()->join;
   const Vote highest = follower.get_highest_certificate().vote;
-  const BlockReference certified_tip = highest.rank.view == join.view ? highest.tip : join.base_tip;
+  const bool has_view_certificate = highest.rank.view == join.view;
+  if (!has_view_certificate && host.is_proving_inherited_blocks()) {
+    *this = {};
+    return std::nullopt;
+  }
+  const BlockReference certified_tip = has_view_certificate ? get_commit_tip(highest) : join.base_tip;
+  // Ordering counts as progress only once for each commit tip, because a leader can drop what it has ordered.
+  if (has_view_certificate && highest.tip.height > certified_tip.height) ordered_parent_height_ = certified_tip.height;
   const std::optional<QuorumCertificate>& finality = follower.get_finality_certificate();
   const bool has_view_finality = finality && finality->vote.rank.view == join.view;
   const Height final_height = finality ? finality->vote.justify_tip.height : 0;
@@ -17,7 +24,8 @@ std::optional<TimePoint> StallDetector::measure_stall(Follower& follower, Consen
   std::optional<TimePoint> earliest;
   for (const std::optional<TimePoint>& start_time : {
            round_stopwatch_.update(owes_round, highest.rank, now),
-           certified_stopwatch_.update(host.has_extension(certified_tip), certified_tip.height, now),
+           certified_stopwatch_.update(host.has_extension(certified_tip),
+                                       {certified_tip.height, ordered_parent_height_}, now),
            final_stopwatch_.update(certified_tip.height > final_height, final_height, now),
        }) {
     if (start_time && (!earliest || *start_time < *earliest)) earliest = start_time;

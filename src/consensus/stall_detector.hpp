@@ -31,8 +31,10 @@ class StallDetector {
 
   // Separate stopwatches, so that empty proposals do not excuse a leader that leaves blocks out.
   Stopwatch<Rank> round_stopwatch_;
-  Stopwatch<Height> certified_stopwatch_;
+  Stopwatch<std::pair<Height, std::optional<Height>>> certified_stopwatch_;
   Stopwatch<Height> final_stopwatch_;
+  /// The last commit tip above which a certificate has ordered blocks.
+  std::optional<Height> ordered_parent_height_;
 };
 
 }  // namespace proofledger

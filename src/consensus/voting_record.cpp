@@ -19,7 +19,7 @@ namespace {
 
 constexpr HashDomain checksum_domain("proofledger voting record");
 constexpr uint32_t format_version = 4;
-/// Has no marker and no locked_block. The first write replaces it.
+/// Has no marker, locked_block or locked_rank. The first write replaces it.
 constexpr uint32_t unmarked_format_version = 3;
 constexpr const char* marker_directory_name = "voting-sequence";
 constexpr const char* file_name = "voting-record";
@@ -104,6 +104,7 @@ std::optional<Payload> decode_payload(const Slot& slot) {
     reader.read(record.last_vote_rank);
     reader.read(record.last_vote_tip);
     record.locked_block = record.lock.vote.tip;
+    record.locked_rank = record.lock.vote.rank;
   } else {
     reader.read(payload);
   }

@@ -13,11 +13,14 @@ struct VotingRecord {
   View view = 0;
   /// Set if the validator entered `view` by signing a Join.
   std::optional<Hash> leader_incarnation;
+  /// The highest justify.
   QuorumCertificate lock;
   Rank last_vote_rank;
   BlockReference last_vote_tip;
-  /// The tip of `lock`, with the header whose proof and custody were verified.
+  /// The commit tip and the rank of the last vote that can finalize. After a halt recovery, the block may lack its
+  /// header hash.
   BlockReference locked_block = lock.vote.tip;
+  Rank locked_rank = lock.vote.rank;
 
   /// The other fields describe this epoch.
   Epoch get_epoch() const { return lock.vote.epoch; }

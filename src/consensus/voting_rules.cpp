@@ -1,28 +1,58 @@
 #include "consensus/voting_rules.hpp"
 
+#include <algorithm>
+
 #include "base/assert.hpp"
 
 namespace proofledger {
 namespace {
 
-Status check_extends_justify(const Vote& vote, const ChainEvidence& evidence) {
-  if (evidence.is_ancestor(vote.justify_tip, vote.tip)) return {};
-  return make_error("justify_not_extended", "tip at height {} does not extend the justify's tip at height {}",
-                    vote.tip.height, vote.justify_tip.height);
+Status check_extends_justify(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
+  if (evidence.is_ancestor(get_commit_tip(justify), vote.justify_tip)) return {};
+  return make_error("justify_not_extended", "commit tip at height {} does not extend the justify's at height {}",
+                    vote.justify_tip.height, get_commit_tip(justify).height);
 }
 
 // The justify's own range was verified by the honest validators of its quorum.
-Status check_proof_and_custody(const Vote& vote, const ChainEvidence& evidence) {
-  if (evidence.is_range_verified(vote.justify_tip, vote.tip)) return {};
+Status check_proof_and_custody(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
+  if (evidence.is_range_verified(get_commit_tip(justify), vote.justify_tip)) return {};
   return make_error("range_unverified", "blocks after height {} up to {} lack a verified proof or custody certificate",
-                    vote.justify_tip.height, vote.tip.height);
+                    get_commit_tip(justify).height, vote.justify_tip.height);
+}
+
+// A new leader finds the locked block by fetching the chain down from that order tip.
+Status check_order_tip_custody(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
+  const bool locks_new_block = justify.rank.view == vote.rank.view && vote.justify_tip != get_commit_tip(justify);
+  if (!locks_new_block || evidence.has_custody(get_block_key(justify.tip))) return {};
+  return make_error("custody_missing", "the justify's order tip at height {} has no verified custody certificate",
+                    justify.tip.height);
+}
+
+bool contains_block(std::span<const BlockKey> keys, const BlockReference& block) {
+  return std::ranges::count(keys, get_block_key(block)) != 0;
 }
 
 }  // namespace
 
+Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_proof_and_custody(vote, justify, evidence));
+  return check_order_tip_custody(vote, justify, evidence);
+}
+
+Status check_order(const Proposal& proposal) {
+  const std::vector<BlockKey> keys = list_ordered_keys(proposal);
+  const Vote& justify = proposal.justify.vote;
+  const bool may_drop_blocks =
+      proposal.rank.round > justify.rank.round + 1 && proposal.commit_tip == get_commit_tip(justify);
+  if (justify.rank.view != proposal.rank.view || may_drop_blocks || contains_block(keys, justify.tip)) return {};
+  return make_error("order_not_extended",
+                    "the justify's order tip at height {} is not among the ordered heights {} to {}",
+                    justify.tip.height, keys.front().height, keys.back().height);
+}
+
 Status check_justify_is_recent(const Vote& vote, const Join& view_join) {
   const bool is_in_view = vote.justify_rank.view == vote.rank.view;
-  const bool is_base = vote.justify_rank == view_join.base_rank && vote.justify_tip == view_join.base_tip;
+  const bool is_base = vote.justify_rank == view_join.base_rank;
   const uint64_t justify_round = is_in_view ? vote.justify_rank.round : 0;
   if (view_join.view == vote.rank.view && (is_in_view || is_base) && vote.rank.round > justify_round &&
       vote.rank.round - justify_round <= pipeline_depth) {
@@ -39,19 +69,22 @@ VotingRules::VotingRules(std::optional<VotingRecord> record, const QuorumCertifi
                   ? std::move(*record)
                   : VotingRecord{.lock = genesis_certificate}) {}
 
-Status VotingRules::accept_vote(const Vote& vote, const QuorumCertificate& justify, const Join& view_join,
-                                const ChainEvidence& evidence) {
-  PROOFLEDGER_ASSERT(vote.justify_rank == justify.vote.rank && vote.justify_tip == justify.vote.tip,
-                     "vote of round {} does not name its justify", vote.rank.round);
+Status VotingRules::accept_vote(const Vote& vote, const Proposal& proposal, const QuorumCertificate& justify,
+                                const Join& view_join, const ChainEvidence& evidence) {
+  PROOFLEDGER_ASSERT(vote.justify_rank == justify.vote.rank && vote.justify_tip == proposal.commit_tip,
+                     "vote of round {} does not name its justify and commit tip", vote.rank.round);
   PROOFLEDGER_RETURN_IF_ERROR(check_not_abstaining());
   PROOFLEDGER_RETURN_IF_ERROR(check_view_not_left(vote.rank.view));
   PROOFLEDGER_RETURN_IF_ERROR(check_rank_above_last_vote(vote));
   PROOFLEDGER_RETURN_IF_ERROR(check_justify_is_recent(vote, view_join));
-  PROOFLEDGER_RETURN_IF_ERROR(check_extends_justify(vote, evidence));
-  PROOFLEDGER_RETURN_IF_ERROR(check_extends_last_vote(vote, evidence));
-  PROOFLEDGER_RETURN_IF_ERROR(check_proof_and_custody(vote, evidence));
+  PROOFLEDGER_RETURN_IF_ERROR(check_order(proposal));
+  PROOFLEDGER_RETURN_IF_ERROR(check_extends_justify(vote, justify.vote, evidence));
+  PROOFLEDGER_RETURN_IF_ERROR(check_extends_lock(vote, evidence));
+  PROOFLEDGER_RETURN_IF_ERROR(check_extends_last_vote(vote, list_ordered_keys(proposal), evidence));
+  PROOFLEDGER_RETURN_IF_ERROR(check_evidence(vote, justify.vote, evidence));
   raise_view(vote.rank.view);
   raise_lock(justify);
+  if (vote.justify_rank.view == vote.rank.view) lock_block(vote.justify_tip, vote.rank);
   record_.last_vote_rank = vote.rank;
   record_.last_vote_tip = vote.tip;
   return {};
@@ -85,8 +118,9 @@ bool VotingRules::rejoin_by_finality(const RestartChallenge& challenge, const Qu
 }
 
 // The view floor keeps every forgotten promise not to vote below a view, and the lock stands in for the forgotten one.
-bool VotingRules::rejoin_by_recovery(View view_floor, const QuorumCertificate& lock) {
+bool VotingRules::rejoin_by_recovery(View view_floor, const QuorumCertificate& lock, const BlockReference& kept_block) {
   if (!is_abstaining_ || is_epoch_left_) return false;
+  if (view_floor > record_.view) lock_block(kept_block, {view_floor, 0});
   raise_view(view_floor);
   raise_lock(lock);
   has_record_ = true;
@@ -94,25 +128,19 @@ bool VotingRules::rejoin_by_recovery(View view_floor, const QuorumCertificate& l
   return true;
 }
 
-void VotingRules::replace_pruned_vote(const QuorumCertificate& finality_certificate) {
-  const Rank& rank = record_.last_vote_rank;
-  if (is_abstaining_ || finality_certificate.vote.rank <= Rank{rank.view, rank.round + pipeline_depth}) return;
-  adopt_finality(finality_certificate);
-}
-
 void VotingRules::adopt_finality(const QuorumCertificate& finality_certificate) {
   const Vote& vote = finality_certificate.vote;
   raise_view(vote.rank.view);
   raise_lock(finality_certificate);
+  lock_block(get_commit_tip(vote), vote.rank);
   if (vote.rank > record_.last_vote_rank) {
     record_.last_vote_rank = vote.rank;
     record_.last_vote_tip = vote.tip;
   }
 }
 
-// A view certificate alone does not make an old disk safe: a forgotten Join for a later view can still complete a
-// certificate, on a base below what the validator goes on to lock. So the rule is reserved for a validator that already
-// had to rely on its record to sign this view's Join. Any other one waits for rule (a).
+// A view certificate alone does not make an old disk safe, because it does not restore the locked block. So the rule is
+// reserved for a validator that already had to rely on its record to sign this view's Join. Any other waits for (a).
 bool VotingRules::rejoin_by_view_certificate(const RestartChallenge& challenge, const Join& view_join) {
   if (!is_abstaining_ || view_join.view != joined_view_ || !challenge.is_covered_by(view_join.challenge_root)) {
     return false;
@@ -138,9 +166,21 @@ Status VotingRules::check_rank_above_last_vote(const Vote& vote) const {
                     record_.last_vote_rank.view, record_.last_vote_rank.round);
 }
 
+Status VotingRules::check_extends_lock(const Vote& vote, const ChainEvidence& evidence) const {
+  if (vote.justify_rank >= record_.locked_rank || evidence.is_ancestor(record_.locked_block, vote.justify_tip))
+    return {};
+  return make_error("lock_not_extended", "commit tip at height {} does not extend the locked block at height {}",
+                    vote.justify_tip.height, record_.locked_block.height);
+}
+
 // With K > 1, two proposals can share a justify. Without this check, both could be certified although they conflict.
-Status VotingRules::check_extends_last_vote(const Vote& vote, const ChainEvidence& evidence) const {
-  if (record_.last_vote_rank.view != vote.rank.view || evidence.is_ancestor(record_.last_vote_tip, vote.tip)) return {};
+Status VotingRules::check_extends_last_vote(const Vote& vote, std::span<const BlockKey> ordered_keys,
+                                            const ChainEvidence& evidence) const {
+  if (record_.last_vote_rank.view != vote.rank.view || record_.last_vote_rank <= vote.justify_rank ||
+      contains_block(ordered_keys, record_.last_vote_tip) ||
+      evidence.is_ancestor(record_.last_vote_tip, vote.justify_tip)) {
+    return {};
+  }
   return make_error("last_vote_not_extended", "tip at height {} does not extend the last vote at height {}",
                     vote.tip.height, record_.last_vote_tip.height);
 }
@@ -175,9 +215,13 @@ void VotingRules::raise_view(View view) {
 }
 
 void VotingRules::raise_lock(const QuorumCertificate& certificate) {
-  if (certificate.vote.rank <= record_.lock.vote.rank) return;
-  record_.lock = certificate;
-  record_.locked_block = certificate.vote.tip;
+  if (certificate.vote.rank > record_.lock.vote.rank) record_.lock = certificate;
+}
+
+void VotingRules::lock_block(const BlockReference& block, const Rank& rank) {
+  if (rank <= record_.locked_rank) return;
+  record_.locked_block = block;
+  record_.locked_rank = rank;
 }
 
 }  // namespace proofledger

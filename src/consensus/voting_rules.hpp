@@ -2,15 +2,16 @@
 
 // The rules that decide what a validator signs. They do no I/O and read no clock.
 //
-// Why no two conflicting blocks become final while under one-third of the stake is faulty:
+// Why no two conflicting headers become final while under one-third of the stake is faulty, even with forged proofs:
 //
-//   1. Two quorums share an honest validator. It votes once per rank, and within a view each of its votes extends the
-//      previous one. So all certified tips of one view lie on one chain, ordered by round.
-//   2. A finality certificate in view v means that a quorum locked on its justify, which is also from view v. The
-//      certificate of a later view needs one of them to sign a Join, whose base is then ranked at or above that
-//      justify.
-//   3. Every vote of a view extends that view's base. By induction over views, every quorum certificate ranked at or
-//      above the justify extends the final block.
+//   1. The signers of a finality certificate have locked its commit tip. Any later quorum shares an honest one.
+//   2. That validator votes only for a commit tip that extends its locked block, or else that of a justify ranked at
+//      or above the vote that locked it.
+//   3. By induction over ranks, every certificate from the finality certificate upward extends the final header.
+//
+// The order rules keep the locks from conflicting, which would halt the chain. A vote locks only what its justify has
+// ordered, and certificates of consecutive rounds order one chain. So each lock that the highest certificate does not
+// release is on the chain to its order tip, and a new leader can commit them all.
 //
 // The argument needs honest validators to remember what they signed; restart_challenge.hpp says how one that may have
 // forgotten rejoins.
@@ -25,10 +26,13 @@ class ChainEvidence {
  public:
   virtual ~ChainEvidence() = default;
 
-  /// Returns true only if `tip` is known to be `ancestor` or a descendant of it.
+  /// Returns true only if `tip` is known to be `ancestor` or a descendant of it. Without a header hash,
+  /// `ancestor` stands for any header of its ordering id.
   virtual bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const = 0;
   /// Returns true only if proof and custody are verified for every block after `ancestor` up to `tip`.
   virtual bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const = 0;
+  /// Returns true only if a custody certificate for `block` is verified.
+  virtual bool has_custody(const BlockKey& block) const = 0;
 };
 
 class VotingRules {
@@ -37,10 +41,10 @@ class VotingRules {
   /// disk. A record of an earlier epoch counts as one without signatures, and one of a later epoch forbids them all.
   VotingRules(std::optional<VotingRecord> record, const QuorumCertificate& genesis_certificate);
 
-  /// On success, the caller makes get_record() durable and then signs `vote`. `justify` must be verified, and
-  /// `view_join` must be the Join of a verified view certificate.
-  Status accept_vote(const Vote& vote, const QuorumCertificate& justify, const Join& view_join,
-                     const ChainEvidence& evidence);
+  /// On success, the caller makes get_record() durable and then signs `vote`, the vote of `proposal`. The
+  /// justify must be verified, and `view_join` must be the Join of a verified view certificate.
+  Status accept_vote(const Vote& vote, const Proposal& proposal, const QuorumCertificate& justify,
+                     const Join& view_join, const ChainEvidence& evidence);
   /// On success, the caller makes get_record() durable and then signs `join`, whose base must be verified.
   /// `is_stalled` says that the chain has made no progress without this validator.
   Status accept_join(const Join& join, bool is_stalled);
@@ -51,12 +55,9 @@ class VotingRules {
   bool rejoin_by_finality(const RestartChallenge& challenge, const QuorumCertificate& finality_certificate);
   /// Restart rule (b), for the Join of a verified view certificate. Returns true if it ended the abstention.
   bool rejoin_by_view_certificate(const RestartChallenge& challenge, const Join& view_join);
-  /// For a process that a verified HaltRecovery names; `lock` is at least the recovery's. Returns true if it ended the
-  /// abstention, and the record changed.
-  bool rejoin_by_recovery(View view_floor, const QuorumCertificate& lock);
-  /// For a validator that has pruned the tip of its last vote, and so cannot show that a new tip extends it. As in
-  /// restart rule (a), a verified finality certificate more than K rounds above that vote replaces it.
-  void replace_pruned_vote(const QuorumCertificate& finality_certificate);
+  /// For a process that a verified HaltRecovery names; `lock` is at least the recovery's, and the first
+  /// vote must commit `kept_block`. Returns true if it ended the abstention, and the record changed.
+  bool rejoin_by_recovery(View view_floor, const QuorumCertificate& lock, const BlockReference& kept_block);
 
   bool has_record() const { return has_record_; }
   bool is_abstaining() const { return is_abstaining_; }
@@ -66,13 +67,16 @@ class VotingRules {
   Status check_not_abstaining() const;
   Status check_view_not_left(View view) const;
   Status check_rank_above_last_vote(const Vote& vote) const;
-  Status check_extends_last_vote(const Vote& vote, const ChainEvidence& evidence) const;
+  Status check_extends_lock(const Vote& vote, const ChainEvidence& evidence) const;
+  Status check_extends_last_vote(const Vote& vote, std::span<const BlockKey> ordered_keys,
+                                 const ChainEvidence& evidence) const;
   Status check_may_sign_join(bool is_stalled) const;
   Status check_one_incarnation_per_view(const Join& join) const;
   Status check_base_reaches_lock(const Join& join) const;
   void adopt_finality(const QuorumCertificate& finality_certificate);
   void raise_view(View view);
   void raise_lock(const QuorumCertificate& certificate);
+  void lock_block(const BlockReference& block, const Rank& rank);
 
   bool has_record_;
   /// The validator has signed in a later epoch, and has lost the hand-overs that lead there.
@@ -88,5 +92,12 @@ class VotingRules {
 /// The justify is from the vote's view and 1 to K rounds back, or it is the view's base and the round is 1 to K.
 /// So no vote is more than K rounds ahead of a certificate, which bounds what a restarted validator can have signed.
 Status check_justify_is_recent(const Vote& vote, const Join& view_join);
+
+/// The order rules that need no record. The ordered blocks pass through the order tip of a
+/// justify from this view, unless the proposal skips a round and commits nothing, which is how a leader drops blocks.
+Status check_order(const Proposal& proposal);
+
+/// Proof and custody are verified for all that `vote` commits beyond its `justify`.
+Status check_evidence(const Vote& vote, const Vote& justify, const ChainEvidence& evidence);
 
 }  // namespace proofledger

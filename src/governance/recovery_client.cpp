@@ -137,8 +137,10 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
                       chain->membership.epoch, holders_.size());
   }
   const auto reports = std::views::values(drafting_->reports);
-  return draft_recovery(epochs_, drafting_->subject, {reports.begin(), reports.end()}, request.certificates,
-                        request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+  auto draft = draft_recovery(epochs_, drafting_->subject, {reports.begin(), reports.end()}, request.certificates,
+                              request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+  if (draft) draft->signed_recovery.recovery.drops_ordered_blocks = request.drops_ordered_blocks;
+  return draft;
 }
 
 std::optional<Status> RecoveryClient::find_application_result() const {

@@ -16,6 +16,8 @@ struct DraftRequest {
   Duration timeout = 20s;
   /// By default, derive_view_floor() of the wall clock.
   std::optional<View> view_floor;
+  /// See HaltRecovery.
+  bool drops_ordered_blocks = false;
 };
 
 /// Drafts and applies recoveries through all holders, none of which need be ready. One operation at a time.

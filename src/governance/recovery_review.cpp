@@ -85,7 +85,8 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   for (const auto& [report, signature] : draft.reports) {
     if (report.node.role == NodeRole::producer) durable_height = std::max(durable_height, report.state.durable_height);
   }
-  if (const Height lock_height = draft.get_recovery().lock.vote.tip.height; durable_height < lock_height) {
+  if (const Height lock_height = draft.get_recovery().get_kept_block(draft.get_recovery().lock).height;
+      durable_height < lock_height) {
     review.warnings.push_back(
         {"block_data_missing",
          fmt::format("The holders have loaded blocks up to height {}, but height {} is certified. The chain stays "
@@ -101,6 +102,13 @@ RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms
   count_stake(draft, review);
   add_progress_warnings(draft, review);
   add_view_warning(draft, wall_time_ms, review);
+  if (const Vote& lock = draft.get_recovery().lock.vote; draft.get_recovery().drops_ordered_blocks) {
+    review.warnings.push_back(
+        {"ordered_blocks_dropped",
+         fmt::format("The recovery can revert the blocks after height {} up to {}, which a lost certificate may have "
+                     "finalized. Pass the newest receipts that any client has with --receipt.",
+                     get_commit_tip(lock).height, lock.tip.height)});
+  }
   if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(*draft.chain, review);
   return review;
 }

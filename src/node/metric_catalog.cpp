@@ -50,7 +50,7 @@ const std::vector<CatalogEntry> catalog{
     {"snapshot_height", "Height of the newest snapshot"},
     {"history_height", "Height up to which the stored history is complete"},
     {"pruned_height", "Highest pruned block"},
-    {"last_vote_height", "Tip of the validator's last vote"},
+    {"last_vote_height", "Highest block of the validator's last vote to finalize"},
     {"unordered_transfers", "Accepted transactions that are in no block"},
     {"unproven_transfers", "Executed transactions without a proof"},
     {"unproven_age_ms", "Age of the oldest executed block without a proof", "unproven_age_seconds", "", 1e3},

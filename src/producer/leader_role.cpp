@@ -9,19 +9,31 @@ namespace {
 constexpr Duration report_timeout = 150ms;
 /// How long it then tries to fetch the ancestry of a certified block.
 constexpr Duration ancestry_timeout = 500ms;
+/// The first vote round is due for the blocks of this long an interval above the proven height, which hides a round
+/// behind their proving. A view change may have to wait for the proofs of all such blocks.
+constexpr Duration order_ahead_duration = 450ms;
+constexpr int64_t order_ahead_count_min = 2;
+constexpr int64_t order_ahead_count_max = 16;
+constexpr Height custody_lag_max = 4;
 
 }  // namespace
 
 LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view)
     : context_(context), view_(view), start_time_(context.holder.get_time()) {}
 
-std::optional<BlockKey> LeaderRole::update_tip() {
-  if (!has_selected_tail_) return select_tail();
+std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips) {
+  if (!has_selected_tail_) return select_tail(inherited_tips);
+  if (inherited_tips.empty() && available_tail_height_) {
+    BlockTree& tree = context_.tree;
+    const Height height = std::max({*std::exchange(available_tail_height_, std::nullopt), tree.get_durable_height(),
+                                    context_.custody.get_available_height(), context_.pipeline.get_executed_height()});
+    if (height < tree.get_tip().height) tree.select_tip(tree.get_key(height));
+  }
   drop_unprovable_blocks();
   return std::nullopt;
 }
 
-std::optional<BlockKey> LeaderRole::select_tail() {
+std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inherited_tips) {
   BlockTree& tree = context_.tree;
   const BlockKey base{view_.base.height, view_.base.ordering_id};
   if (base.height > tree.get_final_height() && !tree.is_on_chain(base)) {
@@ -32,18 +44,31 @@ std::optional<BlockKey> LeaderRole::select_tail() {
   const Duration elapsed = context_.holder.get_time() - start_time_;
   if (elapsed < report_timeout && !have_holders_reported()) return std::nullopt;
 
-  // Pending outcomes were shown for certified blocks, so the highest one that extends the base is kept.
+  Height inherited_height = base.height;
+  Duration timeout = report_timeout;
+  for (const BlockKey& inherited : inherited_tips) {
+    const Linkage linkage = tree.find_linkage(inherited);
+    timeout += ancestry_timeout;
+    if (linkage.state == Linkage::State::incomplete && elapsed < timeout) return linkage.key;
+    if (linkage.state != Linkage::State::linked || linkage.key.height < base.height) continue;
+    if (!tree.is_on_chain(inherited)) tree.select_tip(inherited);
+    inherited_height = inherited.height;
+    break;
+  }
+
+  // Pending outcomes were shown for certified blocks, so the highest one that extends those blocks is kept.
   Height kept_height = std::max(base.height, tree.get_final_height());
   for (const BlockKey& certified : context_.custody.list_certified_blocks()) {
     if (certified.height <= kept_height) break;
     const Linkage linkage = tree.find_linkage(certified);
     if (linkage.state == Linkage::State::incomplete && elapsed < report_timeout + ancestry_timeout) return linkage.key;
-    if (linkage.state != Linkage::State::linked || linkage.key.height < base.height) continue;
+    if (linkage.state != Linkage::State::linked || linkage.key.height < inherited_height) continue;
     if (!tree.is_on_chain(certified)) tree.select_tip(certified);
     kept_height = certified.height;
   }
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.
-  tree.select_tip(tree.get_key(std::max(kept_height, tree.get_durable_height())));
+  tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, tree.get_durable_height()})));
+  available_tail_height_ = kept_height;
   has_selected_tail_ = true;
   return std::nullopt;
 }
@@ -71,9 +96,48 @@ void LeaderRole::drop_unprovable_blocks() {
   }
 }
 
+Height LeaderRole::find_due_height(const Progress& progress) const {
+  const int64_t block_count = order_ahead_duration / std::max(context_.get_block_interval(), Duration(1));
+  const Height height = progress.proven_height + std::clamp(block_count, order_ahead_count_min, order_ahead_count_max);
+  // A commit needs custody of its justify's whole order tip, so that tip must not outrun slow disks.
+  const Height available_height = context_.custody.get_available_height();
+  const bool is_custody_slow =
+      progress.ordered_height > available_height || context_.tree.get_tip().height > available_height + custody_lag_max;
+  return is_custody_slow ? std::min(height, available_height) : height;
+}
+
+std::vector<BlockDescriptor> LeaderRole::list_ordered_blocks(const BlockKey& parent, Height height_min,
+                                                             const Progress& progress) const {
+  const BlockTree& tree = context_.tree;
+  if (!has_selected_tail_ || !tree.is_on_chain(parent)) return {};
+  const Height last_height = std::min({std::max(height_min, find_due_height(progress)), tree.get_tip().height,
+                                       parent.height + extension_header_count_max});
+  std::vector<BlockDescriptor> descriptors;
+  for (Height height = parent.height + 1; height <= last_height; ++height) {
+    const BlockTree::Entry* entry = tree.find_entry(tree.get_key(height));
+    if (entry == nullptr || !entry->data) break;
+    descriptors.push_back(entry->manifest.descriptor);
+  }
+  return descriptors;
+}
+
+bool LeaderRole::can_order_block() const {
+  return has_selected_tail_ && context_.is_tip_executed() && context_.get_tail_capacity() != 0 &&
+         !context_.is_epoch_ending();
+}
+
+bool LeaderRole::cut_block() {
+  const TimePoint now = context_.holder.get_time();
+  expected_proposal_time_ = now + (now - std::exchange(proposal_time_, now));
+  // With a longer interval, proving is the bottleneck, and an early block would only add a merge.
+  const Duration interval = context_.settings.block_interval;
+  return can_order_block() && context_.pool.get_transaction_count() != 0 && context_.get_block_interval() == interval &&
+         last_block_time_ && now >= *last_block_time_ + interval / 2 && append_block();
+}
+
 bool LeaderRole::order_block() {
+  if (!can_order_block()) return false;
   const uint64_t capacity = context_.get_tail_capacity();
-  if (!has_selected_tail_ || !context_.is_tip_executed() || capacity == 0 || context_.is_epoch_ending()) return false;
   const size_t pooled_count = context_.pool.get_transaction_count();
   const bool is_tail_empty = context_.tree.get_tip().height == context_.tree.get_final_height();
   if (pooled_count == 0 && !is_tail_empty) return false;
@@ -81,19 +145,26 @@ bool LeaderRole::order_block() {
   const TimePoint now = context_.holder.get_time();
   const bool is_block_full = std::min<uint64_t>(pooled_count, capacity) >= block_transaction_count_max;
   const Duration interval = pooled_count == 0 ? context_.settings.idle_block_interval : context_.get_block_interval();
-  if (last_block_time_ && now < *last_block_time_ + interval && !is_block_full) {
-    if (wake_up_time_ != *last_block_time_ + interval) {
-      wake_up_time_ = *last_block_time_ + interval;
-      context_.holder.runtime.scheduler.schedule(wake_up_time_ - now, context_.holder.request_update);
-    }
-    return false;
+  if (!last_block_time_ || is_block_full) return append_block();
+  TimePoint due_time = *last_block_time_ + interval;
+  // A block shortly before a proposal would keep cut_block() from including what arrives in between.
+  if (interval == context_.settings.block_interval && due_time < expected_proposal_time_ &&
+      expected_proposal_time_ < due_time + interval / 2)
+    due_time += interval / 2;
+  if (now >= due_time) return append_block();
+  if (std::exchange(wake_up_time_, due_time) != due_time) {
+    context_.holder.runtime.scheduler.schedule(due_time - now, context_.holder.request_update);
   }
+  return false;
+}
+
+bool LeaderRole::append_block() {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
-  last_block_time_ = now;
-  OrderedBlockPtr block =
-      create_block(context_.tree.get_tip(), *timestamp_ms,
-                   context_.pool.select_batches(std::min(capacity, context_.settings.block_size_max)));
+  last_block_time_ = context_.holder.get_time();
+  OrderedBlockPtr block = create_block(
+      context_.tree.get_tip(), *timestamp_ms,
+      context_.pool.select_batches(std::min(context_.get_tail_capacity(), context_.settings.block_size_max)));
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));
   const BlockKey key = block->block->get_key();

@@ -7,18 +7,33 @@ namespace proofledger {
 /// Ordering by the leader of one view: it selects the tail that it inherits, then appends blocks to it.
 class LeaderRole {
  public:
+  struct Progress {
+    Height proven_height = 0;
+    /// Of the order tip of the highest quorum certificate.
+    Height ordered_height = 0;
+  };
+
   LeaderRole(const ProducerContext& context, const ActiveView& view);
 
   /// Selects the tail, and drops unprovable blocks from it. Returns a block whose manifest must be fetched first, if
-  /// any.
-  std::optional<BlockKey> update_tip();
+  /// any. ConsensusHost explains `inherited_tips`.
+  std::optional<BlockKey> update_tip(std::span<const BlockKey> inherited_tips);
   /// Orders the next block if one is due. Returns true if it did.
   bool order_block();
+  /// Orders a block ahead of its time, so that the proposal that is about to leave includes it. Returns true if it did.
+  bool cut_block();
+  /// See ConsensusHost.
+  std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min,
+                                                   const Progress& progress) const;
 
   bool has_selected_tail() const { return has_selected_tail_; }
 
  private:
-  std::optional<BlockKey> select_tail();
+  std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips);
+  /// Returns the highest block whose first vote round is due.
+  Height find_due_height(const Progress& progress) const;
+  bool can_order_block() const;
+  bool append_block();
   bool have_holders_reported() const;
   void drop_unprovable_blocks();
 
@@ -28,6 +43,11 @@ class LeaderRole {
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;
   TimePoint wake_up_time_;
+  /// The tail may include withheld blocks above this height, only because validators may be locked on their ancestors.
+  std::optional<Height> available_tail_height_;
+  /// The time of the last cut_block(), and that of the next if proposals keep their period.
+  TimePoint proposal_time_ = start_time_;
+  TimePoint expected_proposal_time_ = start_time_;
 };
 
 }  // namespace proofledger

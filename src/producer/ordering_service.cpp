@@ -67,6 +67,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
 
 void OrderingService::start_epoch(const ChainContext& previous) {
   view_.reset();
+  inherited_tips_.clear();
   leader_.reset();
   monitor_.reset();
   pool_.set_producer_count(holder_.peers.get_count());
@@ -96,11 +97,16 @@ std::optional<Height> OrderingService::find_acceptable_height() {
   return clock_.find_acceptable_height(std::max(custody_.get_available_height(), view_ ? view_->base.height : 0));
 }
 
+Height OrderingService::get_inherited_height() const {
+  const auto tip = std::ranges::find_if(inherited_tips_, std::bind_front(&BlockTree::is_on_chain, &tree_));
+  return tip == inherited_tips_.end() ? 0 : tip->height;
+}
+
 void OrderingService::update_tip() {
   if (leader_) {
     recovered_tip_.reset();
     followed_head_ = {};
-    missing_manifest_ = leader_->update_tip();
+    missing_manifest_ = leader_->update_tip(inherited_tips_);
     // The holders do not attest the blocks above it, whether an earlier leader or this one ordered them.
     const std::optional<Height> height = is_leading() ? find_acceptable_height() : std::nullopt;
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));

@@ -38,6 +38,13 @@ class OrderingService {
   void update_data();
   /// As leader, orders the next block if one is due. Returns true if it did.
   bool order_block() { return leader_ && leader_->order_block(); }
+  /// Returns null unless this producer leads the view.
+  LeaderRole* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  const LeaderRole* get_leader() const { return leader_ ? &*leader_ : nullptr; }
+  /// See ConsensusHost.
+  void set_inherited_tips(std::vector<BlockKey> tips) { inherited_tips_ = std::move(tips); }
+  /// Returns the height of the highest inherited tip on the chain, or 0.
+  Height get_inherited_height() const;
   /// Returns why the leader should be replaced, if it should.
   std::optional<std::string_view> find_leader_stall();
   /// See LeaderMonitor.
@@ -117,6 +124,7 @@ class OrderingService {
   uint64_t executed_transaction_count_ = 0;
 
   std::optional<ActiveView> view_;
+  std::vector<BlockKey> inherited_tips_;
   /// At most one of these two exists.
   std::optional<LeaderRole> leader_;
   std::optional<LeaderMonitor> monitor_;

@@ -168,7 +168,7 @@ void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
   const std::shared_ptr<const ChainContext> previous = std::exchange(holder_.chain, std::move(chain));
   peers_.set_count(holder_.chain->get_member_count(NodeRole::producer));
   verifier_.start_epoch(holder_.chain);
-  certified_height_ = holder_.chain->base_header.height;
+  ordered_height_ = certified_height_ = holder_.chain->base_header.height;
   is_leading_ = false;
   ordering_.start_epoch(*previous);
   proving_.start_epoch();
@@ -179,7 +179,7 @@ void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
 }
 
 void ProducerNode::on_view_started(const ActiveView& view) {
-  certified_height_ = view.base.height;
+  ordered_height_ = certified_height_ = view.base.height;
   is_leading_ = false;
   ordering_.start_view(view);
   proving_.start_view(view.view, view.leader);
@@ -187,8 +187,27 @@ void ProducerNode::on_view_started(const ActiveView& view) {
   request_update();
 }
 
-void ProducerNode::on_block_certified(const BlockReference& tip) {
-  certified_height_ = tip.height;
+void ProducerNode::on_block_certified(const Vote& vote) {
+  certified_height_ = get_commit_tip(vote).height;
+  ordered_height_ = vote.tip.height;
+  request_update();
+}
+
+void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
+  ordering_.set_inherited_tips(std::move(tips));
+  request_update();
+}
+
+bool ProducerNode::is_proving_inherited_blocks() const {
+  Height height = ordering_.get_inherited_height();
+  // A faulty leader can order blocks above the last one of the epoch.
+  if (ordering_.get_context().is_epoch_ending()) height = std::min(height, pipeline_.get_executed_height());
+  return height != 0 && (std::min(proving_.get_proven_height(), pipeline_.get_committed_height()) < height ||
+                         proving_.get_extensions().is_merging());
+}
+
+void ProducerNode::on_challenge_joined() {
+  is_challenge_joined_ = true;
   request_update();
 }
 
@@ -203,8 +222,20 @@ void ProducerNode::on_challenge_covered(Height height) {
   request_update();
 }
 
-std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference& parent) {
-  return proving_.find_extension(parent);
+std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference& parent,
+                                                           const std::optional<BlockKey>& order_tip) {
+  return proving_.find_extension(parent, order_tip);
+}
+
+std::vector<BlockDescriptor> ProducerNode::list_ordered_blocks(const BlockKey& parent, Height height_min) const {
+  if (!is_leading_) return {};
+  return ordering_.get_leader()->list_ordered_blocks(parent, height_min,
+                                                     {proving_.get_proven_height(), ordered_height_});
+}
+
+void ProducerNode::cut_block() {
+  if (is_leading_ && pipeline_.has_state() && has_all_final_blocks() && ordering_.get_leader()->cut_block())
+    request_update();
 }
 
 bool ProducerNode::has_caught_up() const {
@@ -265,7 +296,7 @@ bool ProducerNode::has_all_final_blocks() const {
 }
 
 bool ProducerNode::can_attest() const {
-  return catch_up_height_.has_value();
+  return catch_up_height_ || is_challenge_joined_;
 }
 
 void ProducerNode::request_update() {
@@ -295,6 +326,7 @@ void ProducerNode::update() {
   ordering_.update_data();
   execute_blocks();
   if (has_epoch_base && has_all_final_blocks() && ordering_.order_block()) execute_blocks();
+  proving_.get_extensions().set_inherited_range(certified_height_, ordering_.get_inherited_height());
   // Proving requests its witnesses before any block is committed, so that the state tree only moves forward.
   proving_.update();
   pipeline_.commit_through(
@@ -307,12 +339,12 @@ void ProducerNode::update() {
         {pipeline_.get_finalized_height(), std::max(*catch_up_height_, final_headers_.get_final_height())});
   }
   stage_timer_.record_heights(
-      {.available = pending_height_, .proven = proving_.get_proven_height(), .certified = certified_height_});
+      {.available = pending_height_, .proven = proving_.get_proven_height(), .certified = ordered_height_});
 
-  const Height proposable_height =
-      std::min({proving_.get_proven_height(), pipeline_.get_committed_height(), pending_height_});
-  if (std::exchange(proposable_height_, proposable_height) < proposable_height)
-    consensus_->notify_extension_available();
+  const std::tuple proposable(ordering_.get_tree().get_tip(),
+                              std::min(proving_.get_proven_height(), pipeline_.get_committed_height()),
+                              pending_height_);
+  if (std::exchange(proposable_blocks_, proposable) != proposable) consensus_->notify_extension_available();
 }
 
 void ProducerNode::handle_tick() {
@@ -368,7 +400,7 @@ uint64_t ProducerNode::get_tail_limit(Height height) const {
   if (height <= final_headers_.get_final_height()) return replay_transaction_count_max;
   // After a power loss on all nodes, blocks that were final are merely certified until their headers are computed
   // again.
-  if (height <= certified_height_) return UINT64_MAX;
+  if (height <= std::max(certified_height_, ordering_.get_inherited_height())) return UINT64_MAX;
   // This limit holds even if the leader ignores it. An honest one exceeds its own by one batch.
   return options_.producer.unproven_transfers_max + block_transaction_count_max;
 }

@@ -40,10 +40,17 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
  private:
   void on_epoch_started(std::shared_ptr<const ChainContext> chain) override;
   void on_view_started(const ActiveView& view) override;
-  void on_block_certified(const BlockReference& tip) override;
+  void on_block_certified(const Vote& vote) override;
+  void set_inherited_tips(std::vector<BlockKey> tips) override;
+  bool is_proving_inherited_blocks() const override;
+  void on_challenge_joined() override;
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
-  std::optional<ChainExtension> find_extension(const BlockReference& parent) override;
+  std::optional<ChainExtension> find_extension(const BlockReference& parent,
+                                               const std::optional<BlockKey>& order_tip) override;
+  std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const override;
+  void cut_block() override;
+  void on_proposal_sent(const Vote& vote) override { proving_.get_extensions().add_order_height(vote.tip.height); }
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
@@ -115,18 +122,21 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool is_update_scheduled_ = false;
   bool is_leading_ = false;
   bool is_draining_ = false;
+  bool is_challenge_joined_ = false;
   /// When a block last became final, or when the process started.
   TimePoint finality_time_ = holder_.get_time();
-  /// Height of the highest block with a quorum certificate. Consensus may need the headers up to it.
+  /// Height of the commit tip of the highest quorum certificate. Consensus may need the headers up to it.
   Height certified_height_ = 0;
+  /// Height of its order tip.
+  Height ordered_height_ = 0;
   Height pending_height_;
   /// The producer is ready once it has finalized this height.
   std::optional<Height> catch_up_height_;
   /// The lowest head that a leader has announced to this process.
   Height initial_tail_height_ = UINT64_MAX;
   bool has_executed_initial_tail_ = false;
-  /// The highest block that consensus was told it could propose.
-  Height proposable_height_ = 0;
+  /// What consensus was last told it could propose: the tip, and the heights that are proven and in custody.
+  std::tuple<BlockKey, Height, Height> proposable_blocks_;
   uint64_t finalized_transaction_count_ = 0;
   uint64_t rolled_back_block_count_ = 0;
 };

@@ -50,21 +50,23 @@ void StageTimer::stamp_blocks(Height height, std::optional<TimePoint> BlockTimes
   }
 }
 
-// A certificate implies custody and a proof, even if this producer has seen neither.
 void StageTimer::record_heights(const Heights& heights) {
-  stamp_blocks(std::max(heights.available, heights.certified), &BlockTimes::available);
-  stamp_blocks(std::max(heights.proven, heights.certified), &BlockTimes::proven);
+  stamp_blocks(heights.available, &BlockTimes::available);
+  stamp_blocks(heights.proven, &BlockTimes::proven);
   stamp_blocks(heights.certified, &BlockTimes::certified);
 }
 
 void StageTimer::record_finalized(Height height) {
-  record_heights({.certified = height});
+  // Finality implies every stage, even if this producer has seen none.
+  record_heights({height, height, height});
   for (; !blocks_.empty() && blocks_.front().height <= height; blocks_.pop_front()) {
     const BlockTimes& block = blocks_.front();
     custody_.add_samples(*block.available - block.executed, block.transaction_count);
     proving_.add_samples(*block.proven - block.executed, block.transaction_count);
-    certification_.add_samples(*block.certified - *block.proven, block.transaction_count);
-    finalization_.add_samples(scheduler_.get_time() - *block.certified, block.transaction_count);
+    // The first vote round overlaps proving, so only its remainder counts, and the stages add up to the latency.
+    const TimePoint ready_time = std::max(*block.certified, *block.proven);
+    certification_.add_samples(ready_time - *block.proven, block.transaction_count);
+    finalization_.add_samples(scheduler_.get_time() - ready_time, block.transaction_count);
   }
 }
 

@@ -53,14 +53,16 @@ Status check_coverage(const BlockHeader& parent, const ChainExtension& extension
 }  // namespace
 
 Status verify_extension(const ChainContext& chain, const ProofVerifier& verifier, const BlockHeader& parent,
-                        const ChainExtension& extension) {
+                        const ChainExtension& extension, const std::optional<BlockKey>& custody_block) {
   PROOFLEDGER_RETURN_IF_ERROR(check_headers(chain, parent, extension.headers));
   PROOFLEDGER_RETURN_IF_ERROR(check_coverage(parent, extension));
   const BlockHeader& last = extension.headers.back();
   const BlockKey& certified = extension.custody.block;
-  if (certified != BlockKey{last.height, last.ordering_id}) {
+  const BlockKey expected = custody_block.value_or(BlockKey{last.height, last.ordering_id});
+  if (certified != expected) {
     return make_error("custody_block_mismatch", "custody certifies {} at height {}, expected {} at height {}",
-                      format_hex(certified.ordering_id), certified.height, format_hex(last.ordering_id), last.height);
+                      format_hex(certified.ordering_id), certified.height, format_hex(expected.ordering_id),
+                      expected.height);
   }
   PROOFLEDGER_RETURN_IF_ERROR(verify_custody_certificate(chain, extension.custody));
   for (const Proof& proof : extension.proofs) PROOFLEDGER_RETURN_IF_ERROR(verifier.verify(proof));

@@ -32,12 +32,13 @@ struct ChainExtension {
   std::vector<BlockHeader> headers;
   /// Adjacent proofs that begin and end on block boundaries and together cover exactly `headers`.
   std::vector<Proof> proofs;
-  /// Certifies the last header's ordering id.
+  /// Certifies the last header's ordering id, or that of a descendant.
   CustodyCertificate custody;
 };
 
-/// Checks that `extension` continues `parent`, and verifies its proofs and its custody certificate.
+/// Checks that `extension` continues `parent`, and verifies its proofs and its custody certificate. That must be
+/// for `custody_block`, which the caller knows to extend the last header, or else for the last header.
 Status verify_extension(const ChainContext& chain, const ProofVerifier& verifier, const BlockHeader& parent,
-                        const ChainExtension& extension);
+                        const ChainExtension& extension, const std::optional<BlockKey>& custody_block = {});
 
 }  // namespace proofledger

@@ -23,21 +23,26 @@ const Proof& ExtensionBuilder::find_longest_proof(Height height, Height last_hei
   return *longest;
 }
 
-std::optional<ChainExtension> ExtensionBuilder::find_extension(const BlockReference& parent, Height proven_height) {
-  std::optional<ChainExtension> extension = build_extension(parent, proven_height);
+std::optional<ChainExtension> ExtensionBuilder::find_extension(const BlockReference& parent, Height proven_height,
+                                                               const std::optional<BlockKey>& order_tip) {
+  std::optional<ChainExtension> extension = build_extension(parent, proven_height, order_tip);
   proposed_height_ = extension ? extension->headers.back().height : parent.height;
-  if (extension) merged_proofs_.clear();
+  std::erase_if(merged_proofs_, [&](const Proof& proof) {
+    return proof.statement.begin.sealed_block.height < context_.pipeline.get_finalized_height();
+  });
   return extension;
 }
 
-std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockReference& parent,
-                                                                Height proven_height) const {
+std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockReference& parent, Height proven_height,
+                                                                const std::optional<BlockKey>& order_tip) const {
   const Pipeline& pipeline = context_.pipeline;
   const BlockHeader* parent_header = pipeline.find_header(parent.height);
   if (parent_header == nullptr || make_reference(*parent_header) != parent) return std::nullopt;
+  if (order_tip && pipeline.find_block(*order_tip) == nullptr) return std::nullopt;
 
-  const Height last_height = std::min({proven_height, pipeline.get_committed_height(), custody_.get_available_height(),
-                                       parent.height + extension_header_count_max});
+  const Height last_height =
+      std::min({proven_height, pipeline.get_committed_height(), custody_.get_available_height(),
+                parent.height + extension_header_count_max, order_tip ? order_tip->height : UINT64_MAX});
   std::vector<const Proof*> proofs;
   for (Height height = parent.height; height < last_height && proofs.size() < extension_proof_count_max;) {
     proofs.push_back(&find_longest_proof(height, last_height));
@@ -45,28 +50,43 @@ std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockRefer
   }
   std::optional<CustodyCertificate> certificate;
   for (; !proofs.empty(); proofs.pop_back()) {
-    certificate =
-        custody_.assemble_live_certificate(pipeline.get_key(proofs.back()->statement.end.sealed_block.height));
+    const BlockKey last_block = pipeline.get_key(proofs.back()->statement.end.sealed_block.height);
+    certificate = custody_.assemble_live_certificate(order_tip.value_or(last_block));
     if (certificate) break;
   }
   if (!certificate) return std::nullopt;
 
   ChainExtension extension{.custody = *certificate};
   for (const Proof* proof : proofs) extension.proofs.push_back(*proof);
-  for (Height height = parent.height + 1; height <= certificate->block.height; ++height) {
+  for (Height height = parent.height + 1; height <= proofs.back()->statement.end.sealed_block.height; ++height) {
     extension.headers.push_back(*pipeline.find_header(height));
   }
   return extension;
 }
 
 void ExtensionBuilder::merge_waiting_proofs(Height proven_height) {
-  if (is_merging_ || context_.costs.get_merged_child_cost() > merged_child_cost_max) return;
-  const Height first_height = std::max(proposed_height_, context_.pipeline.get_finalized_height());
-  const Height last_height =
-      std::min({proven_height, context_.pipeline.get_committed_height(), first_height + extension_header_count_max});
+  if (is_merging_) return;
+  const Height last_height = std::min(proven_height, context_.pipeline.get_committed_height());
+  if (const auto [base_height, inherited_height] = inherited_range_;
+      std::min(last_height, inherited_height) > base_height + 2 * extension_proof_count_max &&
+      merge_range(base_height, std::min(last_height, inherited_height))) {
+    return;
+  }
+  if (context_.costs.get_merged_child_cost() > merged_child_cost_max) return;
+  Height first_height = proposed_height_;
+  for (const Height order_height : order_heights_) {
+    if (merge_range(first_height, std::min(order_height, last_height))) return;
+    first_height = std::max(first_height, order_height);
+  }
+  merge_range(first_height, last_height);
+}
+
+bool ExtensionBuilder::merge_range(Height first_height, Height last_height) {
+  first_height = std::max(first_height, context_.pipeline.get_finalized_height());
+  last_height = std::min(last_height, first_height + extension_header_count_max);
   if (first_height >= last_height ||
       find_longest_proof(first_height, last_height).statement.end.sealed_block.height == last_height) {
-    return;
+    return false;
   }
   std::vector<Proof> children;
   for (Height height = first_height; height < last_height; height = children.back().statement.end.sealed_block.height) {
@@ -80,6 +100,7 @@ void ExtensionBuilder::merge_waiting_proofs(Height proven_height) {
     merged_proofs_.push_back(std::move(*proof));
     context_.holder.request_update();
   });
+  return true;
 }
 
 }  // namespace proofledger

@@ -145,8 +145,9 @@ void ProvingService::apply_grant(const LeaseGrant& grant) {
   }
 }
 
-std::optional<ChainExtension> ProvingService::find_extension(const BlockReference& parent) {
-  return extensions_.find_extension(parent, get_proven_height());
+std::optional<ChainExtension> ProvingService::find_extension(const BlockReference& parent,
+                                                             const std::optional<BlockKey>& order_tip) {
+  return extensions_.find_extension(parent, get_proven_height(), order_tip);
 }
 
 bool ProvingService::is_leader_stalling() const {

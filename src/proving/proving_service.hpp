@@ -37,7 +37,9 @@ class ProvingService {
   void handle_disconnect(NodeId peer);
   Status handle_message(NodeId peer, ByteSpan message);
 
-  std::optional<ChainExtension> find_extension(const BlockReference& parent);
+  std::optional<ChainExtension> find_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip);
+  ExtensionBuilder& get_extensions() { return extensions_; }
+  const ExtensionBuilder& get_extensions() const { return extensions_; }
   bool has_extension(const BlockReference& parent) const {
     return extensions_.build_extension(parent, get_proven_height()).has_value();
   }

@@ -49,16 +49,12 @@ void Voter::apply_restart_rules() {
       certificate && rules_.rejoin_by_view_certificate(challenge, certificate->join)) {
     logger.info("voting from view {} on the strength of the voting record", certificate->join.view);
   }
-  const Height pruned_height = follower.get_headers().get_pruned_height();
-  if (const auto& finality = follower.get_finality_certificate();
-      finality && pruned_height != 0 && rules_.get_record().last_vote_tip.height <= pruned_height) {
-    rules_.replace_pruned_vote(*finality);
-  }
 }
 
 void Voter::apply_recovery(const HaltRecovery& recovery) {
   // This node may know a higher certificate than the recovery's.
-  if (!rules_.rejoin_by_recovery(recovery.view_floor, dependencies_.follower.get_highest_certificate())) return;
+  const QuorumCertificate& highest = dependencies_.follower.get_highest_certificate();
+  if (!rules_.rejoin_by_recovery(recovery.view_floor, highest, recovery.get_kept_block(highest))) return;
   dependencies_.context.runtime.logger.warn("voting above view {}, as a recovery authorizes", recovery.view_floor);
   write_and_sign(std::nullopt);
 }
@@ -72,20 +68,23 @@ void Voter::consider_proposals() {
         vote.rank <= std::max(decided_rank_, follower.get_highest_certificate().vote.rank)) {
       continue;
     }
-    const Status status =
-        rules_.accept_vote(vote, *entry->justify, follower.get_view_certificate()->join, follower.get_headers());
+    const Status status = rules_.accept_vote(vote, entry->signed_proposal.proposal, *entry->justify,
+                                             follower.get_view_certificate()->join, follower.get_headers());
     if (status) {
       ++vote_count_;
       write_and_sign(entry->digest);
-    } else if (const auto oldest = follower.get_headers().find_oldest_link(HeaderTree::get_key(vote.tip), 0);
-               status.error().code == "last_vote_not_extended" &&
-               oldest.height > std::max(rules_.get_record().last_vote_tip.height,
+    } else if (const auto oldest = follower.get_headers().find_oldest_link(HeaderTree::get_key(vote.justify_tip), 0);
+               status.error().code == "lock_not_extended" &&
+               oldest.height > std::max(rules_.get_record().locked_block.height,
                                         follower.get_headers().get_final_header().height)) {
-      // Undecided: the headers between the last vote and this justify have not arrived yet.
+      // Undecided: the headers between the locked block and this justify have not arrived yet.
       dependencies_.follower.fetch_header(oldest);
       continue;
     } else {
       dependencies_.on_refused(status.error());
+      if (status.error().code == "lock_not_extended") {
+        dependencies_.context.links.send_to_upstreams(encode_consensus_message(LockReport{rules_.get_record().lock}));
+      }
     }
     decided_rank_ = vote.rank;
   }
@@ -218,7 +217,7 @@ void Voter::add_status(NodeStatus& status) const {
   status.numbers["validator_stake"] = context.chain.membership.validators[context.self.index].stake;
   status.numbers["votes_total"] = vote_count_;
   status.numbers["joins_total"] = join_count_;
-  status.numbers["last_vote_height"] = rules_.get_record().last_vote_tip.height;
+  status.numbers["last_vote_height"] = rules_.get_record().locked_block.height;
 }
 
 }  // namespace proofledger

@@ -15,22 +15,35 @@ QuorumCertificate make_certificate(Rank rank, const BlockReference& tip, Rank ju
   return {.vote = {.rank = rank, .tip = tip, .justify_rank = justify_rank, .justify_tip = tip, .challenge_root = root}};
 }
 
+/// Returns a certificate that commits `commit_tip` and orders `order_tip`.
+QuorumCertificate make_order_certificate(Rank rank, const BlockReference& commit_tip, const BlockReference& order_tip) {
+  return {.vote = {.rank = rank, .tip = {order_tip.height, {}, order_tip.ordering_id}, .justify_tip = commit_tip}};
+}
+
 class VotingRulesTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(challenge.add_path(make_producer_id(0), covering_path)); }
 
-  /// Returns the tips of a branch from the genesis, by height.
-  std::vector<BlockReference> add_branch(uint64_t branch, bool is_verified) {
+  /// Returns the tips of a branch from the genesis, by height. Each `variant` has other headers for the same blocks.
+  std::vector<BlockReference> add_branch(uint64_t branch, bool is_verified, uint64_t variant = 0) {
     std::vector<BlockReference> tips{genesis.vote.tip};
-    for (const BlockHeader& header : make_test_headers(chain.get_context().genesis_header, 4, branch)) {
+    for (BlockHeader header = chain.get_context().genesis_header; header.height < 4;) {
+      const BlockDescriptor descriptor{header.ordering_id, header.height + 1, branch};
+      header = make_test_headers(header, 1, variant).front();
+      header.ordering_id = compute_ordering_id(descriptor);
+      descriptors[header.ordering_id] = descriptor;
       headers.add_header(header, is_verified);
+      if (is_verified) headers.add_custody({header.height, header.ordering_id});
       tips.push_back(make_reference(header));
     }
     return tips;
   }
 
   Join make_join(View view, const QuorumCertificate& base) const {
-    return {.view = view, .base_rank = base.vote.rank, .base_tip = base.vote.tip, .challenge_root = covering_root};
+    return {.view = view,
+            .base_rank = base.vote.rank,
+            .base_tip = get_commit_tip(base.vote),
+            .challenge_root = covering_root};
   }
 
   /// Makes the validator vote in view 1, through the mass-restart rule.
@@ -43,11 +56,16 @@ class VotingRulesTest : public testing::Test {
     return get_error_code(rules.accept_join(request, is_stalled));
   }
 
-  std::string vote(Rank rank, const BlockReference& tip, const QuorumCertificate& justify) {
+  std::string vote(Rank rank, const BlockReference& commit_tip, const QuorumCertificate& justify,
+                   const std::optional<BlockReference>& order_tip = {}) {
+    Proposal proposal{rank, commit_tip, justify};
+    for (Hash id = order_tip.value_or(commit_tip).ordering_id; id != commit_tip.ordering_id;) {
+      proposal.links.insert(proposal.links.begin(), make_block_link(descriptors.at(id)));
+      id = descriptors.at(id).parent_ordering_id;
+    }
     const VotingRecord previous_record = rules.get_record();
-    const Status status = rules.accept_vote(
-        {.rank = rank, .tip = tip, .justify_rank = justify.vote.rank, .justify_tip = justify.vote.tip}, justify,
-        view_join, headers);
+    const Status status =
+        rules.accept_vote(make_vote(chain.get_context(), proposal), proposal, justify, view_join, headers);
     EXPECT_EQ(status.has_value(), rules.get_record() != previous_record);
     return get_error_code(status);
   }
@@ -57,6 +75,7 @@ class VotingRulesTest : public testing::Test {
   std::unique_ptr<HeaderStore> store = HeaderStore::open(file_system, "/headers", chain.get_context()).value();
   HeaderTree headers{*store};
   QuorumCertificate genesis = make_genesis_certificate(chain.get_context());
+  std::map<Hash, BlockDescriptor> descriptors;
   std::vector<BlockReference> trunk = add_branch(0, true);
   std::vector<BlockReference> fork = add_branch(1, true);
   RestartChallenge challenge{make_test_hash(1)};
@@ -68,7 +87,7 @@ class VotingRulesTest : public testing::Test {
 
 TEST_F(VotingRulesTest, VoteRaisesLockAndLastVote) {
   enter_first_view();
-  const QuorumCertificate justify = make_certificate({1, 2}, trunk[1]);
+  const QuorumCertificate justify = make_order_certificate({1, 2}, trunk[1], trunk[2]);
   EXPECT_EQ(vote({1, 3}, trunk[2], justify), "ok");
   EXPECT_EQ(rules.get_record().lock, justify);
   EXPECT_EQ(rules.get_record().last_vote_tip, trunk[2]);
@@ -77,10 +96,11 @@ TEST_F(VotingRulesTest, VoteRaisesLockAndLastVote) {
 TEST_F(VotingRulesTest, LowerJustifyKeepsTheLock) {
   enter_first_view();
   ASSERT_EQ(vote({1, 3}, trunk[2], make_certificate({1, 2}, trunk[2])), "ok");
-  // The view certificate overrides this validator's lock, which its signers did not have.
+  // The signers of the view certificate did not have this validator's lock.
   const QuorumCertificate base = make_certificate({1, 1}, trunk[0]);
   view_join = make_join(2, base);
-  EXPECT_EQ(vote({2, 1}, fork[1], base), "ok");
+  EXPECT_EQ(vote({2, 1}, fork[1], base), "lock_not_extended");
+  EXPECT_EQ(vote({2, 1}, trunk[3], base), "ok");
   EXPECT_EQ(rules.get_record().lock.vote.rank, (Rank{1, 2}));
   EXPECT_EQ(rules.get_record().view, 2);
 }
@@ -94,16 +114,65 @@ TEST_F(VotingRulesTest, RankIsUsedOnce) {
 
 TEST_F(VotingRulesTest, TipExtendsTheJustify) {
   enter_first_view();
-  EXPECT_EQ(vote({1, 2}, fork[2], make_certificate({1, 1}, trunk[1])), "justify_not_extended");
-  EXPECT_EQ(vote({1, 2}, trunk[1], make_certificate({1, 1}, trunk[2])), "justify_not_extended");
+  const std::vector<BlockReference> forged = add_branch(0, true, 1);
+  EXPECT_EQ(vote({1, 2}, forged[2], make_order_certificate({1, 1}, trunk[1], trunk[2])), "justify_not_extended");
+  EXPECT_EQ(vote({1, 2}, trunk[1], make_certificate({1, 1}, trunk[2]), trunk[2]), "justify_not_extended");
+  EXPECT_EQ(vote({1, 2}, fork[2], make_certificate({1, 1}, trunk[1])), "order_not_extended");
 }
 
 TEST_F(VotingRulesTest, TipExtendsTheLastVoteOfTheView) {
   enter_first_view();
-  ASSERT_EQ(vote({1, 1}, trunk[1], genesis), "ok");
+  ASSERT_EQ(vote({1, 1}, trunk[0], genesis, trunk[1]), "ok");
   EXPECT_EQ(vote({1, 2}, fork[2], genesis), "last_vote_not_extended");
   EXPECT_EQ(vote({1, 2}, trunk[0], genesis), "last_vote_not_extended");
-  EXPECT_EQ(vote({1, 2}, fork[2], make_certificate({1, 1}, fork[1])), "last_vote_not_extended");
+  EXPECT_EQ(vote({1, 2}, trunk[0], genesis, fork[2]), "last_vote_not_extended");
+  EXPECT_EQ(vote({1, 2}, trunk[2], genesis), "ok");
+}
+
+TEST_F(VotingRulesTest, VoteLocksOnlyWhatItsJustifyOrders) {
+  enter_first_view();
+  ASSERT_EQ(vote({1, 1}, trunk[1], genesis, trunk[3]), "ok");
+  EXPECT_EQ(rules.get_record().locked_block, trunk[0]);
+  const QuorumCertificate justify = make_order_certificate({1, 1}, trunk[1], trunk[3]);
+  EXPECT_EQ(vote({1, 2}, trunk[4], justify), "order_not_extended");
+  EXPECT_EQ(vote({1, 2}, trunk[2], justify, trunk[4]), "ok");
+  EXPECT_EQ(rules.get_record().locked_block, trunk[2]);
+}
+
+TEST_F(VotingRulesTest, LockedHeaderIsReleasedOnlyByALaterCertificate) {
+  enter_first_view();
+  const std::vector<BlockReference> forged = add_branch(0, true, 1);
+  const QuorumCertificate justify = make_order_certificate({1, 1}, trunk[0], trunk[2]);
+  ASSERT_EQ(vote({1, 2}, trunk[1], justify, trunk[2]), "ok");
+  EXPECT_EQ(vote({1, 3}, forged[2], justify), "lock_not_extended");
+  view_join = make_join(2, justify);
+  for (const BlockReference& tip : {trunk[0], fork[2], forged[1], forged[2]}) {
+    EXPECT_EQ(vote({2, 1}, tip, justify), "lock_not_extended");
+  }
+  const QuorumCertificate later = make_order_certificate({1, 2}, trunk[0], trunk[2]);
+  view_join = make_join(3, later);
+  EXPECT_EQ(vote({3, 1}, fork[2], later), "ok");
+}
+
+TEST_F(VotingRulesTest, OrderedBlocksAreDroppedOnlyAfterASkippedRound) {
+  enter_first_view();
+  const QuorumCertificate justify = make_order_certificate({1, 1}, trunk[0], trunk[2]);
+  EXPECT_EQ(vote({1, 2}, trunk[0], justify, fork[1]), "order_not_extended");
+  EXPECT_EQ(vote({1, 3}, fork[1], justify), "order_not_extended");
+  const VotingRules initial_rules = rules;
+  EXPECT_EQ(vote({1, 3}, trunk[0], justify, fork[1]), "ok");
+  rules = initial_rules;
+  ASSERT_EQ(vote({1, 2}, trunk[0], justify, trunk[2]), "ok");
+  EXPECT_EQ(vote({1, 3}, trunk[0], justify, fork[1]), "last_vote_not_extended");
+}
+
+TEST_F(VotingRulesTest, LinkLeadsToABlockOnlyFromItsParent) {
+  for (const RulesVersion version : {RulesVersion::version_1, current_rules_version}) {
+    const BlockDescriptor block{.parent_ordering_id = trunk[1].ordering_id, .height = 2, .rules_version = version};
+    const BlockKey key{block.height, compute_ordering_id(block)};
+    EXPECT_EQ(compute_child_key(get_block_key(trunk[1]), make_block_link(block)), key);
+    EXPECT_NE(compute_child_key(get_block_key(fork[1]), make_block_link(block)), key);
+  }
 }
 
 TEST_F(VotingRulesTest, EveryBlockAfterTheJustifyIsVerified) {
@@ -114,7 +183,28 @@ TEST_F(VotingRulesTest, EveryBlockAfterTheJustifyIsVerified) {
   BlockReference other_data = trunk[1];
   other_data.ordering_id = make_test_hash(5);
   EXPECT_EQ(vote({1, 1}, other_data, genesis), "range_unverified");
-  EXPECT_EQ(vote({1, 2}, unverified[2], make_certificate({1, 1}, unverified[1])), "ok");
+  const QuorumCertificate justify = make_order_certificate({1, 1}, unverified[1], unverified[3]);
+  EXPECT_EQ(vote({1, 2}, unverified[2], justify, unverified[3]), "custody_missing");
+  headers.add_custody(get_block_key(unverified[3]));
+  EXPECT_EQ(vote({1, 2}, unverified[3], justify), "range_unverified");
+  EXPECT_EQ(vote({1, 2}, unverified[2], justify, unverified[3]), "ok");
+}
+
+TEST_F(VotingRulesTest, StoredCertificateWithAProvenTipCommitsThatTip) {
+  enter_first_view();
+  const QuorumCertificate base{.vote = {.rank = {1, 5}, .tip = trunk[2], .justify_tip = trunk[1]}};
+  view_join = make_join(2, base);
+  EXPECT_EQ(vote({2, 1}, trunk[1], base), "justify_not_extended");
+  EXPECT_EQ(vote({2, 1}, trunk[2], base), "ok");
+}
+
+TEST_F(VotingRulesTest, RecoveredValidatorKeepsTheOrderedBlocks) {
+  const QuorumCertificate lock = make_order_certificate({1, 5}, trunk[0], trunk[2]);
+  ASSERT_TRUE(rules.rejoin_by_recovery(8, lock, lock.vote.tip));
+  view_join = make_join(9, lock);
+  EXPECT_EQ(vote({9, 1}, trunk[1], lock), "lock_not_extended");
+  EXPECT_EQ(vote({9, 1}, fork[3], lock), "lock_not_extended");
+  EXPECT_EQ(vote({9, 1}, trunk[3], lock), "ok");
 }
 
 TEST_F(VotingRulesTest, JustifyIsAtMostTwoRoundsBack) {

@@ -1,4 +1,5 @@
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "availability/messages.hpp"
@@ -76,6 +77,7 @@ class DataWithholder final : public ForwardingTransport {
     Rank rank;
     BlockReference tip;
     QuorumCertificate justify;
+    std::vector<BlockLink> links;
     bool has_diverged = false;
   };
 
@@ -113,7 +115,8 @@ class DataWithholder final : public ForwardingTransport {
     // The fault has used the next rank, and withholding must not be detected as equivocation.
     if (position_.has_diverged) return false;
     position_.rank = proposal.rank;
-    position_.tip = proposal.tip;
+    position_.tip = proposal.commit_tip;
+    position_.links = proposal.links;
     observe_certificate(proposal.justify);
     return true;
   }
@@ -153,6 +156,8 @@ class DataWithholder final : public ForwardingTransport {
     const auto proven = proven_blocks_.find(position_.tip);
     if (position_.rank.view == 0 || position_.has_diverged || position_.rank.round >= justify_round + pipeline_depth ||
         proven == proven_blocks_.end() ||
+        (justify_round != 0 &&
+         position_.justify.vote.tip.height < proven->second.proof.statement.end.sealed_block.height) ||
         context_.runtime.scheduler.get_time() < proven->second.proof_time + custody_timeout) {
       return nullptr;
     }
@@ -176,11 +181,14 @@ class DataWithholder final : public ForwardingTransport {
       return;
     }
     const BlockReference& tip = proof->statement.end.sealed_block;
-    const Proposal proposal{
-        .rank = {position_.rank.view, position_.rank.round + 1},
-        .tip = tip,
-        .justify = position_.justify,
-        .extension = ChainExtension{headers, {*proof}, assemble_custody({tip.height, tip.ordering_id})}};
+    const Vote& justify = position_.justify.vote;
+    const BlockKey custody_block = get_block_key(justify.rank.view == position_.rank.view ? justify.tip : tip);
+    const auto links = std::views::drop(position_.links, static_cast<std::ptrdiff_t>(headers.size()));
+    const Proposal proposal{.rank = {position_.rank.view, position_.rank.round + 1},
+                            .commit_tip = tip,
+                            .justify = position_.justify,
+                            .extension = ChainExtension{headers, {*proof}, assemble_custody(custody_block)},
+                            .links = {links.begin(), links.end()}};
     position_.has_diverged = true;
     context_.runtime.logger.warn("fault: proposing height {} without a custody certificate", tip.height);
     const SharedBytes message = encode_consensus_message(sign_proposal(context_.chain, identity_key_, proposal));

@@ -22,7 +22,7 @@ class ProofForger final : public ProposalRewriter {
       headers[index].state_root = headers[index].ordering_id;
       if (index > 0) headers[index].parent_hash = hash_header(headers[index - 1]);
     }
-    proposal.tip = make_reference(headers.back());
+    proposal.commit_tip = make_reference(headers.back());
 
     const auto forge_checkpoint = [&](Checkpoint& checkpoint) {
       const Height height = checkpoint.sealed_block.height;

@@ -22,7 +22,7 @@ void sign_as_producer(const ChainContext& chain, NodeId signer, AnyMessage& mess
       [&](SignedHeartbeat& part) { part.signature = key.sign(hash_heartbeat(chain, part.heartbeat).bytes); },
       [&](JoinRequest& part) {
         part.join.base_rank = part.base.vote.rank;
-        part.join.base_tip = part.base.vote.tip;
+        part.join.base_tip = get_commit_tip(part.base.vote);
         part.signature = key.sign(hash_join_request(chain.chain_id, part).bytes);
       },
       [&](ViewRequest& part) {

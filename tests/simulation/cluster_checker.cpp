@@ -136,7 +136,7 @@ void ClusterChecker::check_producer_has_caught_up(const SentMessage& message) co
 
 void ClusterChecker::check_vote(Epoch epoch, NodeId validator, std::span<const Proposal> variants) {
   const auto verifier = create_proof_verifier(deployment_.plan.get_chain(epoch), cpu_burner_);
-  const BlockReference& tip = variants.front().tip;
+  const BlockReference& tip = variants.front().commit_tip;
   check_copy_count({tip.height, tip.ordering_id}, "a vote of " + format_node_id(validator));
   Status status;
   for (const Proposal& proposal : variants) {

@@ -97,7 +97,7 @@ bool ReactiveAdversary::start_view(const QuorumCertificate& base) {
   const View view = ++last_view_;
   JoinRequest request{.join = {.view = view,
                                .base_rank = base.vote.rank,
-                               .base_tip = base.vote.tip,
+                               .base_tip = get_commit_tip(base.vote),
                                .challenge_root = challenges_->cover_challenges()},
                       .base = base};
   for (uint32_t index = 0; index < get_view_request_threshold(chain); ++index) {
@@ -126,13 +126,35 @@ void ReactiveAdversary::propose_next_round() {
 }
 
 Proposal ReactiveAdversary::make_proposal(uint64_t round, const QuorumCertificate& justify) {
-  const BlockReference& parent = justify.vote.tip;
-  const BlockHeader header = create_header(parent);
-  return {.rank = {last_view_, round},
-          .tip = make_reference(header),
-          .justify = justify,
-          .challenge_root = challenges_->cover_challenges(),
-          .extension = chain_.make_extension(headers_.at(parent.header_hash), {header})};
+  const BlockReference& parent = get_commit_tip(justify.vote);
+  // Where the order rules demand it, the order tip extends that of the previous round.
+  const auto previous = certificates_.find({last_view_, round - 1});
+  const bool has_view_justify = justify.vote.rank.view == last_view_;
+  const bool keeps_order = has_view_justify || previous != certificates_.end() || random_.draw_chance(70);
+  const BlockReference& tip = previous != certificates_.end() ? previous->second.vote.tip
+                              : keeps_order                   ? justify.vote.tip
+                                                              : parent;
+  Proposal proposal{.rank = {last_view_, round},
+                    .commit_tip = parent,
+                    .justify = justify,
+                    .challenge_root = challenges_->cover_challenges()};
+  std::vector<BlockDescriptor> blocks = list_descriptors(parent.height, tip);
+  const BlockDescriptor child{tip.ordering_id, tip.height + 1, random_.draw_uint64()};
+  blocks.push_back(descriptors_[compute_ordering_id(child)] = child);
+
+  const Height commit_height = (has_view_justify ? justify.vote.tip.height : child.height);
+  const uint64_t variant = random_.draw_chance(70) ? 0 : random_.draw_uint64();
+  std::vector<BlockHeader> headers;
+  while (proposal.commit_tip.height < commit_height && !blocks.empty() && random_.draw_chance(90)) {
+    headers.push_back(create_header(proposal.commit_tip, blocks.front(), variant));
+    proposal.commit_tip = make_reference(headers.back());
+    blocks.erase(blocks.begin());
+  }
+  std::ranges::transform(blocks, std::back_inserter(proposal.links), make_block_link);
+  if (headers.empty()) return proposal;
+  proposal.extension = chain_.make_extension(headers_.at(parent.header_hash), std::move(headers));
+  if (has_view_justify) proposal.extension->custody = chain_.make_custody_certificate(get_block_key(justify.vote.tip));
+  return proposal;
 }
 
 void ReactiveAdversary::offer_proposal(const Proposal& proposal) {
@@ -144,14 +166,15 @@ void ReactiveAdversary::offer_proposal(const Proposal& proposal) {
     return !is_ancestor(block, finality_vote_.justify_tip) && !is_ancestor(finality_vote_.justify_tip, block);
   };
   ++ballot_count_;
-  if (is_conflicting(vote.tip)) ++conflicting_proposal_count_;
+  if (is_conflicting(vote.justify_tip)) ++conflicting_proposal_count_;
   send_message(receivers, view_certificates_.at(view));
   send_message(receivers,
                sign_proposal(chain, chain_.get_signing_key(make_producer_id(chain.get_leader(view))), proposal));
   simulator_.run_for(vote_timeout);
   const std::optional<AggregateSignature> aggregate = aggregate_signatures(hash_vote(chain.chain_id, vote));
   if (!aggregate) return uncertified_proposals_.push_back(proposal);
-  if (!(certificates_[vote.rank] = {vote, *aggregate}).is_finalizing()) return;
+  certificates_[vote.rank] = {vote, *aggregate};
+  if (!certificates_[vote.rank].is_finalizing()) return;
   PROOFLEDGER_CHECK(!is_conflicting(vote.justify_tip),
                     "the certificates of ranks ({}, {}) and ({}, {}) finalize a fork", finality_vote_.rank.view,
                     finality_vote_.rank.round, view, vote.rank.round);
@@ -190,9 +213,21 @@ std::optional<AggregateSignature> ReactiveAdversary::aggregate_signatures(const 
   return chain_.make_aggregate_signature(digest, signers);
 }
 
-BlockHeader ReactiveAdversary::create_header(const BlockReference& parent) {
-  const BlockHeader header = make_test_headers(headers_.at(parent.header_hash), 1, random_.draw_uint64()).front();
+BlockHeader ReactiveAdversary::create_header(const BlockReference& parent, const BlockDescriptor& descriptor,
+                                             uint64_t variant) {
+  BlockHeader header = make_test_headers(headers_.at(parent.header_hash), 1, variant).front();
+  header.ordering_id = compute_ordering_id(descriptor);
   return headers_[hash_header(header)] = header;
+}
+
+std::vector<BlockDescriptor> ReactiveAdversary::list_descriptors(Height parent_height,
+                                                                 const BlockReference& tip) const {
+  std::vector<BlockDescriptor> descriptors;
+  for (BlockKey key = get_block_key(tip); key.height > parent_height; --key.height) {
+    descriptors.insert(descriptors.begin(), descriptors_.at(key.ordering_id));
+    key.ordering_id = descriptors.front().parent_ordering_id;
+  }
+  return descriptors;
 }
 
 bool ReactiveAdversary::is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const {

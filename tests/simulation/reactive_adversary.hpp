@@ -35,8 +35,10 @@ class ReactiveAdversary {
   Proposal make_proposal(uint64_t round, const QuorumCertificate& justify);
   void offer_proposal(const Proposal& proposal);
 
-  /// Returns a new header above `parent`.
-  BlockHeader create_header(const BlockReference& parent);
+  /// Returns a header of `descriptor` above `parent`. Each `variant` gives another one.
+  BlockHeader create_header(const BlockReference& parent, const BlockDescriptor& descriptor, uint64_t variant);
+  /// Returns the blocks above `parent_height` up to `tip`.
+  std::vector<BlockDescriptor> list_descriptors(Height parent_height, const BlockReference& tip) const;
   bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const;
 
   TestChain chain_;
@@ -47,6 +49,8 @@ class ReactiveAdversary {
   std::map<Hash, std::set<uint32_t>> signers_;
   /// By header hash.
   std::map<Hash, BlockHeader> headers_;
+  /// By ordering id.
+  std::map<Hash, BlockDescriptor> descriptors_;
   std::map<Rank, QuorumCertificate> certificates_;
   std::map<View, ViewCertificate> view_certificates_;
   std::vector<Proposal> uncertified_proposals_;

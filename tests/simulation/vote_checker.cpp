@@ -47,13 +47,19 @@ bool VoteChecker::may_be_covered_earlier(TimePoint time) const {
 void VoteChecker::observe_proposal(const SentMessage& message, Proposal proposal) {
   const auto [entry, is_new] = proposals_.try_emplace(hash_vote(chain_.chain_id, make_vote(chain_, proposal)));
   if (is_new && proposal.challenge_root != Hash()) challenge_ranks_.emplace(clock_.get_time(), proposal.rank);
+  if (is_new) {
+    const std::vector<BlockKey> keys = list_ordered_keys(proposal);
+    for (size_t index = 1; index < keys.size(); ++index) {
+      parent_hashes_[keys[index].ordering_id] = keys[index - 1].ordering_id;
+    }
+  }
   if (is_new && proposal.extension) {
     for (const BlockHeader& header : proposal.extension->headers) {
       parent_hashes_[hash_header(header)] = header.parent_hash;
       if (header.next_membership_hash != chain_.membership_hash) last_header_hashes_.insert(hash_header(header));
     }
   }
-  if (is_new && proposal.challenge_root != Hash() && !last_header_hashes_.contains(proposal.tip.header_hash)) {
+  if (is_new && proposal.challenge_root != Hash() && !last_header_hashes_.contains(proposal.commit_tip.header_hash)) {
     ordinary_challenge_time_ = clock_.get_time();
   }
   entry->second.proposal = std::move(proposal);
@@ -88,6 +94,7 @@ VoteChecker::History& VoteChecker::get_history(const ClusterMember& validator) {
   History& history = histories_[validator.get_id()];
   if (std::exchange(history.data_loss_count, validator.data_loss_count) != validator.data_loss_count) {
     history.bases.clear();
+    if (!history.votes.empty()) history.lost_rank = history.votes.rbegin()->first;
   }
   return history;
 }
@@ -104,6 +111,9 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
   PROOFLEDGER_CHECK(record && record->get_epoch() == chain_.membership.epoch && record->last_vote_rank >= rank &&
                         record->lock.vote.rank >= justify_rank,
                     "{} before its durable record had that vote and its lock", format_vote());
+  PROOFLEDGER_CHECK(justify_rank.view != rank.view || record->locked_rank > rank ||
+                        (record->locked_rank == rank && record->locked_block == proposal.commit_tip),
+                    "{} before its durable record had locked the commit tip", format_vote());
   const std::optional<Rank> challenge_rank = find_challenge_rank(validator.host.get_start_time());
   const bool may_have_joined = std::ranges::any_of(joins_, [&](const auto& entry) {
     return entry.second.send_time >= validator.host.get_start_time() && entry.second.join.view <= rank.view;
@@ -113,11 +123,20 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
                     "{} before its restart challenge was confirmed", format_vote());
 
   History& history = get_history(validator);
-  const auto [entry, is_new] = history.voted_tips.emplace(rank, proposal.tip);
+  const auto [entry, is_new] = history.votes.emplace(rank, make_vote(chain_, proposal));
   PROOFLEDGER_CHECK(is_new, "{} for two different proposals", format_vote());
-  if (entry != history.voted_tips.begin() && std::prev(entry)->first.view == rank.view) {
-    PROOFLEDGER_CHECK(!are_conflicting(std::prev(entry)->second, proposal.tip),
-                      "{} for a tip that does not extend its previous vote", format_vote());
+  for (auto earlier = std::make_reverse_iterator(entry);
+       earlier != history.votes.rend() && earlier->first > justify_rank; ++earlier) {
+    const Vote& vote = earlier->second;
+    PROOFLEDGER_CHECK(
+        vote.rank.view != rank.view || !are_conflicting(vote.tip, entry->second.tip, &BlockReference::ordering_id),
+        "{} for an order tip that does not extend its previous vote", format_vote());
+    // A record that was lost in an earlier view is replaced by a halt recovery, or counts as faulty.
+    if (vote.justify_rank.view != vote.rank.view || (vote.rank.view != rank.view && vote.rank <= history.lost_rank))
+      continue;
+    PROOFLEDGER_CHECK(!are_conflicting(vote.justify_tip, proposal.commit_tip, &BlockReference::header_hash),
+                      "{} for a commit tip that does not extend the block that it locked at {}", format_vote(),
+                      format_rank(vote.rank));
   }
   for (auto base = history.bases.upper_bound(rank.view); base != history.bases.end(); ++base) {
     PROOFLEDGER_CHECK(base->second >= justify_rank, "{} with the justify {}, but joined view {} on the base {}",
@@ -156,13 +175,14 @@ bool VoteChecker::may_have_recovered(const ClusterMember& validator, const Rank&
   return covering && rank > Rank{covering->view, covering->round + pipeline_depth + 1};
 }
 
-bool VoteChecker::are_conflicting(const BlockReference& ancestor, BlockReference descendant) const {
+bool VoteChecker::are_conflicting(const BlockReference& ancestor, BlockReference descendant,
+                                  Hash BlockReference::* id) const {
   for (; descendant.height > ancestor.height; --descendant.height) {
-    const auto parent = parent_hashes_.find(descendant.header_hash);
+    const auto parent = parent_hashes_.find(descendant.*id);
     if (parent == parent_hashes_.end()) return false;
-    descendant.header_hash = parent->second;
+    descendant.*id = parent->second;
   }
-  return descendant.header_hash != ancestor.header_hash;
+  return descendant.*id != ancestor.*id;
 }
 
 }  // namespace proofledger

@@ -51,12 +51,14 @@ class VoteChecker {
   };
   /// What one validator has signed.
   struct History {
-    std::map<Rank, BlockReference> voted_tips;
+    std::map<Rank, Vote> votes;
     /// By the view of the vote, the highest justify.
     std::map<View, Rank> locks;
     /// By the view of the Join, the lowest base. A Join that was lost with a disk binds no later vote.
     std::map<View, Rank> bases;
     uint64_t data_loss_count = 0;
+    /// The last vote before the last loss of data.
+    Rank lost_rank;
   };
 
   /// Returns true if a proposal of an earlier epoch, for a block that does not end it, can have covered the challenge
@@ -71,8 +73,8 @@ class VoteChecker {
   /// Returns true if the process of `validator` may have seen a finality certificate that ends its restart, below
   /// `rank`.
   bool may_have_recovered(const ClusterMember& validator, const Rank& rank) const;
-  /// Returns false if the observed headers do not decide it.
-  bool are_conflicting(const BlockReference& ancestor, BlockReference descendant) const;
+  /// Follows `id`, the header hash or the ordering id. Returns false if the observed blocks do not decide it.
+  bool are_conflicting(const BlockReference& ancestor, BlockReference descendant, Hash BlockReference::* id) const;
 
   const EventQueue& clock_;
   const ChainContext& chain_;
@@ -87,7 +89,7 @@ class VoteChecker {
   /// When the latest proposal with a challenge root, and a tip that does not end the epoch, was first sent.
   TimePoint ordinary_challenge_time_ = TimePoint::min();
   std::set<Hash> last_header_hashes_;
-  /// By header hash.
+  /// By header hash, and by ordering id.
   std::map<Hash, Hash> parent_hashes_;
   std::map<NodeId, History> histories_;
 };

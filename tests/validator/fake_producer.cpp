@@ -3,10 +3,19 @@
 #include <gtest/gtest.h>
 
 namespace proofledger {
+namespace {
+
+BlockDescriptor make_child_descriptor(const BlockHeader& parent) {
+  return {.parent_ordering_id = parent.ordering_id, .height = parent.height + 1};
+}
+
+}  // namespace
 
 void FakeLedger::add_blocks(size_t count) {
   for (size_t index = 0; index < count; ++index) {
+    const Hash ordering_id = compute_ordering_id(make_child_descriptor(headers_.back()));
     headers_.push_back(make_test_headers(headers_.back(), 1).front());
+    headers_.back().ordering_id = ordering_id;
     headers_.back().epoch = handovers_.size();
   }
 }
@@ -14,15 +23,31 @@ void FakeLedger::add_blocks(size_t count) {
 void FakeLedger::add_last_block(MembershipDelta delta) {
   delta.epoch = handovers_.size();
   handovers_.push_back(get_chain().make_handover(headers_.back(), std::move(delta)));
-  headers_.push_back(handovers_.back().finality.headers.front());
+  BlockHeader header = handovers_.back().finality.headers.front();
+  header.ordering_id = compute_ordering_id(make_child_descriptor(headers_.back()));
+  handovers_.back().finality = get_chain().make_finality_proof({header});
+  headers_.push_back(header);
   chains_.push_back(get_chain().make_next_chain(handovers_.back()));
 }
 
-std::optional<ChainExtension> FakeLedger::find_extension(const BlockReference& parent, Epoch epoch) {
+Height FakeLedger::find_last_height(Height parent_height, Epoch epoch) const {
   const Height end_height =
       find_handover(epoch) != nullptr ? chains_[epoch + 1].get_context().base_header.height : get_height();
-  if (parent.height >= end_height) return std::nullopt;
-  const Height last_height = std::min<Height>(end_height, parent.height + extension_header_count_max);
+  return std::min<Height>(end_height, parent_height + extension_header_count_max);
+}
+
+std::vector<BlockDescriptor> FakeLedger::list_descriptors(Height parent_height, Epoch epoch) const {
+  std::vector<BlockDescriptor> descriptors;
+  for (Height height = parent_height; height < find_last_height(parent_height, epoch); ++height) {
+    descriptors.push_back(make_child_descriptor(headers_[height]));
+  }
+  return descriptors;
+}
+
+std::optional<ChainExtension> FakeLedger::find_extension(const BlockReference& parent, Epoch epoch,
+                                                         const std::optional<BlockKey>& order_tip) {
+  const Height last_height = order_tip ? order_tip->height : find_last_height(parent.height, epoch);
+  if (parent.height >= last_height) return std::nullopt;
   const auto [entry, is_new] = extensions_.try_emplace({parent.height, last_height});
   if (is_new) {
     const auto headers = std::span(headers_).subspan(parent.height + 1, last_height - parent.height);
@@ -82,7 +107,9 @@ void FakeProducer::on_view_started(const ActiveView& view) {
   }
 }
 
-void FakeProducer::on_block_certified(const BlockReference& tip) {
+void FakeProducer::on_block_certified(const Vote& vote) {
+  EXPECT_EQ(vote.tip.ordering_id, ledger_.get_headers().at(vote.tip.height).ordering_id);
+  const BlockReference& tip = get_commit_tip(vote);
   EXPECT_EQ(tip, make_reference(ledger_.get_headers().at(tip.height)));
 }
 
@@ -96,12 +123,14 @@ void FakeProducer::on_challenge_covered(Height height) {
   covered_height = height;
 }
 
-std::optional<ChainExtension> FakeProducer::find_extension(const BlockReference& parent) {
-  return build_extension(parent);
+std::optional<ChainExtension> FakeProducer::find_extension(const BlockReference& parent,
+                                                           const std::optional<BlockKey>& order_tip) {
+  return build_extension(parent, order_tip);
 }
 
-std::optional<ChainExtension> FakeProducer::build_extension(const BlockReference& parent) const {
-  std::optional<ChainExtension> extension = ledger_.find_extension(parent, epoch_);
+std::optional<ChainExtension> FakeProducer::build_extension(const BlockReference& parent,
+                                                            const std::optional<BlockKey>& order_tip) const {
+  std::optional<ChainExtension> extension = ledger_.find_extension(parent, epoch_, order_tip);
   if (extension && alter_extension) alter_extension(extension);
   return extension;
 }

@@ -22,9 +22,14 @@ class FakeLedger {
   /// By height.
   const std::vector<BlockHeader>& get_headers() const { return headers_; }
   Height get_height() const { return headers_.size() - 1; }
-  std::optional<ChainExtension> find_extension(const BlockReference& parent, Epoch epoch);
+  std::optional<ChainExtension> find_extension(const BlockReference& parent, Epoch epoch,
+                                               const std::optional<BlockKey>& order_tip);
+  std::vector<BlockDescriptor> list_descriptors(Height parent_height, Epoch epoch) const;
 
  private:
+  /// Returns the last height of the longest extension of `parent_height`.
+  Height find_last_height(Height parent_height, Epoch epoch) const;
+
   /// By epoch.
   std::deque<TestChain> chains_;
   std::deque<Handover> handovers_;
@@ -58,13 +63,23 @@ class FakeProducer final : public Node, private ConsensusHost {
  private:
   void on_epoch_started(std::shared_ptr<const ChainContext> chain) override;
   void on_view_started(const ActiveView& view) override;
-  void on_block_certified(const BlockReference& tip) override;
+  void on_block_certified(const Vote& vote) override;
+  void set_inherited_tips(std::vector<BlockKey>) override {}
+  bool is_proving_inherited_blocks() const override { return false; }
+  void on_challenge_joined() override {}
+  std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height) const override {
+    return ledger_.list_descriptors(parent.height, epoch_);
+  }
+  void cut_block() override {}
+  void on_proposal_sent(const Vote&) override {}
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
-  std::optional<ChainExtension> find_extension(const BlockReference& parent) override;
+  std::optional<ChainExtension> find_extension(const BlockReference& parent,
+                                               const std::optional<BlockKey>& order_tip) override;
   Height get_durable_height() const override { return final_height_; }
   bool has_extension(const BlockReference& parent) const override { return build_extension(parent).has_value(); }
-  std::optional<ChainExtension> build_extension(const BlockReference& parent) const;
+  std::optional<ChainExtension> build_extension(const BlockReference& parent,
+                                                const std::optional<BlockKey>& order_tip = {}) const;
 
   Transport& transport_;
   uint32_t index_;

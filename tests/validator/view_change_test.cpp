@@ -38,10 +38,11 @@ class ViewChangeTest : public testing::Test {
   void send_join(const QuorumCertificate& base, const std::vector<ViewRequest>& view_requests,
                  const std::vector<NodeId>& receivers) {
     const ChainContext& context = cluster.chain.get_context();
-    JoinRequest request{.join = {.view = view_requests[0].view, .base_rank = base.vote.rank, .base_tip = base.vote.tip},
-                        .attempt = 1,
-                        .base = base,
-                        .view_requests = view_requests};
+    JoinRequest request{
+        .join = {.view = view_requests[0].view, .base_rank = base.vote.rank, .base_tip = get_commit_tip(base.vote)},
+        .attempt = 1,
+        .base = base,
+        .view_requests = view_requests};
     request.signature =
         cluster.chain.get_signing_key(make_producer_id(0)).sign(hash_join_request(context.chain_id, request).bytes);
     ASSERT_TRUE(verify_join_request(context, request));
@@ -97,7 +98,9 @@ TEST_F(ViewChangeTest, ForgedProofGetsNoVote) {
   expect_no_vote(
       [&](std::optional<ChainExtension>& extension) {
         const BlockHeader& parent = cluster.ledger.get_headers()[2];
-        extension = cluster.chain.make_extension(parent, make_test_headers(parent, 1, 9));
+        BlockHeader header = extension->headers.front();
+        header.state_root = make_test_hash(9);
+        extension = cluster.chain.make_extension(parent, {header});
         Proof& proof = extension->proofs[0];
         proof = sign_stand_in_proof(cluster.chain.get_context(), proof.statement, 0,
                                     cluster.chain.get_signing_key(make_producer_id(0)));

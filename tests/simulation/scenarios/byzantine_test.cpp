@@ -49,8 +49,8 @@ class ByzantineTest : public LoadedClusterTest {
       if (!extension || observed.receivers.empty()) continue;
       const Height parent_height = extension->headers.front().height - 1;
       if (parent_height <= ledger.get_height() &&
-          get_error_code(verify_extension(chain, *verifier, ledger.get_header(parent_height), *extension)) ==
-              error_code) {
+          get_error_code(verify_extension(chain, *verifier, ledger.get_header(parent_height), *extension,
+                                          extension->custody.block)) == error_code) {
         proposals.push_back(observed);
       }
     }

@@ -26,6 +26,10 @@ TEST_F(LongTailTest, UnprovableBlockInMidTailIsRebuiltAndEachTransferPaysOnce) {
   ClusterMember& forger = get_successor();
   forger.restart("forge-transaction");
   const ClusterMember& leader = cluster.get_leader();
+  // Slow rounds keep the blocks below the unprovable one unfinalized.
+  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+    return message.sender.get_id().role == NodeRole::validator ? 100ms : 0ms;
+  });
   cluster.wait_until("the leader drops blocks", [&] { return leader.get_number("dropped_blocks_total") > 0; });
   EXPECT_GT(leader.get_number("dropped_blocks_total"), 1);
   EXPECT_GT(leader.get_number("executed_height"), leader.get_number("finalized_height"));

@@ -43,8 +43,13 @@ TEST_F(StaleAttestationTest, SilentSignersDoNotCount) {
 }
 
 TEST_F(StaleAttestationTest, RestartedSignersCountOnlyAfterTheyAttestAgain) {
-  cluster.get_network().set_delay_rule(
-      [](const SentMessage& message) -> Duration { return message.channel == Channel::bulk ? 10s : 0s; });
+  // The first proofs arrive after the followers have reconnected, and before they replace the leader.
+  cluster.get_network().set_delay_rule([this](const SentMessage& message) -> Duration {
+    if (&message.sender == &prover.host) return 200ms;
+    return message.channel == Channel::bulk ? 10s : 0s;
+  });
+  prover.start_if_stopped();
+  cluster.wait_until("the prover is connected", [&] { return leader.get_number("connected_prover_threads") > 0; });
   for (ClusterMember* follower : followers) {
     follower->restore_disk({});
     follower->start_if_stopped();
