@@ -76,6 +76,7 @@ ClusterOptions make_fuzz_cluster_options(uint64_t seed) {
 void mark_as_faulty(ClusterMember& member) {
   member.is_byzantine = true;
   // Like a holder that lost its disk, a faulty peer can have attested a block that it does not store.
+  member.forges_attestations = true;
   ++member.data_loss_count;
 }
 

@@ -96,6 +96,7 @@ void ClusterMember::begin_data_loss() {
 }
 
 std::optional<TimePoint> ClusterMember::find_loss_time(const BlockKey& key) const {
+  if (forges_attestations) return TimePoint();
   const auto entry = loss_times_.find(key);
   return entry == loss_times_.end() ? std::nullopt : std::optional(entry->second);
 }

@@ -79,6 +79,8 @@ class ClusterMember {
   SimulatedHost& host;
   /// True once the node has run with a fault or a twin. Its votes and messages are then exempt from checks.
   bool is_byzantine = false;
+  /// True if the holder attests blocks that it never stored. It then counts as having lost every block.
+  bool forges_attestations = false;
   /// How often the disk was restored, erased or corrupted.
   uint64_t data_loss_count = 0;
 
