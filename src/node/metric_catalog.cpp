@@ -130,6 +130,7 @@ const std::vector<CatalogEntry> catalog{
     {"upstream_count", "Relays and producers that the validator follows", "upstreams"},
     {"subscriber_count", "Validators that follow this node", "subscribers"},
     {"direct_subscriber_count", "Subscribers on spare connections, which bypass the relays", "direct_subscribers"},
+    {"is_hub", "1 if the relay also sums the votes of neighbouring groups"},
     {"fallbacks_total", "Upstreams dialled because the assigned ones failed"},
     {"fetches_total", "Proposals and certificates that had to be requested"},
     {"vote_penalties_total", "Senders penalized for invalid votes"},
