@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "base/hex.hpp"
+#include "chain/signer_key_sum.hpp"
 
 namespace proofledger {
 namespace {
@@ -38,19 +39,27 @@ Hash hash_vote(const Hash& chain_id, const Vote& vote) {
 }
 
 Status verify_quorum_signature(const ChainContext& chain, const Hash& digest, const AggregateSignature& aggregate) {
+  // With equal stakes, the absent validators are fewer than half as many as the signers.
+  SignerKeySum all_keys;
+  return verify_quorum_signature(chain, digest, aggregate, all_keys);
+}
+
+Status verify_quorum_signature(const ChainContext& chain, const Hash& digest, const AggregateSignature& aggregate,
+                               SignerKeySum& key_sum) {
   const auto& validators = chain.membership.validators;
   PROOFLEDGER_RETURN_IF_ERROR(check_bitmap(aggregate.signers, validators.size()));
   uint64_t stake = 0;
-  std::vector<const BlsKeySum*> absent_keys;
+  std::vector<const BlsKeySum*> added_keys;
+  std::vector<const BlsKeySum*> removed_keys;
   for (uint32_t index = 0; index < validators.size(); ++index) {
+    const bool is_signer = aggregate.signers.contains(index);
     if (validators[index].stake == 0) {
-      if (aggregate.signers.contains(index))
-        return make_error("signers_malformed", "signer {} is a vacant slot", index);
-    } else if (aggregate.signers.contains(index)) {
-      stake += validators[index].stake;
-    } else {
-      absent_keys.push_back(&chain.voting_keys[index]);
+      if (is_signer) return make_error("signers_malformed", "signer {} is a vacant slot", index);
+      continue;
     }
+    if (is_signer) stake += validators[index].stake;
+    const bool is_in_sum = !key_sum.signers || key_sum.signers->contains(index);
+    if (is_signer != is_in_sum) (is_signer ? added_keys : removed_keys).push_back(&chain.voting_keys[index]);
   }
   if (!chain.is_quorum(stake)) {
     return make_error("quorum_missing", "signers hold stake {} of {}, expected over two-thirds", stake,
@@ -58,12 +67,13 @@ Status verify_quorum_signature(const ChainContext& chain, const Hash& digest, co
   }
   const auto signature = BlsSignatureSum::decompress(aggregate.signature);
   PROOFLEDGER_RETURN_IF_ERROR(signature);
-  // With equal stakes, the absent validators are fewer than half as many as the signers.
-  BlsKeySum keys = chain.voting_key_total;
-  keys.subtract(BlsKeySum::sum_keys(absent_keys));
+  BlsKeySum keys = key_sum.signers ? key_sum.keys : chain.voting_key_total;
+  keys.add(BlsKeySum::sum_keys(added_keys));
+  keys.subtract(BlsKeySum::sum_keys(removed_keys));
   if (!signature->verify(keys, digest.bytes)) {
     return make_error("quorum_signature_invalid", "aggregate signature over {} does not verify", format_hex(digest));
   }
+  key_sum = {aggregate.signers, keys};
   return {};
 }
 

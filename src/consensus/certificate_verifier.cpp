@@ -26,13 +26,17 @@ void CertificateVerifier::verify_aggregate(const Hash& digest, const AggregateSi
   std::vector<OnVerified>& callbacks = running_[key];
   callbacks.push_back(std::move(on_verified));
   if (callbacks.size() > 1) return;
+  const auto key_sum = std::make_shared<SignerKeySum>(key_sum_);
   run_job(
       context_.crypto_queue,
-      [&chain = context_.chain, digest, aggregate] {
-        return verify_quorum_signature(chain, digest, aggregate) ? std::optional(aggregate) : std::nullopt;
+      [&chain = context_.chain, digest, aggregate, key_sum] {
+        return verify_quorum_signature(chain, digest, aggregate, *key_sum) ? std::optional(aggregate) : std::nullopt;
       },
-      [this, key, digest](const std::optional<AggregateSignature>& verified) {
-        if (verified) add_verified(digest, *verified);
+      [this, key, digest, key_sum](const std::optional<AggregateSignature>& verified) {
+        if (verified) {
+          add_verified(digest, *verified);
+          key_sum_ = *key_sum;
+        }
         const auto finished = running_.extract(key);
         for (const OnVerified& callback : finished.mapped()) callback(verified);
       });

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "chain/signer_key_sum.hpp"
 #include "consensus/consensus_context.hpp"
 
 namespace proofledger {
@@ -26,6 +27,8 @@ class CertificateVerifier {
   const AggregateSignature* find_verified(const Hash& digest) const;
 
   ConsensusContext& context_;
+  /// Of the latest valid aggregate. Consecutive quorums mostly consist of the same validators.
+  SignerKeySum key_sum_;
   Hash genesis_digest_;
   AggregateSignature genesis_aggregate_;
   std::deque<std::pair<Hash, AggregateSignature>> verified_;
