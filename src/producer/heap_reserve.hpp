@@ -21,6 +21,7 @@ class HeapReserve {
   /// faulted in by a background thread.
   static void create_reserve(uint32_t account_count) {
     const size_t size = std::min(size_per_account * account_count, size_max) / huge_page_size * huge_page_size;
+    if (size < size_max) disable_immediate_purge();
     if (size == 0) return;
     void* const address = mallocx(size, MALLOCX_ALIGN(huge_page_size));
     if (address == nullptr) throw std::bad_alloc();
@@ -58,6 +59,14 @@ class HeapReserve {
 
   static void check_result(int error_number) {
     PROOFLEDGER_ASSERT(error_number == 0, "mallctl() failed with error {}", error_number);
+  }
+
+  /// jemalloc 5.3 purges free extents of 8 MiB at once, and malloc_conf does not change that for arena 0. Outside the
+  /// reserve, the buffers of every large block would be faulted in again. They now decay like other unused memory.
+  static void disable_immediate_purge() {
+    size_t threshold = SIZE_MAX;
+    // It affects only speed, so its failure is ignored.
+    mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof(threshold));
   }
 
   /// Returns true, for failure, if part of the range keeps its content.
