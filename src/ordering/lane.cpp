@@ -1,6 +1,13 @@
 #include "ordering/lane.hpp"
 
 namespace proofledger {
+namespace {
+
+/// A lane waits for two intervals after this many transactions in one wait, which is 25,600 a second by default. Each
+/// batch costs every holder a signature check, a packet and three thread wake-ups. See journal/data-path.md.
+constexpr uint64_t busy_transaction_count_min = 128;
+
+}  // namespace
 
 Lane::Lane(const Runtime& runtime, Options options)
     : scheduler_(runtime.scheduler),
@@ -24,10 +31,12 @@ void Lane::seal() {
 }
 
 void Lane::seal_and_wait() {
+  const bool is_busy =
+      appended_count_ - std::exchange(appended_count_before_wait_, appended_count_) >= busy_transaction_count_min;
   is_waiting_ = !unsealed_.empty();
   if (!is_waiting_) return;
   seal();
-  scheduler_.schedule(options_.batch_interval, [this] { seal_and_wait(); });
+  scheduler_.schedule(options_.batch_interval * (is_busy ? 2 : 1), [this] { seal_and_wait(); });
 }
 
 }  // namespace proofledger

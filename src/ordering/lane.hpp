@@ -34,6 +34,7 @@ class Lane {
   LanePosition next_position_;
   std::vector<Transaction> unsealed_;
   uint64_t appended_count_ = 0;
+  uint64_t appended_count_before_wait_ = 0;
   bool is_waiting_ = false;
 };
 

@@ -14,7 +14,7 @@ struct ProducerSettings {
   /// The delay that a backlog may add between admission and proof. Beyond it, the heaviest senders are refused. Minutes
   /// let a deep tail build up instead, behind which every sender waits. See journal/admission.md.
   Duration queue_delay_max = 400ms;
-  /// Longest time that a transaction waits for its batch to be sealed.
+  /// Longest time that a transaction waits for its batch to be sealed. A busy lane doubles it.
   Duration batch_interval = 5ms;
   /// Shortest interval between two blocks that are not full.
   Duration block_interval = 50ms;

@@ -28,6 +28,16 @@ TEST(Lane, SealsAtOnceWhenIdleAndOtherwiseWhenFullOrDue) {
   EXPECT_EQ(batches[2]->batch.position.sequence, 2U);
   EXPECT_EQ(batches[2]->batch.position.previous_hash, batches[1]->hash);
   EXPECT_TRUE(verify_batch(chain.get_context(), *batches[2]));
+
+  for (const auto& [transaction_count, expected_wait] : {std::pair(128, 10ms), std::pair(127, 5ms)}) {
+    lane.append(std::vector<Transaction>(transaction_count));
+    lane.append(std::vector<Transaction>(1));
+    simulator.run_for(expected_wait - 1ms);
+    EXPECT_EQ(lane.get_unsealed_count(), 1U);
+    simulator.run_for(2ms);
+    EXPECT_EQ(lane.get_unsealed_count(), 0U);
+    simulator.run_for(1s);
+  }
 }
 
 }  // namespace
