@@ -1,7 +1,6 @@
 #include "producer/state_loader.hpp"
 
 #include "base/hex.hpp"
-#include "base/parallel.hpp"
 #include "history/snapshot.hpp"
 
 namespace proofledger {
@@ -11,13 +10,9 @@ Result<LedgerState> load_snapshot(FileSystem& file_system, const ChainContext& c
                                   const BlockHeader& header) {
   if (!file_system.exists(path)) return make_error("not_found", "{} does not exist", path.string());
   LedgerState state{header, Executor::create(chain, header.height), Committer::create()};
-  // Most of the time goes into page faults, which the two stores can take in parallel.
-  WorkerPool workers(2);
   PROOFLEDGER_RETURN_IF_ERROR(read_snapshot(file_system, path, [&](std::span<const Account> accounts) {
-    workers.run_tasks(2, [&](size_t task_index) {
-      if (task_index == 0) state.executor->append_accounts(accounts);
-      if (task_index == 1) state.committer->append_accounts(accounts);
-    });
+    state.executor->append_accounts(accounts);
+    state.committer->append_accounts(accounts);
   }));
   if (const Hash root = state.committer->compute_initial_root(); root != header.state_root) {
     return make_error("state_root_mismatch", "{} has the state root {}, but block {} has {}", path.string(),
