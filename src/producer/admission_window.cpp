@@ -56,19 +56,20 @@ void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
     const bool has_lane_traffic = lane_.count_departures_since(now - tail_.get_delay() - target_delay) > 0;
     const Duration delay = tail_.get_delay() + (has_lane_traffic ? lane_.get_delay() : Duration::zero());
     update_base_delay(now, delay);
-    const Duration threshold = now < saturation_end_time_ ? target_delay * 4 / 5 : target_delay;
+    const Duration threshold = now < saturation_end_time_ ? target_delay * 8 / 10 : target_delay * 13 / 10;
     if (delay > threshold) saturation_end_time_ = now + std::max(saturation_timeout, history_length);
   }
   tail_count_ = static_cast<double>(sample.tail.pending);
-  if (tail_count_ > 2 * size_min) last_busy_time_ = now;
+  const double nominal_count =
+      static_cast<double>(sample.prover_thread_count) * static_cast<double>(target_delay / transfer_proving_time_);
+  if (tail_count_ > std::min(2 * size_min, nominal_count / 4)) last_busy_time_ = now;
 
   const auto count_recent = [&](const StageMeter& meter) {
     return std::max(short_average_weight * static_cast<double>(meter.count_departures_since(now - target_delay)),
                     static_cast<double>(meter.count_departures_since(now - history_length)) / long_average_factor);
   };
   const double measured_size = count_recent(tail_);
-  const double nominal_size = nominal_window_factor * static_cast<double>(sample.prover_thread_count) *
-                              static_cast<double>(target_delay / transfer_proving_time_);
+  const double nominal_size = nominal_window_factor * nominal_count;
   size_ = std::max(size_min, now < saturation_end_time_ ? std::min(measured_size, nominal_size) : nominal_size);
   light_size_max_ = std::max(nominal_size * light_nominal_factor, size_min * rank_factors.front());
   lane_share_ = std::clamp(count_recent(lane_) / std::max(measured_size, 1.0), 1.0 / sample.lane_count, 1.0);

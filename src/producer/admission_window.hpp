@@ -69,8 +69,8 @@ class AdmissionWindow {
 
   Duration transfer_proving_time_;
   Duration queue_delay_max_;
-  /// The delay of both stages under a light load.
-  Duration base_delay_{};
+  /// The delay of both stages under a light load. It starts at a block interval and two round trips between regions.
+  Duration base_delay_ = 100ms;
   /// When the tail was last too long for a sample of base_delay_.
   TimePoint last_busy_time_ = TimePoint::min();
   std::optional<LightPeriod> light_period_;

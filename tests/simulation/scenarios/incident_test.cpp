@@ -14,8 +14,9 @@ class LongTailTest : public LoadedClusterTest {
   LongTailTest() : LoadedClusterTest(make_options()) {}
 
   static ClusterOptions make_options() {
-    ClusterOptions options{.settings = {.producer = {.unproven_transfers_max = tail_size_max, .segment_size = 4},
-                                        .prover = {.thread_count = 1}}};
+    ClusterOptions options{
+        .settings = {.producer = {.unproven_transfers_max = tail_size_max, .queue_delay_max = 10min, .segment_size = 4},
+                     .prover = {.thread_count = 1}}};
     options.chain.proof_profile.transfer_cpu_us = 40'000;
     options.client_count = 10;
     return options;

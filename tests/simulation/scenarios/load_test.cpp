@@ -60,8 +60,8 @@ TEST(LoadTest, IdleLedgerFinalizesOnlyOccasionalEmptyBlocks) {
 TEST(LoadTest, SlowProvingFillsTailWithoutViewChange) {
   constexpr uint64_t tail_size_max = 1500;
   // Four prover threads at 20 ms a transfer prove 200 transfers a second.
-  ClusterOptions options{
-      .settings = {.producer = {.unproven_transfers_max = tail_size_max}, .prover = {.thread_count = 1}}};
+  ClusterOptions options{.settings = {.producer = {.unproven_transfers_max = tail_size_max, .queue_delay_max = 10min},
+                                      .prover = {.thread_count = 1}}};
   options.chain.proof_profile.transfer_cpu_us = 20'000;
   SimulatedCluster cluster(options);
   cluster.wait_until_ready();
@@ -77,6 +77,23 @@ TEST(LoadTest, SlowProvingFillsTailWithoutViewChange) {
   EXPECT_LE(peak_tail_size, tail_size_max + batch_transaction_count_max);
   cluster.finish(120s);
   EXPECT_EQ(cluster.get_view(), view);
+}
+
+TEST(LoadTest, OverloadKeepsTheTailShortAndTheProversBusy) {
+  // Four prover threads at 5 ms a transfer prove 800 transfers a second.
+  ClusterOptions options{.settings = {.prover = {.thread_count = 1}}};
+  options.chain.proof_profile.transfer_cpu_us = 5000;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 1600});
+  cluster.run_for(1s);
+  for (int count = 0; count < 30; ++count) {
+    cluster.run_for(100ms);
+    EXPECT_THAT(cluster.get_leader().get_number("unproven_transfers"),
+                testing::AllOf(testing::Ge(100), testing::Le(800)));
+  }
+  EXPECT_GT(cluster.get_workload().count_refusals(RefusalReason::overloaded), 0);
+  cluster.finish(120s);
 }
 
 class ProofProfileTest : public testing::TestWithParam<std::string> {};

@@ -25,10 +25,11 @@ TEST(ProvingTest, FaultyWorkerDelaysOnlyTheBlocksThatItHasWorkOf) {
 }
 
 TEST(ProvingTest, BacklogKeepsAllProversBusyWhenTheLeaderDies) {
-  const auto report = run_proving_benchmark({.scale = 16,
-                                             .transfers_per_second = 2 * capacity_transfers_per_second,
-                                             .fault = ProvingFault::killed_leader,
-                                             .producer = {.unproven_transfers_max = 400'000}});
+  const auto report =
+      run_proving_benchmark({.scale = 16,
+                             .transfers_per_second = 2 * capacity_transfers_per_second,
+                             .fault = ProvingFault::killed_leader,
+                             .producer = {.unproven_transfers_max = 400'000, .queue_delay_max = 10min}});
   EXPECT_GT(report.utilization_percent, 95);
   EXPECT_GT(report.leader_utilization_percent, 80);
   EXPECT_LT(report.repeated_core_seconds, 10);
