@@ -101,12 +101,17 @@ void Leader::select_order_tip(Proposal& proposal) const {
 bool Leader::select_commit_tip(Proposal& proposal) const {
   ConsensusHost& host = dependencies_.host;
   const Vote& justify = proposal.justify.vote;
+  const bool has_view_justify = justify.rank.view == view_;
+  // A late certificate of the previous view can finalize blocks above the base. They need no extension.
+  const BlockHeader& final_header = dependencies_.follower.get_headers().get_final_header();
+  if (!has_view_justify && final_header.height > proposal.commit_tip.height)
+    proposal.commit_tip = make_reference(final_header);
   select_order_tip(proposal);
-  if (last_vote_ && std::ranges::count(list_ordered_keys(proposal), get_block_key(last_vote_->tip)) == 0) {
+  if (last_vote_ && last_vote_->tip.height >= proposal.commit_tip.height &&
+      std::ranges::count(list_ordered_keys(proposal), get_block_key(last_vote_->tip)) == 0) {
     ++proposal.rank.round;
     return justify.rank == last_vote_->rank;
   }
-  const bool has_view_justify = justify.rank.view == view_;
   // If locks keep the first round from a quorum, the second is the view's last chance to commit the locked blocks.
   const bool is_last_attempt = !has_view_justify && last_vote_ && proposal.commit_tip.height < justify.tip.height;
   if (is_last_attempt && host.is_proving_inherited_blocks()) return false;
@@ -118,7 +123,7 @@ bool Leader::select_commit_tip(Proposal& proposal) const {
     proposal.commit_tip = make_reference(proposal.extension->headers.back());
     return true;
   }
-  if (!has_view_justify) return !is_last_attempt;
+  if (!has_view_justify) return !is_last_attempt || proposal.commit_tip != last_vote_->justify_tip;
   // Only an extension brings the custody certificate for the justify's order tip.
   return proposal.commit_tip == get_commit_tip(justify) || justify.rank == last_vote_->justify_rank;
 }

@@ -98,8 +98,13 @@ std::optional<Height> OrderingService::find_acceptable_height() {
 }
 
 Height OrderingService::get_inherited_height() const {
-  const auto tip = std::ranges::find_if(inherited_tips_, std::bind_front(&BlockTree::is_on_chain, &tree_));
-  return tip == inherited_tips_.end() ? 0 : tip->height;
+  Height height = 0;
+  for (const BlockKey& tip : inherited_tips_) {
+    const Linkage linkage = tree_.find_linkage(tip);
+    if (linkage.state == Linkage::State::linked) height = std::max(height, linkage.key.height);
+  }
+  // A locked block has custody. The data of the blocks above may be withheld, so their proofs are not awaited.
+  return std::min(height, std::max(tree_.get_durable_height(), custody_.get_available_height()));
 }
 
 void OrderingService::update_tip() {
