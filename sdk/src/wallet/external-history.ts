@@ -24,6 +24,8 @@ interface Dependencies {
 }
 
 const nonceDigitCount = 16;
+/** Bounds the wait for another tool that pays from the wallet without a pause. */
+const refreshCountMax = 4;
 
 /**
  * Indexes what the wallet has paid through other stores and tools, from verified receipts, so that a new, misplaced or
@@ -42,13 +44,11 @@ export class ExternalHistory {
 
   /** Indexes the used nonces from the store's next one on. Returns the nonce above all used ones. */
   async synchronizeStore(): Promise<bigint> {
-    const { session, submitter, store, accountId, firstNonce } = this.dependencies;
-    const cachedAccount = submitter.getAccount();
-    if (store.getNextNonce === undefined) return getNonceMin(await cachedAccount);
-    // Unlike an account proof, the status of an unused nonce costs no pairing.
-    const nonce = getMaximum(getRangesEnd(await this.#getUsedRanges()), await this.#readNextNonce());
-    const { status } = await session.fetchStatus(accountId, nonce);
-    if (status !== "unknown") await submitter.refreshAccount(cachedAccount);
+    const { submitter, store, firstNonce } = this.dependencies;
+    if (store.getNextNonce === undefined) return getNonceMin(await submitter.getAccount());
+    for (let count = 0; count < refreshCountMax; count++) {
+      if (!(await this.#refreshAfterExternalTransaction())) break;
+    }
 
     const usedRanges = await this.#getUsedRanges();
     const end = getRangesEnd(usedRanges);
@@ -99,6 +99,22 @@ export class ExternalHistory {
         `receipts are not all read yet. Check that it is the wallet's store. If none of those payments can be ` +
         `requested again, create the wallet with firstNonce: ${end}n`,
     );
+  }
+
+  /** Returns true, once that is final, if a transaction that the store did not reserve has taken the next nonce. */
+  async #refreshAfterExternalTransaction(): Promise<boolean> {
+    const { session, submitter, accountId } = this.dependencies;
+    const cachedAccount = submitter.getAccount();
+    // Unlike an account proof, the status of an unused nonce costs no pairing.
+    const nonce = getMaximum(getRangesEnd(await this.#getUsedRanges()), await this.#readNextNonce());
+    const isExternal = await session.runQuery(async (producer) => {
+      const [row] = await session.fetchStatuses(producer, [{ sender: accountId, nonce: String(nonce) }]);
+      if (row?.status === "unknown" || (await this.#readNextNonce()) > nonce) return false;
+      if (row?.status === "final") return true;
+      throw new LedgerError("store_outdated", `nonce ${nonce} of account ${accountId} is pending without this store`);
+    });
+    if (isExternal) await submitter.refreshAccount(cachedAccount);
+    return isExternal;
   }
 
   async #readNextNonce(): Promise<bigint> {

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { mkdtempSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { getSigningMessage, type UnsignedTransaction } from "../../src/format/ledger.js";
-import { readDevelopmentKey, type Signer, Verifier } from "../../src/index.js";
+import { FileStore, readDevelopmentKey, type Signer, Verifier } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { WorkerGroup } from "../support/workers.js";
 
@@ -66,6 +68,31 @@ void describe("crashes", () => {
     const client = cluster.createClient();
     await waitUntil(async () => (await client.getAccount(1)).nextNonce >= paymentCount);
     assert.equal((await client.getAccount(2)).balanceMinorUnits, openingBalance + BigInt(paymentCount));
+  });
+
+  test("a new store waits for the pending payments of a lost one", async () => {
+    const createWallet = (timeoutMs?: number) =>
+      cluster.createWallet(20, cluster.createClient(timeoutMs === undefined ? {} : { timeoutMs }), {
+        store: new FileStore(mkdtempSync(join(cluster.rootDirectory, "store-"))),
+      });
+    const signalProvers = (signal: string) => {
+      for (const { pid } of cluster.listNodes("prover")) process.kill(pid, signal);
+    };
+    const payments = createPayments(2, 21);
+    const isPending = async (url: string) =>
+      (await cluster.createClient({ urls: [url] }).getStatus({ sender: 20, nonce: 0n })).status === "pending";
+    signalProvers("SIGSTOP");
+    const firstRun = (await createWallet()).payBatch(payments.slice(0, 1));
+    try {
+      await waitUntil(async () => (await Promise.all(cluster.listUrls().map(isPending))).every(Boolean));
+      await (await createWallet(2000)).payBatch([...payments].reverse()).catch(() => undefined);
+    } finally {
+      signalProvers("SIGCONT");
+    }
+    await firstRun;
+    const wallet = await createWallet();
+    await wallet.payBatch([...payments, ...createPayments(1, 21, "later")]);
+    assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 3n);
   });
 
   test("more gaps than an account can hold are cancelled, and their payments can still be made once", async () => {
