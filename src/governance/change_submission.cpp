@@ -80,7 +80,11 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
   const auto result = wallet.send_new_operation(ChangeMembership{std::make_shared<const MembershipChange>(change)});
   if (!result) {
     PROOFLEDGER_RETURN_IF_ERROR(check_epoch_open(epochs, change.delta));
-    return tl::unexpected(result.error());
+    Error error = result.error();
+    if (!change.delta.producers.empty() && error.message.find("not_ready") != std::string::npos) {
+      error.message += "; producers defer the removal of a holder until the holders that stay have its blocks";
+    }
+    return tl::unexpected(std::move(error));
   }
   if (const Outcome outcome = result->get_record().outcome; outcome != Outcome::applied) {
     return make_error(get_outcome_name(outcome), "the change was not applied at height {}", result->get_height());

@@ -223,6 +223,9 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
     sessions_.send_refusal(client, submitted, *stateless_reason);
   } else if (reason) {
     refuse_skipped_candidate(client, candidate, *reason);
+  } else if (const MembershipChange* change = find_membership_change(candidate.transaction);
+             change != nullptr && dependencies_.host.removes_needed_copies(change->delta)) {
+    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
   } else {
     return true;
   }

@@ -30,6 +30,8 @@ class IngressHost {
   virtual size_t get_lane_capacity() const = 0;
   /// The same for transactions of `sender_rank` (see SenderUsage), within the delay that a backlog may add.
   virtual size_t get_window_capacity(uint32_t sender_rank) const = 0;
+  /// Returns true if `delta` must wait, because it removes a holder whose blocks too few others have.
+  virtual bool removes_needed_copies(const MembershipDelta& delta) const = 0;
   /// Orders transactions whose signatures were verified.
   virtual void append_to_lane(std::vector<Transaction> transactions) = 0;
   /// Its finalized height is that of the last ClientService::on_block_finalized().

@@ -67,6 +67,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
+  bool removes_needed_copies(const MembershipDelta& delta) const override {
+    return recovery_.get_holder_monitor().removes_needed_copies(delta);
+  }
 
   std::optional<Height> find_final_height() const override;
   bool has_current_state() const override;

@@ -19,6 +19,32 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
   });
 }
 
+bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta) const {
+  const PeerTable& peers = context_.holder.peers;
+  HeightSet removed_heights;
+  std::vector<HeightSet> remaining_holdings;
+  bool is_restoring = false;
+  for (uint32_t index = 0; index < peers.get_count(); ++index) {
+    const ProducerMember& holder = context_.get_holder(index);
+    if (holder.is_vacant()) continue;
+    // A new member is not live at first.
+    const HolderStatus status = peers.is_live(index) ? peers.get_status(index) : HolderStatus();
+    const auto update = std::ranges::find(delta.producers, index, &ProducerUpdate::index);
+    if (update != delta.producers.end() && (!update->member || update->member->identity_key != holder.identity_key)) {
+      removed_heights += get_held_heights(status);
+    } else {
+      remaining_holdings.push_back(get_held_heights(status));
+      const bool is_complete = status.history.state == HistoryState::complete;
+      // Its heartbeat may not cover the newest blocks yet.
+      if (is_complete) remaining_holdings.back() += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+      is_restoring |= !is_complete;
+    }
+  }
+  std::vector<HeightSet> groups = group_by_copy_count(removed_heights, remaining_holdings);
+  groups.resize(is_restoring ? block_copy_count_min : 1);
+  return !std::ranges::all_of(groups, [](const HeightSet& heights) { return heights.empty(); });
+}
+
 void HolderMonitor::add_status(NodeStatus& status) const {
   add_copy_counts(status);
   const PeerTable& peers = context_.holder.peers;

@@ -12,6 +12,10 @@ class HolderMonitor {
  public:
   explicit HolderMonitor(const RecoveryContext& context);
 
+  /// Returns true if `delta` removes the last live copy of a final block, or one of its last block_copy_count_min while
+  /// a holder that stays is offline or lacks history. Only members serve blocks to each other, so those copies would be
+  /// lost.
+  bool removes_needed_copies(const MembershipDelta& delta) const;
   void add_status(NodeStatus& status) const;
 
  private:

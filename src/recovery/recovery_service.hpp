@@ -44,6 +44,7 @@ class RecoveryService {
   Height get_served_height() const { return sync_.get_served_height(); }
   HistoryState get_history_state() const;
   HistoryClaim get_history_claim() const;
+  const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }
   void add_status(NodeStatus& status) const;
 
  private:

@@ -24,6 +24,26 @@ TEST_F(HolderChangeTest, NewArchiveReportsAttestingOnlyOnceItHasTheHistory) {
   cluster.finish();
 }
 
+TEST(HolderRemovalTest, ReplacementsThatDoNotAwaitReadinessKeepThreeCopies) {
+  ClusterOptions options{.chain = {.governance_key_count = 1}, .links = {.latency = {20ms, 30ms}}};
+  options.settings.producer.snapshot_interval_transactions = 600;
+  options.settings.producer.snapshot_sync_transactions_min = 600;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 50});
+  cluster.run_for(50s);
+  const Height height = cluster.get_finalized_height();
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.change_membership({.producers = {{index, cluster.get_plan().create_producer(index)}}});
+    cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == index + 1; });
+    for (uint32_t offset = 1; offset < 4; ++offset) {
+      ClusterMember& holder = cluster.get_member(make_producer_id((index + offset) % 4));
+      ASSERT_EQ(count_stored_blocks(cluster, holder, height), height) << "after the replacement of slot " << index;
+    }
+  }
+  cluster.finish();
+}
+
 TEST_F(HolderChangeTest, NewProducerLoadsASnapshotAndAttests) {
   apply_change({.producers = {{8, plan.create_producer(0)}}});
   ClusterMember& added = cluster.get_member(make_producer_id(8));
