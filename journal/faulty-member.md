@@ -3,7 +3,7 @@
 An independent review of `f0f3f5e` showed four ways in which one member stops or disturbs the chain. I then asked three questions of
 the tables, queues and signed messages of ordering, custody, proving, consensus and the overlay: can one member fill it, keep it full
 after losing the lead, or replay it in another context? The client server, snapshot transfer, backfill and the exchange of hand-overs
-and old headers are not covered. A row that names no test or fault rests on reading the code.
+and old headers are in [the second review](second-review.md). A row that names no test or fault rests on reading the code.
 
 A quota for each sender is not enough if the leader decides what honest senders send. Attestations, leases and proofs all had that flaw.
 
@@ -70,4 +70,4 @@ size limit is the gain: the `flood-jobs` scenario passed before too, and I did n
 - No rate limits the messages between holders, or from a producer to a prover. One producer can spend a peer's protocol thread on
   decoding, or on resends after each reconnect.
 - A leader's abandoned forks stay in the append-only block log, and the writer's queue is bounded only for each fork.
-- One prover's rejection of a job is believed. The lease is then repeated elsewhere after its timeout.
+- One prover's rejection of a job is believed if no other prover is connected and on time. The lease is then repeated elsewhere after its timeout.
