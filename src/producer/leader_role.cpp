@@ -143,7 +143,7 @@ bool LeaderRole::order_block() {
   if (pooled_count == 0 && !is_tail_empty) return false;
 
   const TimePoint now = context_.holder.get_time();
-  const bool is_block_full = std::min<uint64_t>(pooled_count, capacity) >= block_transaction_count_max;
+  const bool is_block_full = std::min<uint64_t>(pooled_count, capacity) >= context_.settings.block_size_max;
   const Duration interval = pooled_count == 0 ? context_.settings.idle_block_interval : context_.get_block_interval();
   if (!last_block_time_ || is_block_full) return append_block();
   TimePoint due_time = *last_block_time_ + interval;

@@ -3,8 +3,10 @@
 namespace proofledger {
 namespace {
 
-/// A slower merge would finish only after its children were proposed.
+/// A slower merge would not finish between two proposals.
 constexpr Duration merged_child_cost_max = 20ms;
+/// Slow merges leave alone the proofs of the next two extensions, which keep the relays busy meanwhile.
+constexpr size_t reserved_proof_count = 2 * extension_proof_count_max;
 
 }  // namespace
 
@@ -45,8 +47,12 @@ std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockRefer
                 parent.height + extension_header_count_max, order_tip ? order_tip->height : UINT64_MAX});
   std::vector<const Proof*> proofs;
   for (Height height = parent.height; height < last_height && proofs.size() < extension_proof_count_max;) {
-    proofs.push_back(&find_longest_proof(height, last_height));
-    height = proofs.back()->statement.end.sealed_block.height;
+    const Proof& proof = find_longest_proof(height, last_height);
+    const Height end_height = proof.statement.end.sealed_block.height;
+    // A slow merge is lost once a part of it is proposed.
+    if (!proofs.empty() && has_slow_merges() && end_height < find_merge_end(height)) break;
+    proofs.push_back(&proof);
+    height = end_height;
   }
   std::optional<CustodyCertificate> certificate;
   for (; !proofs.empty(); proofs.pop_back()) {
@@ -72,13 +78,39 @@ void ExtensionBuilder::merge_waiting_proofs(Height proven_height) {
       merge_range(base_height, std::min(last_height, inherited_height))) {
     return;
   }
-  if (context_.costs.get_merged_child_cost() > merged_child_cost_max) return;
+  if (has_slow_merges()) return start_slow_merges(last_height);
   Height first_height = proposed_height_;
   for (const Height order_height : order_heights_) {
     if (merge_range(first_height, std::min(order_height, last_height))) return;
     first_height = std::max(first_height, order_height);
   }
   merge_range(first_height, last_height);
+}
+
+bool ExtensionBuilder::has_slow_merges() const {
+  return context_.costs.get_merged_child_cost() > merged_child_cost_max;
+}
+
+Height ExtensionBuilder::find_merge_end(Height height) const {
+  const auto running = slow_merges_.find(height);
+  if (running != slow_merges_.end()) return running->second;
+  return find_longest_proof(height, context_.pipeline.get_committed_height()).statement.end.sealed_block.height;
+}
+
+void ExtensionBuilder::start_slow_merges(Height last_height) {
+  // The boundaries of a run of finished proofs.
+  std::vector<Height> heights{std::max(proposed_height_, context_.pipeline.get_finalized_height())};
+  for (size_t index = 0; heights.back() < last_height; ++index) {
+    const Height end_height = find_merge_end(heights.back());
+    if (end_height > last_height) return;
+    if (index < reserved_proof_count || slow_merges_.contains(heights.back())) heights.clear();
+    heights.push_back(end_height);
+    std::erase_if(heights, [&](Height height) { return end_height - height > extension_header_count_max; });
+    if (heights.size() <= context_.costs.get_merge_arity()) continue;
+    slow_merges_[heights.front()] = end_height;
+    start_merge(heights.front(), end_height, [this, height = heights.front()] { slow_merges_.erase(height); });
+    heights = {end_height};
+  }
 }
 
 bool ExtensionBuilder::merge_range(Height first_height, Height last_height) {
@@ -88,19 +120,27 @@ bool ExtensionBuilder::merge_range(Height first_height, Height last_height) {
       find_longest_proof(first_height, last_height).statement.end.sealed_block.height == last_height) {
     return false;
   }
+  is_merging_ = true;
+  start_merge(first_height, last_height, [this] { is_merging_ = false; });
+  return true;
+}
+
+void ExtensionBuilder::start_merge(Height first_height, Height last_height, Callback on_done) {
   std::vector<Proof> children;
   for (Height height = first_height; height < last_height; height = children.back().statement.end.sealed_block.height) {
     children.push_back(find_longest_proof(height, last_height));
   }
-  is_merging_ = true;
-  context_.provers.merge_proofs(context_.provers.create_task(), std::move(children), [this](Result<Proof> proof) {
-    is_merging_ = false;
-    if (!proof) return;
-    if (merged_proofs_.size() == extension_header_count_max) merged_proofs_.erase(merged_proofs_.begin());
-    merged_proofs_.push_back(std::move(*proof));
-    context_.holder.request_update();
-  });
-  return true;
+  context_.provers.merge_proofs(
+      context_.provers.create_task(), std::move(children), [this, on_done = std::move(on_done)](Result<Proof> proof) {
+        on_done();
+        if (!proof) return;
+        // A tree of merges has fewer proofs than blocks.
+        const Height block_count = context_.pipeline.get_executed_height() - context_.pipeline.get_finalized_height();
+        if (merged_proofs_.size() >= extension_header_count_max + block_count)
+          merged_proofs_.erase(merged_proofs_.begin());
+        merged_proofs_.push_back(std::move(*proof));
+        context_.holder.request_update();
+      });
 }
 
 }  // namespace proofledger

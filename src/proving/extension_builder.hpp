@@ -28,10 +28,19 @@ class ExtensionBuilder {
   void set_inherited_range(Height base_height, Height last_height) { inherited_range_ = {base_height, last_height}; }
   bool is_merging() const { return is_merging_; }
 
-  /// Forgets the merge that ProverPool::start_epoch() cancels.
-  void start_epoch() { is_merging_ = false; }
+  /// Forgets the merges that ProverPool::start_epoch() cancels.
+  void start_epoch() {
+    is_merging_ = false;
+    slow_merges_.clear();
+  }
 
  private:
+  bool has_slow_merges() const;
+  /// Merges runs of waiting proofs concurrently, so the number of levels grows until proposals keep up with blocks.
+  void start_slow_merges(Height last_height);
+  /// Returns the last height of the longest proof, finished or not, that begins after `height`.
+  Height find_merge_end(Height height) const;
+  void start_merge(Height first_height, Height last_height, Callback on_done);
   /// Returns false if the blocks after `first_height` up to `last_height` need no merge.
   bool merge_range(Height first_height, Height last_height);
   /// Returns the proof that begins after `height` and reaches farthest without passing `last_height`.
@@ -47,6 +56,8 @@ class ExtensionBuilder {
   /// The latest proofs of several blocks.
   std::vector<Proof> merged_proofs_;
   bool is_merging_ = false;
+  /// For each running merge of start_slow_merges(), the height before its first block and that of its last.
+  std::map<Height, Height> slow_merges_;
 };
 
 }  // namespace proofledger

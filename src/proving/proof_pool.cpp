@@ -82,6 +82,7 @@ bool ProofPool::is_needed(const Statement& statement) const {
 void ProofPool::add_proof(uint32_t source_index, Proof proof) {
   if (!is_needed(proof.statement)) return;
   ++sources_[source_index].proof_count;
+  ++added_count_;
   auto& entries = entries_[get_block_key(proof.statement)];
   entries.push_back({.proof = std::move(proof), .source_index = source_index});
   context_.request_update();

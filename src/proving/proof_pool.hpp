@@ -53,6 +53,8 @@ class ProofPool {
   /// Returns the proof of all of `block` from the true `parent`, if any, and drops the block's other proofs.
   const Proof* confirm_block_proof(const Block& block, const BlockHeader& parent);
 
+  /// Returns the number of proofs that were ever added.
+  uint64_t get_added_count() const { return added_count_; }
   bool is_banned(uint32_t producer_index) const { return sources_[producer_index].is_banned; }
 
  private:
@@ -80,6 +82,7 @@ class ProofPool {
   std::map<BlockKey, std::vector<Entry>> entries_;
   std::vector<Source> sources_;
   Height pruned_height_ = 0;
+  uint64_t added_count_ = 0;
 };
 
 }  // namespace proofledger

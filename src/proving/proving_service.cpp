@@ -66,7 +66,8 @@ void ProvingService::handle_rollback() {
 void ProvingService::update() {
   proofs_.prune_through(context_.pipeline.get_finalized_height());
   update_proven_height();
-  table_.update();
+  // The other ends of a lease can wait for the next tick.
+  if (std::exchange(seen_proof_count_, proofs_.get_added_count()) != proofs_.get_added_count()) table_.update();
   merger_.update(proven_height_);
   if (scheduler_) {
     scheduler_->update(proven_height_);

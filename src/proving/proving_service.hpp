@@ -73,6 +73,7 @@ class ProvingService {
   uint32_t leader_index_ = 0;
   Height proven_height_ = 0;
   Height leased_height_ = 0;
+  uint64_t seen_proof_count_ = 0;
   /// The last time that a block was proven, the view changed, or no block could be proven.
   TimePoint progress_time_;
 };

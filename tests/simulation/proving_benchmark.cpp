@@ -16,16 +16,15 @@ constexpr uint32_t producer_count = 16;
 constexpr uint32_t prover_count = 32;
 constexpr uint32_t failure_domain_count = 4;
 constexpr uint32_t accounts_per_client = 64;
-constexpr Duration send_interval = 5ms;
-constexpr Duration sample_interval = 1ms;
 
 /// Sends transfers from its own accounts to one producer, and ignores the responses.
 class LoadClient final : public TransportHandler {
  public:
-  LoadClient(const Runtime& runtime, const ChainContext& chain, uint32_t index, const double& transactions_per_second)
+  LoadClient(const Runtime& runtime, const ChainContext& chain, uint32_t index, Duration send_interval,
+             const double& transactions_per_second)
       : runtime_(runtime), chain_(chain), index_(index), credit_(static_cast<double>(index) / producer_count) {
     runtime.transport.connect(make_producer_id(index));
-    runtime.scheduler.schedule_periodic(send_interval, [this, &transactions_per_second] {
+    runtime.scheduler.schedule_periodic(send_interval, [this, send_interval, &transactions_per_second] {
       credit_ += transactions_per_second * std::chrono::duration<double>(send_interval).count();
       send_transactions();
     });
@@ -138,7 +137,8 @@ class ProvingBenchmark {
     });
     for (uint32_t index = 0; index < producer_count; ++index) {
       simulator_.add_host({NodeRole::client, index}).start([this, index](Runtime& runtime) {
-        return std::make_unique<LoadClient>(runtime, deployment_.chain, index, client_rate_);
+        return std::make_unique<LoadClient>(runtime, deployment_.chain, index, 5 * options_.sample_interval,
+                                            client_rate_);
       });
     }
     for (const SimulatedHost* first : simulator_.get_hosts()) {
@@ -206,8 +206,8 @@ class ProvingBenchmark {
   void run_for(Duration duration) {
     const bool is_leader_killed = options_.fault == ProvingFault::killed_leader;
     const ClusterMember& observed = members_[is_leader_killed ? deployment_.chain.get_leader(2) : leader_index_];
-    for (; duration > 0s; duration -= sample_interval) {
-      simulator_.run_for(sample_interval);
+    for (; duration > 0s; duration -= options_.sample_interval) {
+      simulator_.run_for(options_.sample_interval);
       auto numbers = observed.get_status().numbers;
       const uint64_t finalized_count = numbers["finalized_transfers_total"];
       const uint64_t ordered_count = finalized_count + numbers["unfinalized_transfers"];
@@ -284,7 +284,7 @@ class ProvingBenchmark {
     for (uint64_t count = samples_[first_index].ordered_count + 1; count <= last_count; ++count) {
       while (samples_[ordered_index].ordered_count < count) ++ordered_index;
       while (samples_[end_index].*end_count < count) ++end_index;
-      latencies.push_back(static_cast<double>((end_index - ordered_index) * (sample_interval / 1ms)));
+      latencies.push_back(static_cast<double>((end_index - ordered_index) * (options_.sample_interval / 1ms)));
     }
     std::ranges::sort(latencies);
     return latencies;

@@ -35,6 +35,8 @@ struct ProvingBenchmarkOptions {
   uint32_t transfers_per_second = 150'000;
   uint32_t prover_thread_count = 8;
   Duration warm_up_duration = 500ms;
+  /// The resolution of latencies. Clients send at every fifth sample.
+  Duration sample_interval = 1ms;
   /// The measured interval.
   Duration duration = 2s;
   /// A slow prover is slow from the start. Other faults begin after a quarter of `duration`.

@@ -58,6 +58,7 @@ int run_program(int argc, const char* const* argv) {
   }
   options.fault = faults.at(fault_name);
   options.duration = 1ms * duration_ms;
+  options.sample_interval = 1ms * std::max<int64_t>(duration_ms / 1200, 1);
   options.warm_up_duration = 1ms * warm_up_ms;
   options.validator_latency = 1ms * validator_latency_ms;
   producer.block_interval = 1ms * block_interval_ms;

@@ -72,6 +72,21 @@ TEST(ProvingBacklogTest, ErasedProducerIsReadyOnlyAfterItHasExecutedTheTail) {
   cluster.finish(180s);
 }
 
+// Relays take 4.2 s for a proof, so the proofs of these 150 blocks would take ten minutes without merges.
+TEST(ProvingBacklogTest, SlowMergesKeepUpWithBlocksThatOutpaceProposals) {
+  ClusterOptions options{.chain = {.relay_indexes = {0, 1}, .proof_profile = find_proof_profile("stark").value()}};
+  options.settings.producer.block_size_max = 4;
+  options.settings.consensus.relay_uplink_kbit_s = 500;
+  options.settings.prover.thread_count = 32;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 20});
+  cluster.run_for(30s);
+  EXPECT_GT(cluster.get_leader().get_number("executed_height"), 100);
+  cluster.finish(200s);
+  EXPECT_EQ(cluster.get_view(), 1);
+}
+
 TEST(ProvingBacklogTest, LargeProofsOnSlowRelayLinksCauseNoViewChange) {
   // The simulator limits each connection, so this is a share of a relay's 10 Mbit/s uplink.
   constexpr uint64_t bytes_per_second = 1'250'000 / 20;
