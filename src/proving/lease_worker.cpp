@@ -103,7 +103,10 @@ void LeaseWorker::start_job(const TaskKey& key, TaskId id, const ProofRange& ran
 void LeaseWorker::finish_task(const TaskKey& key, Result<Proof> proof) {
   tasks_.erase(key);
   context_.holder.request_update();
-  if (proof) return context_.proofs.publish_proof(std::move(*proof));
+  if (proof) {
+    on_proven_(key.block.height);
+    return context_.proofs.publish_proof(std::move(*proof));
+  }
   context_.holder.runtime.logger.error("transactions {} to {} of block {} are unprovable: {}", key.range.begin,
                                        key.range.end - 1, key.block.height, proof.error().message);
 }

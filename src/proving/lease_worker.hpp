@@ -10,8 +10,10 @@ class LeaseWorker {
  public:
   using InvalidSignatureHandler = std::function<void(OrderedBlockPtr, const ProofRange&)>;
 
-  LeaseWorker(const ProvingContext& context, InvalidSignatureHandler on_invalid_signature)
-      : context_(context), on_invalid_signature_(std::move(on_invalid_signature)) {}
+  /// Calls `on_proven` with the height of each lease whose proof it publishes.
+  LeaseWorker(const ProvingContext& context, InvalidSignatureHandler on_invalid_signature,
+              std::function<void(Height)> on_proven)
+      : context_(context), on_invalid_signature_(std::move(on_invalid_signature)), on_proven_(std::move(on_proven)) {}
 
   /// The block need not be executed yet.
   void add_lease(const BlockKey& block, const Lease& lease);
@@ -54,6 +56,7 @@ class LeaseWorker {
 
   const ProvingContext& context_;
   InvalidSignatureHandler on_invalid_signature_;
+  std::function<void(Height)> on_proven_;
   std::map<TaskKey, Task> tasks_;
   /// The latest probe.
   TaskKey probe_key_;

@@ -17,7 +17,7 @@ class LeaseWorkerTest : public ProvingFixture {
   }
 
   const Lease lease{.range = {0, 1}, .producer_index = 0, .segment_size = 1};
-  LeaseWorker worker{proving, [](const OrderedBlockPtr&, const ProofRange&) {}};
+  LeaseWorker worker{proving, [](const OrderedBlockPtr&, const ProofRange&) {}, [](Height) {}};
 };
 
 TEST_F(LeaseWorkerTest, KeepsALeaseThatArrivesWhileAnotherForkIsExecuted) {

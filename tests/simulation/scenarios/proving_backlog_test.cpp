@@ -1,3 +1,5 @@
+#include "faults/forwarding_transport.hpp"
+#include "proving/messages.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
 namespace proofledger {
@@ -52,6 +54,24 @@ TEST_F(MergingLeaderTest, LeaderWithoutProversIsReplacedOnce) {
   cluster.wait_until("another producer leads", [&] { return cluster.get_view() > view; }, 10s);
   cluster.finish();
   EXPECT_EQ(cluster.get_view(), view + 1);
+}
+
+TEST_F(MergingLeaderTest, LateLeaderGetsLeasesAgainAfterItsOwnProbe) {
+  const NodeId leader = cluster.get_leader().get_id();
+  const auto is_probed = std::make_shared<bool>();
+  cluster.get_network().add_observer([=](const SentMessage& message) {
+    if (message.channel != Channel::proving || message.sender.get_id() != leader) return;
+    for (const LeaseGrant grant = decode_alternative<ProvingMessage, LeaseGrant>(*message.bytes).value_or(LeaseGrant());
+         const Lease& lease : grant.leases) {
+      if (lease.producer_index == leader.index) *is_probed = lease.is_probe;
+    }
+  });
+  SimulatedHost& prover = cluster.get_member(make_prover_id(leader.index)).host;
+  prover.pause();
+  cluster.wait_until("the leader gets a probe", [&] { return *is_probed; }, 5s);
+  prover.resume();
+  cluster.wait_until("the leader gets an ordinary lease", [&] { return !*is_probed; }, 5s);
+  cluster.finish();
 }
 
 TEST(ProvingBacklogTest, ErasedProducerIsReadyOnlyAfterItHasExecutedTheTail) {
