@@ -11,6 +11,8 @@ constexpr Duration response_lifetime = 250ms;
 /// A latency is in excess by as much as it is above twice the usual one, and above the usual one plus this margin.
 constexpr Duration probe_margin = 20ms;
 constexpr Duration finalization_margin = holder_status_interval + 50ms;
+/// The usual latency falls by at most this fraction with each status, since queues drain one after another.
+constexpr int reference_decay_divisor = 20;
 
 }  // namespace
 
@@ -56,14 +58,16 @@ Duration DelayMeter::get_usual_latency(const ResponseTimer& timer) const {
   return latencies.empty() ? 0s : latencies[(latencies.size() - 1) / 3];
 }
 
-std::vector<uint16_t> DelayMeter::measure_excess_delays() const {
+std::vector<uint16_t> DelayMeter::measure_excess_delays() {
   const TimePoint now = context_.get_time();
   std::vector<uint16_t> delays_ms(context_.peers.get_count());
-  for (const auto& [timer, margin] :
-       {std::pair(&probe_timer_, probe_margin), std::pair(&finalization_timer_, finalization_margin)}) {
-    const Duration usual = get_usual_latency(*timer);
+  for (const auto& [timer, reference, margin] :
+       {std::tuple(&probe_timer_, &probe_reference_, probe_margin),
+        std::tuple(&finalization_timer_, &finalization_reference_, finalization_margin)}) {
+    *reference = std::max(get_usual_latency(*timer), *reference - *reference / reference_decay_divisor);
+    const Duration allowed = *reference + std::max(*reference, margin);
     for (const uint32_t index : context_.chain->leader_candidates) {
-      const Duration excess = timer->get_latency(index, now, now - response_lifetime) - usual - std::max(usual, margin);
+      const Duration excess = timer->get_latency(index, now, now - response_lifetime) - allowed;
       delays_ms[index] = static_cast<uint16_t>(std::clamp<int64_t>(excess / 1ms, delays_ms[index], UINT16_MAX));
     }
   }

@@ -16,8 +16,8 @@ class DelayMeter {
   /// Call it periodically, with the highest height that is known to be final.
   void update(Height final_height);
 
-  /// Returns the value for HolderStatus::excess_delays_ms.
-  std::vector<uint16_t> measure_excess_delays() const;
+  /// Returns the value for HolderStatus::excess_delays_ms. Call it once for each status.
+  std::vector<uint16_t> measure_excess_delays();
   /// Returns the time within which two-thirds of the candidates answer a probe.
   Duration get_usual_round_trip() const { return get_usual_latency(probe_timer_); }
 
@@ -28,6 +28,9 @@ class DelayMeter {
   const HolderContext& context_;
   ResponseTimer probe_timer_{producer_count_max};
   ResponseTimer finalization_timer_{producer_count_max};
+  /// The decaying peaks of the usual latencies.
+  Duration probe_reference_{};
+  Duration finalization_reference_{};
   uint64_t probe_id_ = 0;
 };
 

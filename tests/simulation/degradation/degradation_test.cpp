@@ -37,13 +37,15 @@ HostFault make_lie(std::string name, std::string_view behavior) {
 }
 
 const HostFault throttling{"throttled", [](auto& cluster, auto& host) { cluster.throttle_host(host, 90ms, 100ms); }};
-const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {1ms, 4ms}; }};
+const HostFault isolation{"isolated", [](auto& cluster, auto& host) { cluster.get_network().isolate({&host}); }};
+const HostFault withholding = make_lie("withholding", "withhold-data");
+const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {5ms, 15ms}; }};
 const HostFault high_latency{"high_latency", [](auto& cluster, auto& host) { cluster.add_latency(host, 100ms); }};
 
 const std::vector<HostFault> host_faults{
     {"crashed", [](auto&, auto& host) { host.crash(); }},
     {"paused", [](auto&, auto& host) { host.pause(); }},
-    {"isolated", [](auto& cluster, auto& host) { cluster.get_network().isolate({&host}); }},
+    isolation,
     make_link_fault(75),
     make_link_fault(10),
     {"slow_uplink", [](auto& cluster, auto& host) { cluster.get_bottleneck().limit_uplink(host, 50); }},
@@ -53,12 +55,14 @@ const std::vector<HostFault> host_faults{
     make_disk_fault(5s),
     throttling,
     slow_jobs,
-    make_lie("withholding", "withhold-data"),
+    withholding,
     make_lie("forging", "forge-proof"),
     make_lie("equivocating", "equivocate")};
 
-const std::vector<Victims> victim_sets{
-    {"leader", {0}}, {"successor", {1}}, {"leader_domain", {0, 4, 8, 12}}, {"successor_domain", {1, 5, 9, 13}}};
+const Victims leader{"leader", {0}};
+const Victims successor{"successor", {1}};
+const Victims leader_domain{"leader_domain", {0, 4, 8, 12}};
+const Victims successor_domain{"successor_domain", {1, 5, 9, 13}};
 
 class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFault>> {};
 
@@ -88,8 +92,15 @@ std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamTyp
   return std::get<Victims>(test.param).name + "_" + std::get<HostFault>(test.param).name;
 }
 
+INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
+                         testing::Values(std::tuple(leader, make_link_fault(75)), std::tuple(leader, throttling),
+                                         std::tuple(leader, withholding), std::tuple(leader_domain, isolation),
+                                         std::tuple(successor_domain, make_disk_fault(5s))),
+                         get_test_name);
+// These take ten minutes of CPU time. Run them with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Benchmark, DegradationTest,
-                         testing::Combine(testing::ValuesIn(victim_sets), testing::ValuesIn(host_faults)),
+                         testing::Combine(testing::Values(leader, successor, leader_domain, successor_domain),
+                                          testing::ValuesIn(host_faults)),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,
                          testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
