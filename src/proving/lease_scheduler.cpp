@@ -97,15 +97,15 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
 Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const {
   const CostModel& costs = context_.costs;
   const WorkerTracker& lessees = table_.get_lessees();
+  // Segments shorter than the queue before them would only add merges.
+  const uint32_t segment_size_min = has_backlog_
+                                        ? costs.get_segment_size()
+                                        : costs.fit_segment_size(lessees.estimate_queue_time(candidate.producer_index));
   const auto make_lease = [&](uint64_t segment_count, uint32_t segment_size) {
+    segment_size = std::max(segment_size, segment_size_min);
     const auto size = static_cast<uint32_t>(std::min<uint64_t>(gap.get_size(), segment_count * segment_size));
     return Lease{{gap.begin, gap.begin + size}, candidate.producer_index, segment_size};
   };
-  // Behind a queue, small segments would only add merges.
-  if (has_backlog_ ||
-      lessees.estimate_queue_time(candidate.producer_index) >= costs.estimate_busy_time(costs.get_segment_size(), 1)) {
-    return make_lease(candidate.thread_count, costs.get_segment_size());
-  }
   // For a small block, more lessees would save less than their round trip and the merge of their proofs.
   const uint64_t block_size = get_full_range(block).end;
   if (2 * block_size <= uint64_t{candidate.thread_count} * costs.get_segment_size()) {
