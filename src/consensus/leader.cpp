@@ -162,6 +162,11 @@ std::optional<TimePoint> Leader::propose() {
     required_round_ = proposal.rank.round + pipeline_depth + 1;
   }
   std::erase(unsent_certificates_, proposal.justify);
+  // A node that missed the previous view's last proposal can verify the commit tip only by this certificate.
+  if (const std::optional<QuorumCertificate> finality = follower.get_finality_certificate();
+      finality && finality->vote.rank > proposal.justify.vote.rank) {
+    follower.publish_certificate(*finality);
+  }
   last_vote_ = make_vote(context.chain, proposal);
   proposal_time_ = now;
   dependencies_.host.on_proposal_sent(*last_vote_);
