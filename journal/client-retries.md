@@ -137,3 +137,25 @@ old one had. So a disconnection now resets the limit to its minimum. One later r
 load averages of 83 and 88 on 32 cores. The clients were not the cause: in the second run the tail never fell below 10,238,
 and the prover threads were running or waiting for a core 99% of the time. Of their CPU time, 97.6% was useful. The 443,040
 transfers met 103,266 `overloaded` refusals, and no producer exceeded 141 MiB.
+
+## Hedging within two seconds
+
+2027-01-08. With a normal latency of 0.6 s, a transfer must leave a faulty producer at an age of about 1.2 s. The rules above waited at
+least 1.5 s, and then sent everything to one successor, often in the same faulty domain. A shorter fixed timeout is option 1 again. So a
+producer is judged against the others: it fails if it is silent for 0.5 s, or if a transfer sent 0.4 s later elsewhere is final. This applies only
+while two-thirds of the others are healthy, so a common stall or an overload moves nothing.
+
+`degradation_tests`, 16 producers, 400 transfers a second, one seed, virtual time. The first figure of each cell is the slowest transfer, and the
+second is the p99 from 5 s after the fault.
+
+| Client | The leader withholds | A whole domain withholds |
+|---|---|---|
+| That rule, and one sample in 32 outside the preferred domain | 1.96 s | 6 s |
+| Abandoned attempts also leave the domain | 1.81 s; 1.67 s | 3.07 s; 2.79 s |
+| Also: hedges keep their evidence, `not_ready` leaves the domain, one sample in 8, one probe instead of 16 (not measured apart) | 1.73 s; 0.72 s | 1.74 s; 0.74 s |
+
+Two guesses were wrong, both at low rates. One sample in 256 gave no comparison in time. And the budgeted hedges removed every old attempt, so the
+withholder never looked late. The budget fell from 100 to 50 a second, since it now starts earlier. Behind a backlog of 17 s, 10,091 resends
+among 1,335,000 transfers ordered no duplicate.
+
+The runs of 512 nonces are gone with the [nonce tree](nonce-tree.md). [Admission](admission.md) describes the reaction to `overloaded`.
