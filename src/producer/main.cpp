@@ -3,8 +3,7 @@
 #ifdef PROOFLEDGER_USES_JEMALLOC
 #include "producer/heap_reserve.hpp"
 
-// All threads and sizes share one arena, and so the reserve. A background thread returns unused memory beyond it.
-const char* malloc_conf = "narenas:1,oversize_threshold:0,background_thread:true";
+const char* malloc_conf = proofledger::HeapReserve::allocator_options;
 constexpr auto reserve_heap = proofledger::HeapReserve::create_reserve;
 #else
 constexpr auto reserve_heap = nullptr;
