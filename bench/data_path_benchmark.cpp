@@ -1,5 +1,6 @@
 // CPU time and bytes of the steps that every holder performs for every transfer: receiving its batch, assembling the
-// block and encoding the block record.
+// block and encoding the block record. Run it with MALLOC_CONF=dirty_decay_ms:-1, so that buffers stay resident as in a
+// producer.
 
 #include <benchmark/benchmark.h>
 
@@ -18,8 +19,8 @@ constexpr size_t batch_size = 312;
 constexpr size_t transfer_count = batch_count * batch_size;
 
 enum class Traffic : uint8_t {
-  /// As the load generator: amounts up to 100, one expiry height, no reference and no earlier nonces.
-  generated,
+  /// Amounts up to 100, one expiry height, no reference and no earlier nonces.
+  minimal,
   /// The same wallets with random references, amounts up to 10^9, earlier nonces and differing expiry heights.
   realistic,
   /// Like `realistic`, with uniformly drawn senders.
@@ -28,7 +29,7 @@ enum class Traffic : uint8_t {
 
 std::vector<BatchPtr> make_batches(Traffic traffic) {
   constexpr uint32_t wallet_count = 40'000'000;
-  TrafficGenerator generator(wallet_count, traffic == Traffic::generated ? 100 : 1'000'000'000, 1);
+  TrafficGenerator generator(wallet_count, traffic == Traffic::minimal ? 100 : 1'000'000'000, 1);
   std::mt19937_64 engine(static_cast<uint64_t>(traffic));
   std::unordered_map<AccountId, Nonce> nonces;
   std::vector<BatchPtr> batches(batch_count);
@@ -41,7 +42,7 @@ std::vector<BatchPtr> make_batches(Traffic traffic) {
           traffic == Traffic::uniform ? static_cast<AccountId>(engine() % wallet_count) : planned.sender;
       transaction.nonce = nonces[transaction.sender]++;
       transaction.expiry_height = 600'000'000;
-      if (traffic != Traffic::generated) {
+      if (traffic != Traffic::minimal) {
         transaction.nonce += transaction.sender == generator.get_hot_wallet() ? Nonce{1} << 40 : 10'000;
         transaction.expiry_height += engine() % 5000;
         std::ranges::generate(transfer.reference.bytes, [&] { return static_cast<uint8_t>(engine()); });
@@ -100,16 +101,24 @@ void measure_record_encoding(benchmark::State& state, Traffic traffic, uint32_t 
   set_counters(state, RecordLog::compute_record_size(payload_size));
 }
 
-BENCHMARK_CAPTURE(measure_batch_encoding, generated, Traffic::generated);
+void measure_record_decoding(benchmark::State& state, uint32_t format_version) {
+  const Bytes payload = encode_block_record({}, *create_block({}, 0, make_batches(Traffic::realistic)), format_version);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(decode_block_record(payload, format_version).value());
+  set_counters(state);
+}
+
+BENCHMARK_CAPTURE(measure_batch_encoding, minimal, Traffic::minimal);
 BENCHMARK_CAPTURE(measure_batch_encoding, realistic, Traffic::realistic);
 BENCHMARK_CAPTURE(measure_batch_encoding, uniform, Traffic::uniform);
 BENCHMARK_CAPTURE(measure_batch_decoding, realistic, Traffic::realistic);
 BENCHMARK_CAPTURE(measure_batch_hashing, realistic, Traffic::realistic);
 BENCHMARK_CAPTURE(measure_block_assembly, realistic, Traffic::realistic);
 BENCHMARK_CAPTURE(measure_record_encoding, unpacked, Traffic::realistic, unpacked_block_format);
-BENCHMARK_CAPTURE(measure_record_encoding, generated, Traffic::generated, packed_block_format);
+BENCHMARK_CAPTURE(measure_record_encoding, minimal, Traffic::minimal, packed_block_format);
 BENCHMARK_CAPTURE(measure_record_encoding, realistic, Traffic::realistic, packed_block_format);
 BENCHMARK_CAPTURE(measure_record_encoding, uniform, Traffic::uniform, packed_block_format);
+BENCHMARK_CAPTURE(measure_record_decoding, unpacked, unpacked_block_format);
+BENCHMARK_CAPTURE(measure_record_decoding, packed, packed_block_format);
 
 }  // namespace
 }  // namespace proofledger
