@@ -9,6 +9,7 @@ namespace {
 
 /// Halving a smaller segment would save no more time than the additional merges take.
 constexpr uint32_t segment_size_divisor_max = 4;
+constexpr int64_t segment_to_child_cost_ratio_min = 8;
 /// Network, execution and witness time that comes on top of proving.
 constexpr Duration dispatch_duration = 40ms;
 /// Bounds the leases that a producer takes with it when it fails.
@@ -27,6 +28,9 @@ CostModel::CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_
     : transfer_cost_(compute_transfer_cost(profile)),
       merged_child_cost_(compute_merged_child_cost(profile)),
       segment_size_(std::min(segment_size == 0 ? UINT32_MAX : segment_size, compute_segment_size_max(profile))),
+      segment_size_min_(static_cast<uint32_t>(
+          std::clamp<int64_t>(segment_to_child_cost_ratio_min * Duration(profile.merged_child_cpu_us) / transfer_cost_,
+                              std::max(segment_size_ / segment_size_divisor_max, 1U), segment_size_))),
       merge_arity_(merge_arity) {
   if (merge_arity_ == 0) {
     merge_arity_ = static_cast<uint32_t>(
@@ -35,8 +39,7 @@ CostModel::CostModel(const ProofProfile& profile, uint32_t segment_size, uint32_
 }
 
 uint32_t CostModel::clamp_segment_size(uint64_t size) const {
-  const uint32_t size_min = std::max(segment_size_ / segment_size_divisor_max, 1U);
-  return static_cast<uint32_t>(std::clamp<uint64_t>(size, size_min, segment_size_));
+  return static_cast<uint32_t>(std::clamp<uint64_t>(size, segment_size_min_, segment_size_));
 }
 
 uint32_t CostModel::select_segment_size(uint64_t transaction_count, uint64_t thread_count) const {

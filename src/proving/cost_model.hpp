@@ -34,7 +34,7 @@ class CostModel {
   uint32_t get_merge_arity() const { return merge_arity_; }
   Duration get_merged_child_cost() const { return merged_child_cost_; }
 
-  /// Returns the nearest size between a quarter of get_segment_size() and all of it.
+  /// Returns the nearest size up to get_segment_size() that is worth its merges.
   uint32_t clamp_segment_size(uint64_t size) const;
   /// Returns the permitted segment size that best spreads `transaction_count` transactions over `thread_count` threads.
   uint32_t select_segment_size(uint64_t transaction_count, uint64_t thread_count) const;
@@ -57,6 +57,7 @@ class CostModel {
   Duration transfer_cost_;
   Duration merged_child_cost_;
   uint32_t segment_size_;
+  uint32_t segment_size_min_;
   uint32_t merge_arity_;
 };
 

@@ -22,6 +22,7 @@ TEST(CostModelTest, SpreadsABlockOverAllThreadsWithinTheSegmentSizeLimits) {
   EXPECT_EQ(costs.select_segment_size(1, 256), 16U);
   EXPECT_EQ(costs.select_segment_size(65536, 256), 64U);
   EXPECT_EQ(costs.select_segment_size(100, 0), 64U);
+  EXPECT_EQ(make_cost_model("stark").clamp_segment_size(0), 3076U);
   EXPECT_EQ(make_cost_model("reference", 1).clamp_segment_size(0), 1U);
 }
 
