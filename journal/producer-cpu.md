@@ -34,13 +34,22 @@ backlog needs more memory. jemalloc made it permanent by returning every free ex
 
 | Option | Verdict |
 |---|---|
-| Never return memory (`dirty_decay_ms:-1`) | Not built. The first use stays slow, and one backlog raises the resident size for good. |
+| Only never return memory (`dirty_decay_ms:-1`) | Not built. The first use stays slow, and one backlog raises the resident size for good. |
 | Pools for block buffers | Not built. Batches, trees, witnesses and the index's buffers would each need one. |
-| **A resident reserve inside jemalloc's one arena** | 40 bytes an account and at most 1.5 GiB, in huge pages, faulted in during the start. A purge hook skips it, and all other memory is returned as before. |
+| A resident reserve that a purge hook skips (commit `79cded0`) | It deadlocked; see below. |
+| **A resident reserve in an arena that never purges** | 40 bytes an account and at most 1.5 GiB, in huge pages, faulted in during the start. Every 10 s, a thread returns the free memory beyond it, if that is over 512 MiB. |
 
 The first million finalized records of each store are also touched while the state loads. Page clearing fell from 18% of the protocol
 thread to 1.3%, with a backlog in both runs. The resident size without a backlog rose from 5.6 to 7.0 GiB, of which 0.3 is the tree level
 below. I first evicted large synced writes in the file layer too, and removed that when the record log got its own eviction.
+
+The hook version passed every run for half an hour. Then I loaded the two account stores on two threads, and five of eight producers
+hung at their start. The new thread was waiting inside jemalloc 5.3.0 for a lock that no running thread held, apparently because a custom
+hook re-enters the set-up of a thread's cache. The index starts threads all the time, so the parallel load had only made it likely. With
+that load, three of three local clusters hung with hooks, and none without. The parallel load stays out: it still took 19-21 s, against the
+21.5-23.8 s that an earlier version needed for a whole restart.
+
+The cluster figures here are from the hook version. The final one had the same 7.0 GiB over 18 million transfers on one machine.
 
 ## Execution and commits
 
@@ -88,3 +97,16 @@ Neither was built. The changes instead, whose gains were not measured one by one
 One second of a run at 150,000 a second once had a p99 of 1.2 s, 40 s after the start. I did not reproduce it. The header sync and the
 page faults can each cause such a second, but I have no evidence that either did.
 
+## Result
+
+The same eight producers, 25 s and one run each, with up to 20% of their CPU time stolen by other guests. Each row also has other changes:
+packed transactions from the second on, and one witness for each job and twice the provers from the third. Only the last two were audited.
+
+| Version | Offered | Finalized a second | p99, first second | p99 | Busiest protocol thread | Busiest commit thread |
+|---|---|---|---|---|---|---|
+| Before | 500,000 | 389,000 | 3.2 s | 8.7 s | 86% | 85% |
+| `79cded0` | 500,000 | 367,000 | 1.4 s | 10.2 s | 72% | 85% |
+| `189f2a7` | 500,000 | 488,000 | 0.83 s | 1.01 s | 72% | 41% |
+| `189f2a7` | 700,000 | 598,000 | 1.1 s | 12.6 s | 81% | 47% |
+
+The first two were limited by one producer's link to its prover, so the CPU work alone gained no throughput there.
