@@ -113,7 +113,7 @@ Block assembly is 4 to 7% of the protocol thread.
 
 | Option | Result |
 |---|---|
-| Stop jemalloc from purging free extents of 8 MiB at once | Page faults fell from 78,000 to 8,000 a second, and block writes from 0.21 to 0.14 cores. Applied where the [heap reserve](producer-cpu.md) is below its full size. `oversize_threshold` in `malloc_conf` had no effect on arena 0. |
+| Stop jemalloc from purging free extents of 8 MiB at once | Page faults fell from 78,000 to 8,000 a second, and block writes from 0.21 to 0.14 cores. Measured with a `mallctl()` call, which the [heap reserve](producer-cpu.md) has since replaced by purging nothing automatically. `oversize_threshold` in `malloc_conf` had no effect on arena 0. |
 | `O_DIRECT` for the block log | For 4.6 MB every 50 ms, in three alternations on three machines: p50 3.8-5.1 ms against 4.0-6.2, worst 8 against 29, and 0.02 cores against 0.05-0.15. Not adopted: the write overlaps proving, and recent blocks would leave the page cache. |
 | Assembly as a job | Not built. The leader needs the block at once, so the busiest producer would gain nothing, and followers would wait for another pass of a busy thread. |
 | Batches every 10 ms instead of 5 | The threads that check batches took 6 to 14% less CPU for each byte, and the mean wait rose by about 1 ms. Adopted for lanes above 25,600 a second, which leaves peak load unchanged. That rule itself was not run on the cluster. |
