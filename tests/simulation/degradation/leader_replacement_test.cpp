@@ -63,6 +63,25 @@ TEST(LeaderReplacementTest, LiarsAndSlowObserversDoNotReplaceTheLeader) {
   EXPECT_EQ(get_producer(cluster, 0).get_number("excess_delay_ms"), 0);
 }
 
+TEST(LeaderReplacementTest, SilentLeaderAndSuccessorAreDetectedInHalfTheLeaderTimeout) {
+  ReferenceCluster cluster;
+  for (const uint32_t index : {0, 1}) get_producer(cluster, index).host.pause();
+  cluster.run_for(300ms);
+  EXPECT_EQ(get_producer(cluster, 2).get_number("view"), 3);
+}
+
+TEST(LeaderReplacementTest, NoneIfAllProducersPauseTogether) {
+  ReferenceCluster cluster;
+  for (uint32_t index = 0; index < producer_count; ++index) get_producer(cluster, index).host.pause();
+  cluster.run_for(400ms);
+  for (uint32_t index = producer_count; index-- > 0;) {
+    get_producer(cluster, index).host.resume();
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_view(), 1);
+}
+
 TEST(LeaderReplacementTest, SlowSuccessorIsSkipped) {
   ReferenceCluster cluster;
   const auto inject_faults = [&] {
