@@ -43,7 +43,7 @@ class OrderingService {
   const LeaderRole* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   /// See ConsensusHost.
   void set_inherited_tips(std::vector<BlockKey> tips) { inherited_tips_ = std::move(tips); }
-  /// Returns the height of the highest inherited tip on the chain, or 0.
+  /// Returns the height of the highest inherited block on the chain whose data is here or in custody, or 0.
   Height get_inherited_height() const;
   /// Returns why the leader should be replaced, if it should.
   std::optional<std::string_view> find_leader_stall();

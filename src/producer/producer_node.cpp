@@ -169,6 +169,7 @@ void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
   peers_.set_count(holder_.chain->get_member_count(NodeRole::producer));
   verifier_.start_epoch(holder_.chain);
   ordered_height_ = certified_height_ = holder_.chain->base_header.height;
+  proposed_height_.reset();
   is_leading_ = false;
   ordering_.start_epoch(*previous);
   proving_.start_epoch();
@@ -180,6 +181,7 @@ void ProducerNode::on_epoch_started(std::shared_ptr<const ChainContext> chain) {
 
 void ProducerNode::on_view_started(const ActiveView& view) {
   ordered_height_ = certified_height_ = view.base.height;
+  proposed_height_.reset();
   is_leading_ = false;
   ordering_.start_view(view);
   proving_.start_view(view.view, view.leader);
@@ -193,12 +195,19 @@ void ProducerNode::on_block_certified(const Vote& vote) {
   request_update();
 }
 
+void ProducerNode::on_proposal_sent(const Vote& vote) {
+  proving_.get_extensions().add_order_height(vote.tip.height);
+  if (!std::exchange(proposed_height_, vote.justify_tip.height)) request_update();
+}
+
 void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
   ordering_.set_inherited_tips(std::move(tips));
   request_update();
 }
 
 bool ProducerNode::is_proving_inherited_blocks() const {
+  // A leader starts no lease or merge before it has selected its tail.
+  if (proposed_height_ && !is_leading_) return true;
   Height height = ordering_.get_inherited_height();
   // A faulty leader can order blocks above the last one of the epoch.
   if (ordering_.get_context().is_epoch_ending()) height = std::min(height, pipeline_.get_executed_height());
@@ -326,7 +335,8 @@ void ProducerNode::update() {
   ordering_.update_data();
   execute_blocks();
   if (has_epoch_base && has_all_final_blocks() && ordering_.order_block()) execute_blocks();
-  proving_.get_extensions().set_inherited_range(certified_height_, ordering_.get_inherited_height());
+  const Height inherited_height = ordering_.get_inherited_height();
+  proving_.get_extensions().set_inherited_range(proposed_height_.value_or(inherited_height), inherited_height);
   // Proving requests its witnesses before any block is committed, so that the state tree only moves forward.
   proving_.update();
   pipeline_.commit_through(

@@ -50,7 +50,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
                                                const std::optional<BlockKey>& order_tip) override;
   std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const override;
   void cut_block() override;
-  void on_proposal_sent(const Vote& vote) override { proving_.get_extensions().add_order_height(vote.tip.height); }
+  void on_proposal_sent(const Vote& vote) override;
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
@@ -132,6 +132,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   Height certified_height_ = 0;
   /// Height of its order tip.
   Height ordered_height_ = 0;
+  /// Height of the commit tip of this process's last proposal in the current view.
+  std::optional<Height> proposed_height_;
   Height pending_height_;
   /// The producer is ready once it has finalized this height.
   std::optional<Height> catch_up_height_;

@@ -74,7 +74,7 @@ void ExtensionBuilder::merge_waiting_proofs(Height proven_height) {
   if (is_merging_) return;
   const Height last_height = std::min(proven_height, context_.pipeline.get_committed_height());
   if (const auto [base_height, inherited_height] = inherited_range_;
-      std::min(last_height, inherited_height) > base_height + 2 * extension_proof_count_max &&
+      std::min(last_height, inherited_height) > base_height + extension_proof_count_max &&
       merge_range(base_height, std::min(last_height, inherited_height))) {
     return;
   }

@@ -24,7 +24,7 @@ class ExtensionBuilder {
   void merge_waiting_proofs(Height proven_height);
   /// A later extension will end at or below `height`, the order tip of a proposal, so no merge crosses it.
   void add_order_height(Height height) { order_heights_ = {std::min(order_heights_.back(), height), height}; }
-  /// Names the blocks after `base_height` up to `last_height`, which a view may have to commit in two extensions.
+  /// Names the blocks after `base_height` up to `last_height`, which a view may have to commit in one extension.
   void set_inherited_range(Height base_height, Height last_height) { inherited_range_ = {base_height, last_height}; }
   bool is_merging() const { return is_merging_; }
 

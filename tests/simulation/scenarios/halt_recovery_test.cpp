@@ -56,6 +56,32 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
   cluster.finish();
 }
 
+TEST_F(HaltRecoveryTest, LostOrderedBlocksAreDroppedOnRequest) {
+  cluster.stop_load();
+  cluster.finish();
+  std::vector<DiskBackup> backups(4);
+  for (uint32_t index = 0; index < 4; ++index) backups[index] = get_producer(index).back_up_disk();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.host.crash();
+  }
+  // Validators keep the certificate that orders the first block once they vote for the second.
+  for (int block_count = 0; block_count < 2; ++block_count) {
+    cluster.get_workload().submit_transfer(1, 2, 1);
+    cluster.run_for(300ms);
+  }
+  erase_validators(3);
+  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restore_disk(backups[index]);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  expect_finality_halt();
+
+  const RecoveryDraft draft = governance.create_draft({.drops_ordered_blocks = true});
+  const Vote& lock = draft.get_recovery().lock.vote;
+  ASSERT_GT(lock.tip.height, lock.justify_tip.height);
+  EXPECT_THAT(governance.list_warnings(draft), Contains("ordered_blocks_dropped"));
+  resume_chain(draft);
+  cluster.finish();
+}
+
 TEST_F(HaltRecoveryTest, AllRecordsAreLostTwiceInALaterEpoch) {
   apply_change({.validators = {{7, cluster.get_plan().create_validator()}}});
   for (int loss_count = 0; loss_count < 2; ++loss_count) {

@@ -234,6 +234,68 @@ TEST_F(IncidentTest, PowerLossOfEveryValidatorDirectlyAfterItsVoteKeepsTheVote) 
   cluster.finish();
 }
 
+// No round gets a quorum before the locked blocks have custody again, so the holders must attest without one.
+TEST_F(IncidentTest, RestartedHoldersCommitLockedBlocksThatHaveNoCertificate) {
+  cluster.stop_load();
+  cluster.finish();
+  const uint64_t final_height = cluster.get_finalized_height();
+  cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+    const NodeId sender = message.sender.get_id();
+    const bool is_vote = sender.role == NodeRole::validator && is_consensus_message<VoteBatch>(message);
+    return is_vote && get_validator(sender.index).get_number("last_vote_height") > final_height ? 1h : 0h;
+  });
+  cluster.get_workload().submit_transfer(1, 2, 1);
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.wait_until("the validator is locked",
+                       [&] { return get_validator(index).get_number("last_vote_height") > final_height; });
+  }
+  ASSERT_EQ(cluster.get_finalized_height(), final_height);
+  for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).restart();
+  cluster.get_network().set_delay_rule({});
+  wait_for_progress();
+  cluster.finish();
+}
+
+/// The parameter is merged_child_cpu_us.
+class LongLockedRangeTest : public testing::WithParamInterface<uint64_t>, public LoadedClusterTest {
+ protected:
+  LongLockedRangeTest() : LoadedClusterTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.settings.consensus.progress_timeout = 5s;
+    options.chain.proof_profile.merged_child_cpu_us = GetParam();
+    return options;
+  }
+};
+
+// Two extensions of unmerged proofs cannot reach the locked block, and the successor's merges start after its round 1.
+TEST_P(LongLockedRangeTest, NextViewCommitsIt) {
+  ClusterMember& leader = cluster.get_leader();
+  ClusterMember& successor = get_successor();
+  const View view = cluster.get_view();
+  cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+    return message.sender.get_id().role == NodeRole::validator && is_consensus_message<VoteBatch>(message) ? 2s : 0s;
+  });
+  cluster.wait_until("a quorum is locked far above the final block", [&] {
+    return std::ranges::all_of(std::array{0U, 1U, 2U}, [&](uint32_t index) {
+      return get_validator(index).get_number("last_vote_height") >
+             leader.get_number("finalized_height") + 3 * extension_proof_count_max;
+    });
+  });
+  leader.host.crash();
+  for (uint32_t index = 0; index < 4; ++index) get_validator(index).restart();
+  cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+    return &message.receiver == &successor.host && message.channel == Channel::ordering ? 120ms : 0ms;
+  });
+  wait_for_progress(30s);
+  EXPECT_EQ(cluster.get_view(), view + 1);
+  cluster.get_network().set_delay_rule({});
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(MergeCosts, LongLockedRangeTest, testing::Values(200, 25'000));
+
 // The successor's Join reaches the validators before any certificate that is as high as their locks reaches it.
 TEST_F(IncidentTest, LaggingLeaderCannotStartBelowTheValidatorsLocks) {
   ClusterMember& leader = cluster.get_leader();
