@@ -181,12 +181,13 @@ void ClusterChecker::check_headers(const ClusterMember& member, const HeaderStor
                     format_node_id(member.get_id()), progress.height, last_height);
   check_pruned_blocks(member, store.get_pruned_height());
   progress.height = std::max(progress.height, store.get_pruned_height());
-  // A producer that skips headers restores them later.
+  pruned_height_max_ = std::max(pruned_height_max_, store.get_pruned_height());
+  // A producer that skips headers restores them later. It also skips those that its source has pruned.
   const bool may_have_gap = member.has_lost_data() || last_height > deployment_.settings.consensus.header_skip_lag_min;
   for (; progress.height < last_height; ++progress.height) {
     const auto header = store.read_header(progress.height + 1);
-    PROOFLEDGER_CHECK(header || may_have_gap, "{} cannot read a final header: {}", format_node_id(member.get_id()),
-                      header.error().message);
+    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < pruned_height_max_,
+                      "{} cannot read a final header: {}", format_node_id(member.get_id()), header.error().message);
     if (header) check_final_header(member.get_id(), *header);
   }
 }

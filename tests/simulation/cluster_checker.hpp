@@ -62,6 +62,7 @@ class ClusterChecker {
   std::deque<VoteChecker> votes_;
   /// By host index.
   std::map<size_t, Progress> progress_;
+  Height pruned_height_max_ = 0;
   /// When each height, from 1, was first seen as final.
   std::vector<TimePoint> finality_times_;
   std::set<BlockKey> durable_blocks_;
