@@ -1,12 +1,12 @@
 // The answer to a BlockQuery, as in docs/client-protocol.md.
 import { createRange, requireValue } from "../support/collections.js";
 import type { Hex } from "./api.js";
-import { computeMerkleRoot, formatHex, hashParts } from "./encoding.js";
+import { computeMerkleRoot, encodeUint64, formatHex, hashParts, parseHex } from "./encoding.js";
 import { CHANGE_KIND, hashEncodedTransaction, KEY_AND_SIGNATURE_SIZE, KIND_OFFSET } from "./transaction.js";
 
 /** What the history keeps of a block's data, which is too large to record. */
 export interface BlockSummary {
-  /** The hash of the descriptor. */
+  /** Computed from the descriptor. */
   ordering_id: Hex;
   descriptor_data_root: Hex;
   /** The Merkle root of the transactions that arrived. */
@@ -15,6 +15,8 @@ export interface BlockSummary {
 }
 
 const DESCRIPTOR_SIZE = 116;
+const HEIGHT_OFFSET = 32;
+const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
 const OPERATION_SIZES = [28, 35, 32, 8, undefined, 8];
@@ -23,6 +25,14 @@ const MEMBER_SIZES = [184, 37, 36];
 const POLICY_SIZE = 12;
 const KEY_SIZE = 32;
 const SIGNATURE_SIZE = 64;
+
+function computeOrderingId(descriptor: Buffer): Hex {
+  const descriptorHash = hashParts("ordering id", [descriptor]);
+  // Rules version 1 is encoded as 0.
+  if (descriptor.readUInt8(RULES_VERSION_OFFSET) === 0) return descriptorHash;
+  const parentHeight = encodeUint64(descriptor.readBigUInt64LE(HEIGHT_OFFSET) - 1n);
+  return hashParts("ordering link", [parentHeight, descriptor.subarray(0, HEIGHT_OFFSET), parseHex(descriptorHash)]);
+}
 
 /** Throws if `data` does not decode. */
 export function summarizeBlockData(data: Buffer): BlockSummary {
@@ -61,7 +71,7 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
   });
   if (offset !== data.length) throw new Error(`block data has ${data.length} bytes, expected ${offset}`);
   return {
-    ordering_id: hashParts("ordering id", [descriptor]),
+    ordering_id: computeOrderingId(descriptor),
     descriptor_data_root: formatHex(descriptor.subarray(DATA_ROOT_OFFSET, DATA_ROOT_OFFSET + 32)),
     computed_data_root: computeMerkleRoot(transactionHashes),
     transaction_count: transactionHashes.length,
