@@ -69,4 +69,4 @@ size limit is the gain: the `flood-jobs` scenario passed before too, and I did n
 
 - No rate limits the messages between holders, or from a producer to a prover. One producer can spend a peer's protocol thread on
   decoding, or on resends after each reconnect.
-- A leader's abandoned forks stay in the append-only block log, and the writer's queue is bounded only for each fork.
+- A leader's abandoned forks stay in the append-only block log, up to [a limit for each view](abandoned-forks.md).

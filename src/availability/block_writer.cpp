@@ -9,6 +9,7 @@ constexpr size_t repaired_transaction_count_target = 16384;
 }  // namespace
 
 void BlockWriter::store_block(OrderedBlockPtr block) {
+  fork_meter_.record_stored(*block);
   tree_.add_data(block);
   waiting_blocks_.push_back(std::move(block));
   if (!is_writing_) write_waiting_blocks();

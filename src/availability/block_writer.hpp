@@ -1,5 +1,6 @@
 #pragma once
 
+#include "availability/fork_meter.hpp"
 #include "availability/peer_table.hpp"
 #include "history/block_store.hpp"
 #include "ordering/block_tree.hpp"
@@ -19,6 +20,8 @@ class BlockWriter {
   void store_block(OrderedBlockPtr block);
   /// Like store_block(), but a commit takes only a few such blocks, so that they delay no attestation for long.
   void store_repaired_block(OrderedBlockPtr block, Callback on_durable);
+  /// store_block() records its blocks there.
+  ForkMeter& get_fork_meter() { return fork_meter_; }
 
  private:
   void write_waiting_blocks();
@@ -29,6 +32,7 @@ class BlockWriter {
   JobQueue& queue_;
   std::vector<OrderedBlockPtr> waiting_blocks_;
   std::deque<std::pair<OrderedBlockPtr, Callback>> waiting_repairs_;
+  ForkMeter fork_meter_;
   bool is_writing_ = false;
 };
 

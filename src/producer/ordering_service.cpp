@@ -79,6 +79,7 @@ void OrderingService::start_view(const ActiveView& view) {
   view_ = view;
   leader_.reset();
   monitor_.reset();
+  writer_.get_fork_meter() = {};
   fetcher_.set_leader(view.leader);
   if (view.leader == holder_.self_index) {
     leader_.emplace(context_, view);
@@ -107,6 +108,10 @@ Height OrderingService::get_inherited_height() const {
   return std::min(height, std::max(tree_.get_durable_height(), custody_.get_available_height()));
 }
 
+bool OrderingService::is_fork_limit_exceeded() {
+  return monitor_ && writer_.get_fork_meter().exceeds_size(tree_, context_.settings.abandoned_size_max);
+}
+
 void OrderingService::update_tip() {
   if (leader_) {
     recovered_tip_.reset();
@@ -120,7 +125,8 @@ void OrderingService::update_tip() {
   std::optional<BlockKey> head = find_leader_head();
   if (head) recovered_tip_.reset();
   if (!head) head = recovered_tip_;
-  if (!head) {
+  // One holder cannot replace the leader, so it also stops storing the forks. It still fetches the final blocks.
+  if (!head || is_fork_limit_exceeded()) {
     missing_manifest_.reset();
   } else if (followed_head_ != std::pair(*head, tree_.get_revision())) {
     const Linkage linkage = tree_.select_tip(*head);
@@ -139,6 +145,7 @@ void OrderingService::update_data() {
 
 std::optional<std::string_view> OrderingService::find_leader_stall() {
   if (monitor_ && clock_.is_leader_backdating(view_->view)) return "its blocks have timestamps in the past";
+  if (is_fork_limit_exceeded()) return "it abandons more data than it finalizes";
   return monitor_ ? monitor_->find_stall(find_leader_head()) : std::nullopt;
 }
 
@@ -175,6 +182,7 @@ void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& droppe
 
 void OrderingService::handle_finalized(const OrderedBlock& block) {
   pool_.mark_finalized(block);
+  writer_.get_fork_meter().record_finalized(block);
   tree_.advance_root(block.block->descriptor.height);
 }
 

@@ -95,6 +95,7 @@ class OrderingService {
   const CustodyTracker& get_custody() const { return custody_; }
 
  private:
+  bool is_fork_limit_exceeded();
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
   /// See BlockClock::find_acceptable_height(). Blocks with a custody or quorum certificate are exempt.

@@ -43,6 +43,9 @@ struct ProducerSettings {
   uint64_t block_segment_height_count = BlockStore::default_segment_height_count;
   /// Not a configuration key. A simulation in which one transaction stands for many lowers it.
   uint64_t block_size_max = block_transaction_count_max;
+  /// A holder follows no leader whose abandoned blocks exceed its finalized ones by more bytes. Not a configuration
+  /// key; tests lower it.
+  uint64_t abandoned_size_max = uint64_t{64} << 20;
 
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
