@@ -51,3 +51,35 @@ Rejected without a prototype:
 
 Branches hash 84 bytes, which takes two compressions, one at a time. Hashing a level of the trie with the multi-buffer code is the
 next step if a wallet with a very wide window ever limits the commit thread.
+
+## Limits on growth
+
+The [second review](second-review.md) filled a tree with 763 cancellations of 86 leaves each. That added 55 MiB to a producer, or 880 bytes
+a leaf, for each of ten wallets. Transfers with random nonces do the same with 65,536 transactions. Two limits answer it.
+
+**Execution** skips a wide cancellation once its sender has 1,024 leaves. Of those 763, 12 now execute (`NonceGrowthTest`), and each further
+transaction adds at most 4 leaves. The leaf count is in the root hash, so a prover needs nothing new. A list counts the leaves that it
+would convert to, or 32 wide ranges would pass and become 2,752 leaves at once. The wallet splits a payout's gaps into aligned blocks, so
+its cancellations need no exception.
+
+**Admission** has a budget for all accounts. It is not an execution rule, so operators can raise it. It reserves leaves for admitted
+transactions until they execute: otherwise each fresh wallet could send a lane's worth of random nonces before its first one counts.
+Below the budget, only wide cancellations are reserved, so a transfer costs no look-up.
+
+Rejected without a prototype:
+
+| Option | Why not |
+|---|---|
+| At most 8,192 leaves for each tree | The window would be 4 million nonces. |
+| Allow a wide cancellation that extends a used range | A transfer before each one makes it qualify. |
+| Refuse all new pages at the budget | 16 full wallets would slow every busy wallet. The lower limit now needs about 1,000 more. |
+
+What remains, calculated from 880 bytes a leaf and the default budget:
+
+- **A client with many wallets** takes 880 MiB with 16 wallets, and 1.7 GiB with about 1,000 more. The lanes' contents when the budget is
+  reached come on top, once: at most 4 leaves for each of 65,536 transactions in a lane. Each further wallet adds up to 260 KiB for
+  each producer that it uses at the same time, since producers do not share reservations. Only registrars open wallets.
+- Such a client takes the wide window from the others: they keep 1,024 leaves, or 524,288 nonces, and from twice the budget on 64 leaves.
+  That lasts until it closes its gaps or the operators raise the budget.
+- **A lying producer** ignores the budget. With the keys of a wallet it gets about 1,100 leaves for 12 transactions, and then 4 for each, up
+  to 55 MiB for each wallet. A bound for the whole chain needs the total in the state root.

@@ -51,8 +51,8 @@ These rows rest on reading the code.
 Open:
 
 - **Nonce trees have no limit for the whole chain.** 763 wide cancellations from each of ten wallets took a producer from 30 to 583 MiB at
-  `cbb397c`. A proof of one such account took 0.1 s, partly on the thread that commits blocks.
-- A leader that keeps finalizing can fill the holders' disks with forks. A limit needs a reason to replace that leader, or compaction.
+  `cbb397c`. A proof of one such account took 0.1 s, partly on the thread that commits blocks. [Limits](nonce-tree.md#limits-on-growth) followed.
+- A leader that keeps finalizing can fill the holders' disks with forks. [A limit](abandoned-forks.md) followed.
 - Messages have no general rate limit. A replayed governance survey costs a signature check each time.
 - Two SDK stores that send keys in different orders, before either is pending, can pay one key twice.
 

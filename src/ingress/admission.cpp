@@ -151,6 +151,7 @@ void Admission::add_status(NodeStatus& status) const {
   status.numbers["ingress_verifying_transactions"] =
       queue_.get_quota().get_total_count() + duplicate_queue_.get_quota().get_total_count();
   status.numbers["ingress_waiting_transactions"] = waiting_.get_size();
+  status.numbers["ingress_nonce_leaves"] = dependencies_.host.get_executor().get_nonce_leaf_total();
   status.numbers["ingress_signature_checks_total"] = signature_check_count_;
   status.numbers["ingress_submitted_total"] = submitted_count_;
   status.numbers["ingress_ordered_total"] = ordered_count_;
@@ -234,6 +235,9 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
 
 void Admission::accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
                                  std::vector<Transaction>& accepted) {
+  if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {
+    return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
+  }
   if (delivery_.subscribe_to_unused_nonce(client, candidate.get_submitted(), candidate.reports_pending,
                                           accepted.size() < lane_capacity)) {
     accepted.push_back(candidate.transaction);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingress/confirmation_queue.hpp"
+#include "ingress/nonce_budget.hpp"
 #include "ingress/rank_queue.hpp"
 #include "ingress/receipt_delivery.hpp"
 #include "ingress/verified_hash_cache.hpp"
@@ -76,6 +77,7 @@ class Admission {
   /// Of transactions that entered verification, by session and sender.
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
   RankQueue<WaitingCandidate> waiting_;
+  NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
   uint64_t signature_check_count_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t ordered_count_ = 0;

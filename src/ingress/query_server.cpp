@@ -1,10 +1,8 @@
 #include "ingress/query_server.hpp"
 
-#include <bit>
-
 #include "ingress/history_queries.hpp"
 #include "ingress/nonce_state.hpp"
-#include "ledger/nonce_tree.hpp"
+#include "ledger/nonce_growth.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,7 +20,7 @@ constexpr size_t answer_nonce_range_count_max = message_size_max / 2 / sizeof(No
 size_t count_weighted_ranges(const Account& account) {
   size_t range_count = account.omitted_nonces.size();
   for (const NonceRange& range : account.used_nonces) {
-    range_count += 1 + 2 * static_cast<size_t>(std::bit_width((range.last - range.first) >> nonce_page_level));
+    range_count += 1 + estimate_full_node_count(range);
   }
   return range_count;
 }

@@ -18,6 +18,8 @@ struct IngressSettings {
   uint32_t subscription_count_max = 4'000'000;
   /// A transaction that is neither pending nor final after this time is answered with a retryable refusal.
   Duration subscription_timeout = 120s;
+  /// Once the nonce trees of all accounts have this many leaves, of about 880 bytes each, only small trees may grow.
+  uint64_t nonce_leaf_budget = 1'048'576;
 
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
@@ -26,6 +28,7 @@ struct IngressSettings {
     visit("reader_thread_count", reader_thread_count, 1, 1024);
     visit("subscription_count_max", subscription_count_max);
     visit("subscription_timeout_ms", subscription_timeout);
+    visit("nonce_leaf_budget", nonce_leaf_budget);
   }
 };
 

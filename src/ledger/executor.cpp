@@ -88,6 +88,16 @@ class SequentialExecutor final : public Executor {
     return is_used(store_.get_finalized_record(account_id)) ? NonceState::finalized : NonceState::pending;
   }
 
+  uint64_t get_nonce_leaf_total() const override { return store_.get_nonce_table().get_leaf_total(); }
+
+  uint32_t count_nonce_leaves(AccountId account_id) const override {
+    return store_.get_nonce_table().count_leaves(store_.get_record(account_id));
+  }
+
+  bool fits_full_nonce_tree(AccountId account_id, NonceRange range) const override {
+    return store_.get_nonce_table().fits_full_tree(store_.get_record(account_id), range);
+  }
+
   // One salt hides a whole subtree. Its first account is the oldest, and so the last to get one.
   std::optional<AccountId> find_exposed_account(AccountId account_id) const override {
     for (const MerklePosition sibling :

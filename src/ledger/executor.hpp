@@ -61,6 +61,11 @@ class Executor {
   virtual std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const = 0;
   /// Returns `unused` if the account does not exist.
   virtual NonceState get_nonce_state(AccountId account_id, Nonce nonce) const = 0;
+  /// Returns the sum of count_nonce_leaves() over all accounts.
+  virtual uint64_t get_nonce_leaf_total() const = 0;
+  // The next two are NonceTable's count_leaves() and fits_full_tree() for the executed state of an existing account.
+  virtual uint32_t count_nonce_leaves(AccountId account_id) const = 0;
+  virtual bool fits_full_nonce_tree(AccountId account_id, NonceRange range) const = 0;
   /// Returns 0 if the account does not exist.
   virtual Amount get_executed_balance(AccountId account_id) const = 0;
   /// Returns an account without a salt that the finalized proof of the existing `account_id` would expose to guesses.

@@ -1,21 +1,23 @@
 #include "ledger/nonce_table.hpp"
 
 #include "base/assert.hpp"
+#include "ledger/nonce_growth.hpp"
 #include "ledger/nonce_list.hpp"
 
 namespace proofledger {
 namespace {
 
-UsedNonces convert_to_tree(const UsedNonces& set, Nonce conversion_nonce) {
-  NonceTree tree;
-  if (set.next_nonce != 0) tree.insert_nonces({0, set.next_nonce - 1});
-  for (const NonceRange& range : set.ranges) tree.insert_nonces(range);
-  return {.tree = std::move(tree), .conversion_nonce = conversion_nonce};
+void convert_to_tree(UsedNonces& set, Nonce conversion_nonce) {
+  if (set.next_nonce != 0) set.tree.insert_nonces({0, std::exchange(set.next_nonce, 0) - 1});
+  for (const NonceRange& range : std::exchange(set.ranges, {})) set.tree.insert_nonces(range);
+  set.conversion_nonce = conversion_nonce;
 }
 
-UsedNonces convert_to_list(const NonceTree& tree) {
-  const Nonce next_nonce = tree.find_lowest_unused_nonce().value();
-  return {.next_nonce = next_nonce, .ranges = tree.list_ranges(next_nonce, SIZE_MAX).used_ranges};
+void convert_to_list(UsedNonces& set) {
+  set.next_nonce = set.tree.find_lowest_unused_nonce().value();
+  set.ranges = set.tree.list_ranges(set.next_nonce, SIZE_MAX).used_ranges;
+  set.tree = {};
+  set.conversion_nonce.reset();
 }
 
 /// Leaves the nonces of a tree unset.
@@ -42,7 +44,29 @@ bool NonceTable::can_consume_nonces(const AccountRecord& record, NonceRange rang
   const UsedNonces* set = find_set(record);
   if (set == nullptr) return true;
   if (!set->tree.is_empty()) return set->tree.can_insert_nonces(range);
-  return rules_version != RulesVersion::version_1 || can_insert_nonces(set->next_nonce, set->ranges, range);
+  if (rules_version == RulesVersion::version_1) return can_insert_nonces(set->next_nonce, set->ranges, range);
+  return !is_range_wide(range) || count_leaves(record) < large_tree_leaf_count || fits_full_tree(record, range);
+}
+
+bool NonceTable::fits_full_tree(const AccountRecord& record, NonceRange range) const {
+  const UsedNonces* set = find_set(record);
+  if (set == nullptr) return range.first == record.nonce_value;
+  return set->tree.is_empty() ? range.first == set->next_nonce : set->tree.fits_full_tree(range);
+}
+
+uint32_t NonceTable::count_leaves(const AccountRecord& record) const {
+  const UsedNonces* set = find_set(record);
+  if (set == nullptr) return 0;
+  uint32_t leaf_count = set->tree.get_leaf_count();
+  for (const NonceRange& range : set->ranges) leaf_count += estimate_full_node_count(range);
+  return leaf_count;
+}
+
+void NonceTable::update_leaf_total(const AccountRecord& record) {
+  std::optional<uint32_t>& counted_leaf_count = sets_[record.nonce_value].counted_leaf_count;
+  if (!counted_leaf_count) return;
+  leaf_total_ -= std::exchange(*counted_leaf_count, count_leaves(record));
+  leaf_total_ += *counted_leaf_count;
 }
 
 void NonceTable::consume_nonces(AccountRecord& record, NonceRange range, RulesVersion rules_version) {
@@ -51,11 +75,15 @@ void NonceTable::consume_nonces(AccountRecord& record, NonceRange range, RulesVe
     return;
   }
   UsedNonces& set = acquire_set(record);
-  if (!set.tree.is_empty()) return set.tree.insert_nonces(range);
-  insert_nonces(set.next_nonce, set.ranges, range);
-  if (set.ranges.size() > listed_range_count_max && rules_version != RulesVersion::version_1) {
-    set = convert_to_tree(set, range.first);
+  if (set.tree.is_empty()) {
+    insert_nonces(set.next_nonce, set.ranges, range);
+  } else {
+    set.tree.insert_nonces(range);
   }
+  if (set.ranges.size() > listed_range_count_max && rules_version != RulesVersion::version_1) {
+    convert_to_tree(set, range.first);
+  }
+  update_leaf_total(record);
   release_set_without_gaps(record);
 }
 
@@ -65,8 +93,9 @@ void NonceTable::restore_nonces(AccountRecord& record, NonceRange range) {
     erase_nonces(set.next_nonce, set.ranges, range);
   } else {
     set.tree.erase_nonces(range);
-    if (set.conversion_nonce == range.first) set = convert_to_list(set.tree);
+    if (set.conversion_nonce == range.first) convert_to_list(set);
   }
+  update_leaf_total(record);
   release_set_without_gaps(record);
 }
 
@@ -82,6 +111,7 @@ AccountRecord NonceTable::create_record(const Account& account) {
   } else if (!account.used_nonces.empty()) {
     acquire_set(record).ranges = account.used_nonces;
   }
+  if (record.has_nonce_set) update_leaf_total(record);
   return record;
 }
 
@@ -91,6 +121,7 @@ AccountRecord NonceTable::copy_record(const AccountRecord& record) {
     copy.has_nonce_set = false;
     UsedNonces& set = acquire_set(copy);
     set = sets_[record.nonce_value];
+    set.counted_leaf_count.reset();
   }
   return copy;
 }
@@ -101,6 +132,7 @@ void NonceTable::release_set(AccountRecord& record) {
   free_indexes_.push_back(record.nonce_value);
   record.has_nonce_set = false;
   record.nonce_value = set.next_nonce;
+  leaf_total_ -= std::exchange(set.counted_leaf_count, 0U).value_or(0);
   // The next owner reuses the capacity of the ranges.
   set.ranges.clear();
   set.tree = {};

@@ -16,6 +16,8 @@ struct UsedNonces {
   NonceTree tree;
   /// The nonce of the transaction that converted the ranges to `tree`, so that its rollback converts them back.
   std::optional<Nonce> conversion_nonce;
+  /// This set's part of NonceTable::get_leaf_total(). Unset in the set of a copied record.
+  std::optional<uint32_t> counted_leaf_count = 0;
 };
 
 /// The used nonces of the few records that have gaps.
@@ -29,6 +31,11 @@ class NonceTable {
   bool is_any_nonce_used(const AccountRecord& record, NonceRange range) const;
   /// Returns false if `record` has no room for the unused `range`.
   bool can_consume_nonces(const AccountRecord& record, NonceRange range, RulesVersion rules_version) const;
+  bool fits_full_tree(const AccountRecord& record, NonceRange range) const;
+  /// For a list, returns an estimate of the full nodes that its conversion would create.
+  uint32_t count_leaves(const AccountRecord& record) const;
+  /// Returns the sum of count_leaves() over all records but those from copy_record().
+  uint64_t get_leaf_total() const { return leaf_total_; }
   /// Marks the unused `range` as used by `record`.
   void consume_nonces(AccountRecord& record, NonceRange range, RulesVersion rules_version);
   /// Undoes the last consume_nonces() of `record`.
@@ -53,9 +60,12 @@ class NonceTable {
   /// Returns the set of `record`, and allocates it first if there is none.
   UsedNonces& acquire_set(AccountRecord& record);
   void release_set_without_gaps(AccountRecord& record);
+  /// `record` must have a set.
+  void update_leaf_total(const AccountRecord& record);
 
   std::vector<UsedNonces> sets_;
   std::vector<uint64_t> free_indexes_;
+  uint64_t leaf_total_ = 0;
 };
 
 }  // namespace proofledger

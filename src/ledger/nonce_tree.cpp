@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/assert.hpp"
+#include "ledger/nonce_growth.hpp"
 #include "ledger/nonce_node.hpp"
 
 namespace proofledger {
@@ -263,7 +264,10 @@ std::optional<Nonce> NonceTree::find_lowest_unused_nonce() const {
 }
 
 bool NonceTree::can_insert_nonces(NonceRange range) const {
-  if (leaf_count_ < nonce_leaf_count_max) return true;
+  return leaf_count_ < (is_range_wide(range) ? large_tree_leaf_count : nonce_leaf_count_max) || fits_full_tree(range);
+}
+
+bool NonceTree::fits_full_tree(NonceRange range) const {
   const NonceNode* node = find_covering_node(root_.get(), range.first);
   return (node != nullptr && node->label.contains(range.last)) || find_lowest_unused_nonce() == range.first;
 }

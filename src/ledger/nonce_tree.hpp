@@ -35,8 +35,10 @@ class NonceTree {
   bool is_any_nonce_used(NonceRange range) const;
   /// Returns nothing if it is in an omitted subtree.
   std::optional<Nonce> find_lowest_unused_nonce() const;
-  /// Returns false if the tree is full, and the unused `range` neither is in an existing page nor starts at the lowest
-  /// unused nonce.
+  uint32_t get_leaf_count() const { return leaf_count_; }
+  /// Returns true if the unused `range` is in an existing page or starts at the lowest unused nonce.
+  bool fits_full_tree(NonceRange range) const;
+  /// Returns false if the tree is full, or large while `range` is wide, unless fits_full_tree() holds.
   bool can_insert_nonces(NonceRange range) const;
 
   /// `range` must be unused.

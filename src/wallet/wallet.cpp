@@ -6,6 +6,7 @@
 #include "base/assert.hpp"
 #include "base/hex.hpp"
 #include "client/payment.hpp"
+#include "ledger/nonce_growth.hpp"
 
 namespace proofledger {
 namespace {
@@ -13,6 +14,22 @@ namespace {
 constexpr Duration transaction_validity = 10min;
 constexpr Duration expiry_refresh_interval = 30s;
 constexpr Duration retry_delay = 20ms;
+/// So few used ranges cannot take large_tree_leaf_count leaves.
+constexpr size_t small_tree_range_count_max = 8;
+
+/// Returns the ranges that cancel `unused`. A large nonce tree accepts a wide one only at its lowest unused nonce.
+std::vector<NonceRange> plan_cancellations(const Account& account, const NonceSet& unused) {
+  const bool may_be_large = account.used_nonces.size() > small_tree_range_count_max;
+  std::vector<NonceRange> ranges;
+  for (const NonceRange& gap : list_nonce_ranges(unused)) {
+    if (may_be_large && gap.first != account.next_nonce) {
+      std::ranges::copy(split_wide_range(gap), std::back_inserter(ranges));
+    } else {
+      ranges.push_back(gap);
+    }
+  }
+  return ranges;
+}
 
 }  // namespace
 
@@ -227,8 +244,10 @@ Result<uint64_t> Wallet::cancel_nonces(NonceRange nonces) {
     PROOFLEDGER_RETURN_IF_ERROR(unused);
     const Result<Height> expiry_height = choose_expiry_height();
     PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
+    const Result<FinalAccount> state = prove_account();
+    PROOFLEDGER_RETURN_IF_ERROR(state);
     std::vector<std::future<SubmissionResult>> results;
-    for (const NonceRange& gap : list_nonce_ranges(*unused)) {
+    for (const NonceRange& gap : plan_cancellations(state->account, *unused)) {
       const std::array submissions{Submission{sign_operation(CancelNonces{gap.last}, gap.first, *expiry_height)}};
       const auto promise = std::make_shared<std::promise<SubmissionResult>>();
       results.push_back(promise->get_future());

@@ -166,11 +166,12 @@ class HttpApiTest(ClusterTestCase):
         self.verify_receipt(self.call("submitTransaction", other, 409)["receipt"])
         self.assertEqual(self.call("submitTransaction", expired, 422)["code"], "expired")
         self.submit_until_final(self.sign(*((22, 2 * index + 1, make_transfer(21, 1)) for index in range(1025))))
-        # Each cancellation takes 86 leaves of the nonce tree, so the last one fills it.
-        cancellations = [(29, (index << 52) + 1, {"kind": "cancel_nonces", "last_nonce": str(((index + 1) << 52) - 2)})
-                         for index in range(65536 // 86 + 1)]
-        *gaps, excess = self.sign(*cancellations, (29, 1 << 62, make_transfer(21, 1)))
-        self.submit_until_final(gaps)
+        # Each cancellation takes 4 leaves of the nonce tree, so the last one fills it.
+        cancellations = [(29, 2048 * index + 1, {"kind": "cancel_nonces", "last_nonce": str(2048 * index + 2046)})
+                         for index in range(65536 // 4)]
+        for offset in range(0, len(cancellations), 4096):
+            self.submit_until_final(self.sign(*cancellations[offset:offset + 4096]))
+        excess = self.sign((29, 1 << 62, make_transfer(21, 1)))[0]
         self.assertEqual(self.call("submitTransaction", excess, 429)["code"], "nonce_ranges_full")
 
     def check_batch_rows(self):

@@ -3,7 +3,8 @@
 import datetime
 import stat
 
-from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, Command, run_command, write_csv
+from api_client import call_operation, sign_transactions
+from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, Command, run_command, wait_until, write_csv
 from payout_case import read_csv
 
 
@@ -107,6 +108,21 @@ class WalletTest(ClusterTestCase):
         self.assertEqual((log_entry["kind"], log_entry["amount"]), ("payout_log_entry", ""))
         self.assertEqual(sorted(entry["reference"] for entry in entries),
                          sorted(f"row-{index}" for index in range(row_count)))
+
+    def test_wallet_with_a_large_nonce_tree_cancels_the_rows_of_a_payout(self):
+        rows = [(77, 2048 * index + 1, {"kind": "cancel_nonces", "last_nonce": str(2048 * index + 2046)})
+                for index in range(300)]
+        body = {"transactions": sign_transactions(self.cluster, rows)}
+
+        def try_batch():
+            status, response = call_operation(self.cluster.get_node("producer-0")["url"], "submitBatch", body,
+                                              wait="final")
+            return status == 200 and all(row["status"] == "final" for row in response["results"])
+
+        wait_until("the nonce tree has 1,200 leaves", try_batch)
+        first_nonce = 2**63 + 2**32 + 5
+        result = self.run_wallet_command("cancel-nonces", 77, first=first_nonce, last=first_nonce + 999_999)
+        self.assertEqual(result["cancelled_nonce_count"], 1_000_000)
 
     def test_cancellation_closes_the_gaps(self):
         for nonce in 3, 9:

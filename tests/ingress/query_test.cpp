@@ -94,11 +94,11 @@ TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
 
 TEST_F(QueryTest, AccountsQueryCountsTheTreeLeavesOfWideRanges) {
   std::vector<Transaction> cancellations;
-  for (Nonce index = 0; index < 64; ++index)
+  for (Nonce index = 0; index < 12; ++index)
     cancellations.push_back(make_cancellation((index << 52) + 1, ((index + 1) << 52) - 2));
   execute_block(cancellations);
-  EXPECT_THAT(std::get<AccountsAnswer>(query(AccountsQuery{{0}})).accounts.at(0).value().used_nonces, SizeIs(64));
-  EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(128)}), "answer_too_large");
+  EXPECT_THAT(std::get<AccountsAnswer>(query(AccountsQuery{{0}})).accounts.at(0).value().used_nonces, SizeIs(12));
+  EXPECT_EQ(query_error(AccountsQuery{std::vector<AccountId>(640)}), "answer_too_large");
 }
 
 TEST_F(QueryTest, AccountProofKeepsItsHeightWhileLaterBlocksFinalize) {

@@ -13,13 +13,14 @@ void describe("crashes", () => {
   before(() => cluster.start());
   after(() => cluster.stop());
 
-  const rangeSize = 2n ** 52n;
+  const rangeSize = 2048n;
+  const rangeCount = 65_536 / 4;
 
-  /** Cancels ranges that each leave a gap and take 86 leaves, so that the last one fills the tree. */
+  /** Cancels ranges that each leave a gap and take 4 leaves, so that the last one fills the tree. */
   async function fillNonceTree(sender: number, signer: Signer): Promise<void> {
     const chainId = new Verifier({ genesis: cluster.readFile("genesis.json") }).chainId;
     const transactions = await Promise.all(
-      Array.from({ length: Math.ceil(65_536 / 86) }, async (_, index) => {
+      Array.from({ length: rangeCount }, async (_, index) => {
         const transaction: UnsignedTransaction = {
           sender,
           nonce: String(BigInt(index) * rangeSize + 1n),
@@ -31,16 +32,19 @@ void describe("crashes", () => {
         return { ...transaction, signature: Buffer.from(signature).toString("hex") };
       }),
     );
-    const client = cluster.createClient();
-    await waitUntil(async () => {
-      const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/batch?wait=final`, {
-        method: "POST",
-        headers: { "content-type": "application/json" },
-        body: JSON.stringify({ transactions }),
+    for (let offset = 0; offset < transactions.length; offset += 4096) {
+      await waitUntil(async () => {
+        const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/batch?wait=final`, {
+          method: "POST",
+          headers: { "content-type": "application/json" },
+          body: JSON.stringify({ transactions: transactions.slice(offset, offset + 4096) }),
+        });
+        const body = await response.text();
+        assert.notEqual(Math.floor(response.status / 100), 4, body);
+        const { results } = JSON.parse(body) as { results?: { status: string }[] };
+        return results?.every(({ status }) => status === "final") ?? false;
       });
-      assert.notEqual(Math.floor(response.status / 100), 4, await response.text());
-      return (await client.getAccount(sender)).usedNonces.length === transactions.length;
-    });
+    }
   }
 
   test("workers pay each key once while they and the producers are killed", async () => {
@@ -109,7 +113,9 @@ void describe("crashes", () => {
     await fillNonceTree(10, key);
     const payments = createPayments(2200, 11).map((payment, index) => ({ ...payment, recipient: 12 - (index % 2) }));
     const client = cluster.createClient();
-    const results = await (await cluster.createWallet(10, client, { signer })).payBatch(payments);
+    // A new store makes one request for each cancellation from firstNonce on.
+    const firstNonce = BigInt(rangeCount - 64) * rangeSize;
+    const results = await (await cluster.createWallet(10, client, { signer, firstNonce })).payBatch(payments);
     assert.deepEqual(
       results.map(({ status }) => status),
       payments.map(({ recipient }) => (recipient === 11 ? "final" : "unresolved")),
