@@ -12,14 +12,17 @@
 #define WITNESS_COUNT 2
 #endif
 
-/* Blocks 0 and 1 conflict. Round 1 of a view certifies one of them, and round 2 finalizes it. A lock or a base is the
- * view of such a certificate, or 0. Each of these is a set of honest signers. */
-#define JOINS(view, base) joins[((view) - 1) * VIEW_COUNT + (base)]
-#define VOTES(view, round, block) votes[((view) - 1) * 4 + ((round) - 1) * 2 + (block)]
-byte joins[VIEW_COUNT * VIEW_COUNT];
-byte votes[VIEW_COUNT * 4];
+/* Blocks 0 and 1 conflict. Round 1 of a view orders or commits one of them, and round 2 locks and finalizes it. A lock
+ * or a base is the view of a certificate of round 1, or 0. VOTES is a set of honest signers. */
+#define ORDERING_VOTE 0
+#define COMMITTING_VOTE 1
+#define FINALIZING_VOTE 2
+#define VOTES(view, kind, block) votes[((view) - 1) * 6 + (kind) * 2 + (block)]
+#define IS_ORDERED(view, block) \
+  (IS_QUORUM(VOTES(view, ORDERING_VOTE, block)) || IS_QUORUM(VOTES(view, COMMITTING_VOTE, block)))
+byte votes[VIEW_COUNT * 6];
 
-typedef Record { byte view = 1; byte lock; byte vote_view; byte vote_round; bit vote_block }
+typedef Record { byte view = 1; byte lock; byte vote_view; byte vote_round; byte locked_view; bit locked_block }
 Record records[HONEST_COUNT];
 byte final_blocks;
 
@@ -32,53 +35,73 @@ byte reporters, report_count, reported_lock, reported_vote_view;
 byte reported_view = VIEW_COUNT;
 
 /* Temporaries of one step. They are zero between steps. */
-byte step_index, step_view, step_base, step_round, step_block;
+byte step_index, step_view, step_base, step_kind, step_block;
 hidden byte is_chain_single, is_unreached;
 
 #define CHECK(name, condition) name = (condition); assert(name)
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 #define SELECTED records[step_index]
+#define STEP_ROUND (step_kind == FINALIZING_VOTE -> 2 : 1)
 #define MAY_SIGN (step_index != 0 || !is_lost)
 
-inline sign_join() {
+/* Leaders may use any base, which includes every choice that Joins allow. */
+inline enter_view() {
   if
-  :: MAY_SIGN && step_view > SELECTED.view && step_base >= SELECTED.lock &&
-     (step_base == 0 || IS_QUORUM(VOTES(step_base, 1, 0)) || IS_QUORUM(VOTES(step_base, 1, 1))) ->
-    SELECTED.view = step_view;
-    SELECTED.vote_round = 0;
-    SELECTED.vote_block = 0;
-    ADD_SIGNER(JOINS(step_view, step_base))
+  :: MAY_SIGN && step_view > SELECTED.view -> SELECTED.view = step_view; SELECTED.vote_round = 0
   :: else
   fi
 }
 
-/* View 1 needs no Join and, by symmetry, has only block 0. */
+#define COMMITS(block) (step_kind == COMMITTING_VOTE && step_block == (block))
+#define KEEPS_BASE_BLOCK(block) (!IS_QUORUM(VOTES(step_base, COMMITTING_VOTE, block)) || COMMITS(block))
+#define EXTENDS_BASE (step_base == 0 || (KEEPS_BASE_BLOCK(0) && KEEPS_BASE_BLOCK(1)))
+#define EXTENDS_LOCKED_BLOCK \
+  (SELECTED.locked_view == 0 || step_base > SELECTED.locked_view || COMMITS(SELECTED.locked_block))
+
+/* Committing gains nothing in view 1, where nobody is locked, and restricts nothing in the last view. */
+#define IS_KIND_REDUNDANT \
+  ((step_view == 1 && step_kind == COMMITTING_VOTE) || (step_view == VIEW_COUNT && step_kind == ORDERING_VOTE))
+
+/* By symmetry, view 1 has only block 0. */
 inline sign_vote() {
   if
-  :: MAY_SIGN && step_view >= SELECTED.view &&
-     (step_view == 1 -> step_block == 0 : IS_QUORUM(JOINS(step_view, step_base))) &&
-     (step_view > SELECTED.vote_view || (step_round > SELECTED.vote_round && step_block == SELECTED.vote_block)) &&
-     (step_round == 1 -> step_base == 0 || IS_QUORUM(VOTES(step_base, 1, step_block))
-                      : IS_QUORUM(VOTES(step_view, 1, step_block))) ->
+  :: MAY_SIGN && step_view >= SELECTED.view && !IS_KIND_REDUNDANT &&
+     (step_view > 1 || step_block == 0) && (step_base == 0 || IS_ORDERED(step_base, 0) || IS_ORDERED(step_base, 1)) &&
+     (step_view > SELECTED.vote_view || STEP_ROUND > SELECTED.vote_round) &&
+     (STEP_ROUND == 2 -> IS_ORDERED(step_view, step_block) : EXTENDS_BASE && EXTENDS_LOCKED_BLOCK) ->
     SELECTED.view = step_view;
-    SELECTED.lock = MAX(SELECTED.lock, (step_round == 1 -> step_base : step_view));
+    SELECTED.lock = MAX(SELECTED.lock, (STEP_ROUND == 1 -> step_base : step_view));
     SELECTED.vote_view = step_view;
-    SELECTED.vote_round = step_round;
-    SELECTED.vote_block = step_block;
-    ADD_SIGNER(VOTES(step_view, step_round, step_block));
-    final_blocks = final_blocks | IS_QUORUM(VOTES(step_view, 2, step_block)) << step_block;
+    SELECTED.vote_round = STEP_ROUND;
+    if
+    :: STEP_ROUND == 2 -> SELECTED.locked_view = step_view; SELECTED.locked_block = step_block
+    :: else
+    fi;
+    ADD_SIGNER(VOTES(step_view, step_kind, step_block));
+    final_blocks = final_blocks | IS_QUORUM(VOTES(step_view, FINALIZING_VOTE, step_block)) << step_block;
 #ifdef REACH_RECOVERED_VOTE
-    CHECK(is_unreached, !(was_lost && step_index == 0 && IS_QUORUM(VOTES(step_view, 2, step_block))));
+    CHECK(is_unreached, !(was_lost && step_index == 0 && IS_QUORUM(VOTES(step_view, FINALIZING_VOTE, step_block))));
 #endif
     CHECK(is_chain_single, final_blocks != 3)
   :: else
   fi
 }
 
+/* A single signature is forgotten once the other honest validators have left its view, which merges states. */
+#define MAY_ADD_VOTE(index, ballot) (records[index].view <= (ballot) / 6 + 1 && !(votes[ballot] >> index & 1))
+inline remove_dead_signatures() {
+  for (step_kind : 0 .. VIEW_COUNT * 6 - 1) {
+    votes[step_kind] = (IS_QUORUM(votes[step_kind]) || MAY_ADD_VOTE(0, step_kind) || MAY_ADD_VOTE(1, step_kind) ||
+                        MAY_ADD_VOTE(2, step_kind) -> votes[step_kind] : 0)
+  }
+  skip
+}
+
 inline lose_record() {
   is_lost = 1;
   was_lost = 1;
-  records[0].lock = 0; records[0].vote_view = 0; records[0].vote_round = 0; records[0].vote_block = 0
+  records[0].lock = 0; records[0].vote_view = 0; records[0].vote_round = 0;
+  records[0].locked_view = 0; records[0].locked_block = 0
 }
 
 inline add_report() {
@@ -94,6 +117,10 @@ inline apply_recovery() {
   is_lost = 0;
 #ifndef NO_RECOVERY_LOCK
   records[0].lock = reported_lock;
+#ifndef DROP_ORDERED_BLOCKS
+  records[0].locked_view = (reported_lock == 0 -> 0 : MAX(records[0].view, reported_lock));
+  records[0].locked_block = reported_lock != 0 && IS_ORDERED(reported_lock, 1);
+#endif
 #endif
 #ifdef NO_VIEW_FLOOR
   records[0].view = reported_vote_view;
@@ -124,14 +151,17 @@ active proctype adversary() {
     :: select(step_view : 1 .. VIEW_COUNT);
        select(step_base : 0 .. step_view - 1);
        if
-       :: sign_join()
-       :: select(step_round : 1 .. 2); select(step_block : 0 .. 1); sign_vote()
+       :: enter_view()
+       :: select(step_kind : ORDERING_VOTE .. FINALIZING_VOTE); select(step_block : 0 .. 1); sign_vote()
        fi
     :: !was_lost -> lose_record()
     :: MAY_REPORT && step_index != 0 && !(reporters >> step_index & 1) -> add_report()
     :: is_lost && HAS_WITNESSES -> apply_recovery()
     fi;
-    step_index = 0; step_view = 0; step_base = 0; step_round = 0; step_block = 0
+#ifndef NO_VIEW_FLOOR
+    d_step { remove_dead_signatures() };
+#endif
+    step_index = 0; step_view = 0; step_base = 0; step_kind = 0; step_block = 0
   }
   od
 }
