@@ -242,7 +242,7 @@ TEST_F(IncidentTest, RestartedHoldersCommitLockedBlocksThatHaveNoCertificate) {
   cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
     const NodeId sender = message.sender.get_id();
     const bool is_vote = sender.role == NodeRole::validator && is_consensus_message<VoteBatch>(message);
-    return is_vote && get_validator(sender.index).get_number("last_vote_height") > final_height ? 1h : 0h;
+    return is_vote && get_validator(sender.index).get_number("last_vote_height") > final_height ? 300ms : 0ms;
   });
   cluster.get_workload().submit_transfer(1, 2, 1);
   for (uint32_t index = 0; index < 4; ++index) {
@@ -250,9 +250,12 @@ TEST_F(IncidentTest, RestartedHoldersCommitLockedBlocksThatHaveNoCertificate) {
                        [&] { return get_validator(index).get_number("last_vote_height") > final_height; });
   }
   ASSERT_EQ(cluster.get_finalized_height(), final_height);
-  for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).restart();
+  // The successor keeps the highest certificate, so its first Join succeeds.
+  for (ClusterMember* holder : {&cluster.get_leader(), &get_successor(2), &get_successor(3)}) holder->restart();
   cluster.get_network().set_delay_rule({});
   wait_for_progress();
+  // The Join of view 2 may precede the challenges of the restarted holders.
+  EXPECT_LE(cluster.get_view(), 3);
   cluster.finish();
 }
 
