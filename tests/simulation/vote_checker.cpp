@@ -125,6 +125,15 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
   History& history = get_history(validator);
   const auto [entry, is_new] = history.votes.emplace(rank, make_vote(chain_, proposal));
   PROOFLEDGER_CHECK(is_new, "{} for two different proposals", format_vote());
+  // The justify stands for the votes up to its rank, which the loop below omits.
+  const Vote& justify = proposal.justify.vote;
+  PROOFLEDGER_CHECK(!are_conflicting(get_commit_tip(justify), proposal.commit_tip, &BlockReference::header_hash),
+                    "{} for a commit tip that does not extend its justify's", format_vote());
+  const bool may_drop_blocks = justify_rank.view != rank.view ||
+                               (rank.round > justify_rank.round + 1 && proposal.commit_tip == get_commit_tip(justify));
+  PROOFLEDGER_CHECK(may_drop_blocks || (proposal.commit_tip.height <= justify.tip.height &&
+                                        !are_conflicting(justify.tip, entry->second.tip, &BlockReference::ordering_id)),
+                    "{} although its justify's order tip is not between its two tips", format_vote());
   for (auto earlier = std::make_reverse_iterator(entry);
        earlier != history.votes.rend() && earlier->first > justify_rank; ++earlier) {
     const Vote& vote = earlier->second;
