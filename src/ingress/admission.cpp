@@ -213,10 +213,8 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
                             bool is_ready) {
   const Executor& executor = dependencies_.host.get_executor();
   const SubmittedTransaction submitted = candidate.get_submitted();
-  if (stateless_reason == RefusalReason::signature_invalid) {
-    sessions_.send_refusal(client, submitted, RefusalReason::signature_invalid);
-  } else if (!is_ready) {
-    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
+  if (const bool is_forged = stateless_reason == RefusalReason::signature_invalid; is_forged || !is_ready) {
+    sessions_.send_refusal(client, submitted, is_forged ? *stateless_reason : RefusalReason::not_ready);
   } else if (const auto reason = executor.find_skip_reason(candidate.transaction); reason == SkipReason::nonce_used) {
     NonceStateReader nonces(executor);
     delivery_.subscribe_to_used_nonce(client, submitted, candidate.reports_pending, nonces);

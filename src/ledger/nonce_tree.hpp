@@ -60,7 +60,9 @@ class NonceTree {
   /// sides.
   struct PageCache {
     PageCache() = default;
+    // NOLINTNEXTLINE(bugprone-copy-constructor-mutates-argument): the original's page becomes shared too.
     PageCache(const PageCache& other) noexcept { other.page = nullptr; }
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): the copy resets the original.
     PageCache& operator=(PageCache /*other*/) noexcept {
       page = nullptr;
       return *this;

@@ -94,6 +94,7 @@ TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
 
 TEST_F(QueryTest, AccountsQueryCountsTheTreeLeavesOfWideRanges) {
   std::vector<Transaction> cancellations;
+  cancellations.reserve(12);
   for (Nonce index = 0; index < 12; ++index)
     cancellations.push_back(make_cancellation((index << 52) + 1, ((index + 1) << 52) - 2));
   execute_block(cancellations);

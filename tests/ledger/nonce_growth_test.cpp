@@ -8,7 +8,7 @@ namespace proofledger {
 namespace {
 
 TEST(NonceRangeTest, PartsOfASplitCoverTheRangeAndTakeAtMostFourLeavesEach) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
   for (int index = 0; index < 2000; ++index) {
     const Nonce first = (random() / 2) >> (random() % 64);
     const Nonce last = index % 10 == 0 ? nonce_max : first + ((random() / 2) >> (random() % 64));

@@ -63,7 +63,7 @@ TEST(NonceTreeTest, MatchesARangeListAndHasOneFormForEachSet) {
 }
 
 TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
   std::vector<Nonce> nonces(4 * page_size);
   std::iota(nonces.begin(), nonces.end(), 1);
   for (auto first = nonces.begin(); first != nonces.end(); first += 64) std::shuffle(first, first + 64, random);

@@ -56,6 +56,7 @@ std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDiges
 
 SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instruction_set)
     : instruction_set_(instruction_set) {
+  std::ignore = instruction_set_;
   for (const KeySeed& seed : std::exchange(seeds, {})) public_keys_.push_back(SigningKey(seed).get_public_key());
 }
 
