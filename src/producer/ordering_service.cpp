@@ -76,6 +76,7 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 }
 
 void OrderingService::start_view(const ActiveView& view) {
+  failed_view_count_ = view_ && !inherited_tips_.empty() ? failed_view_count_ + 1 : 0;
   view_ = view;
   leader_.reset();
   monitor_.reset();
@@ -95,17 +96,26 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
 }
 
 std::optional<Height> OrderingService::find_acceptable_height() {
-  return clock_.find_acceptable_height(std::max(custody_.get_available_height(), view_ ? view_->base.height : 0));
+  Height settled_height = std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
+  // If even an honest leader gets no quorum without the inherited blocks, validators are locked on them. Their
+  // timestamps were then accepted for a custody certificate that has been lost since.
+  const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
+  if (failed_view_count_ > faulty_count_max) settled_height = std::max(settled_height, find_inherited_tip_height());
+  return clock_.find_acceptable_height(settled_height);
 }
 
-Height OrderingService::get_inherited_height() const {
+Height OrderingService::find_inherited_tip_height() const {
   Height height = 0;
   for (const BlockKey& tip : inherited_tips_) {
     const Linkage linkage = tree_.find_linkage(tip);
     if (linkage.state == Linkage::State::linked) height = std::max(height, linkage.key.height);
   }
+  return height;
+}
+
+Height OrderingService::get_inherited_height() const {
   // A locked block has custody. The data of the blocks above may be withheld, so their proofs are not awaited.
-  return std::min(height, std::max(tree_.get_durable_height(), custody_.get_available_height()));
+  return std::min(find_inherited_tip_height(), std::max(tree_.get_durable_height(), custody_.get_available_height()));
 }
 
 bool OrderingService::is_fork_limit_exceeded() {

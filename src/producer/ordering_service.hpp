@@ -100,6 +100,8 @@ class OrderingService {
   std::optional<BlockKey> find_leader_head() const;
   /// See BlockClock::find_acceptable_height(). Blocks with a custody or quorum certificate are exempt.
   std::optional<Height> find_acceptable_height();
+  /// Returns the height of the highest inherited block on the chain, or 0.
+  Height find_inherited_tip_height() const;
   Status handle_status(uint32_t sender_index, HolderStatus status);
   Status handle_block_order(uint32_t sender_index, BlockOrder order);
 
@@ -126,6 +128,8 @@ class OrderingService {
 
   std::optional<ActiveView> view_;
   std::vector<BlockKey> inherited_tips_;
+  /// Consecutive earlier views that started with inherited blocks, and got no quorum certificate.
+  size_t failed_view_count_ = 0;
   /// At most one of these two exists.
   std::optional<LeaderRole> leader_;
   std::optional<LeaderMonitor> monitor_;

@@ -151,6 +151,23 @@ class IncidentTest : public LoadedClusterTest {
         [&] { has_voted = true; });
     ASSERT_TRUE(cluster.get_simulator().run_until([&] { return has_voted; }, 10s));
   }
+
+  /// Returns while the votes that commit a new block are in transit. The cluster must be idle.
+  void lock_block_without_certificate() {
+    const uint64_t final_height = cluster.get_finalized_height();
+    cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+      const NodeId sender = message.sender.get_id();
+      const bool is_vote = sender.role == NodeRole::validator && is_consensus_message<VoteBatch>(message);
+      return is_vote && get_validator(sender.index).get_number("last_vote_height") > final_height ? 300ms : 0ms;
+    });
+    cluster.get_workload().submit_transfer(1, 2, 1);
+    for (uint32_t index = 0; index < 4; ++index) {
+      cluster.wait_until("the validator is locked",
+                         [&] { return get_validator(index).get_number("last_vote_height") > final_height; });
+    }
+    cluster.get_network().set_delay_rule({});
+    ASSERT_EQ(cluster.get_finalized_height(), final_height);
+  }
 };
 
 TEST_F(IncidentTest, FetchFailsOverWhenAllSignersButOneAreSilent) {
@@ -238,24 +255,26 @@ TEST_F(IncidentTest, PowerLossOfEveryValidatorDirectlyAfterItsVoteKeepsTheVote) 
 TEST_F(IncidentTest, RestartedHoldersCommitLockedBlocksThatHaveNoCertificate) {
   cluster.stop_load();
   cluster.finish();
-  const uint64_t final_height = cluster.get_finalized_height();
-  cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
-    const NodeId sender = message.sender.get_id();
-    const bool is_vote = sender.role == NodeRole::validator && is_consensus_message<VoteBatch>(message);
-    return is_vote && get_validator(sender.index).get_number("last_vote_height") > final_height ? 300ms : 0ms;
-  });
-  cluster.get_workload().submit_transfer(1, 2, 1);
-  for (uint32_t index = 0; index < 4; ++index) {
-    cluster.wait_until("the validator is locked",
-                       [&] { return get_validator(index).get_number("last_vote_height") > final_height; });
-  }
-  ASSERT_EQ(cluster.get_finalized_height(), final_height);
+  lock_block_without_certificate();
   // The successor keeps the highest certificate, so its first Join succeeds.
   for (ClusterMember* holder : {&cluster.get_leader(), &get_successor(2), &get_successor(3)}) holder->restart();
-  cluster.get_network().set_delay_rule({});
   wait_for_progress();
   // The Join of view 2 may precede the challenges of the restarted holders.
   EXPECT_LE(cluster.get_view(), 3);
+  cluster.finish();
+}
+
+TEST_F(IncidentTest, LockedBlockWithAFutureTimestampIsCommittedAfterTheClocksAreCorrected) {
+  cluster.stop_load();
+  cluster.finish();
+  for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = 30s;
+  cluster.run_for(500ms);
+  lock_block_without_certificate();
+  for (ClusterMember& member : cluster.get_members()) {
+    member.host.settings.wall_clock_offset = 0s;
+    member.restart();
+  }
+  wait_for_progress(30s);
   cluster.finish();
 }
 
