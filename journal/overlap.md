@@ -34,14 +34,16 @@ proofledger-proving-benchmark --seed 1 --scale 16 --validator-latency-ms 100 OPT
 | `--rate 300000 --duration-ms 4000`, a growing backlog | 1,088 / 1,491 | 878 / 1,280 |
 | `--profile stark --rate 4000 --duration-ms 30000` | 61,080 / 61,081 | 60,874 / 60,891 |
 
-The gain is the proving time, up to one round, plus the earlier cut.
+The gain is the proving time, up to one round, plus the earlier cut. On the reference deployment, five minutes at `e183bf2` gave a
+median of 484 ms and a p99 of 551 ms, against 756 and 848 ms at `f0f3f5e`; that includes the faster overlay and proving.
 
 ## Costs
 
 - A block that validators have locked, but that has no certificate, needs its proof again after a view change. After a power loss of
   all producers, the first finality waits for that proof.
 - A recovery from a halt cannot tell whether the lock's ordered blocks became final. It keeps them unless told otherwise, and binds
-  only their ordering id, so it relies on proof soundness for their headers.
+  only their ordering id, so it relies on proof soundness for their headers. If one of them is withheld, a second recovery must drop
+  them: 2 of 15,000 seeds.
 
 ## Wrong guesses
 
@@ -53,3 +55,4 @@ The gain is the proving time, up to one round, plus the earlier cut.
 | An ordered block has data | `ColluderOfAWithholderIsSkipped` | The new leader awaits only proofs of blocks that it has, or that have custody. |
 | No block above the base becomes final in an earlier view | The same test | A late certificate does that. The leader then starts from the final block. |
 | A leader that is not merging has nothing to merge | Seed 99 at `d58d6da`, a lasting halt | It had not started to lead. Both rounds left with four proofs each, below a lock 30 blocks up. Round 2 now waits for the merge. |
+| Holders attest a locked block again | 2 of 15,000 seeds, lasting halts | Not if their clocks were ahead when they first did. After f + 1 failed views, they accept its timestamp. At once would let a faulty leader choose any date. |

@@ -1,5 +1,7 @@
 #include "simulation/recovery_operator.hpp"
 
+#include "chain/vote_tips.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -56,6 +58,33 @@ void RecoveryOperator::recover_if_halted() {
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());
   const Status status = apply_draft(draft);
   PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
+  if (is_order_tip_withheld(draft.get_recovery().lock.vote)) drop_ordered_blocks();
+}
+
+bool RecoveryOperator::is_order_tip_withheld(const Vote& lock) {
+  bool is_withheld = false;
+  for (ClusterMember& member : cluster_.get_members()) {
+    if (member.get_id().role != NodeRole::producer || !member.has_durable_block(get_block_key(lock.tip))) continue;
+    if (!member.is_byzantine) return false;
+    is_withheld = !has_header_hash(lock.tip);
+  }
+  return is_withheld;
+}
+
+void RecoveryOperator::drop_ordered_blocks() {
+  const Height height = cluster_.get_finalized_height();
+  cluster_.run_for(10s);
+  if (cluster_.get_finalized_height() > height) return;
+  for (ClusterMember& member : cluster_.get_members()) {
+    if (member.get_id().role != NodeRole::validator || !member.host.is_running()) continue;
+    const std::optional<VotingRecord> record = member.read_durable_voting_record();
+    if (!record || has_header_hash(record->locked_block)) continue;
+    member.restore_disk({});
+    member.restart();
+  }
+  const Status status = apply_draft(create_draft(
+      {.accepted_warnings = {"witnesses_missing", "ordered_blocks_dropped"}, .drops_ordered_blocks = true}));
+  PROOFLEDGER_CHECK(status, "cannot apply the recovery that drops ordered blocks: {}", status.error().message);
 }
 
 }  // namespace proofledger
