@@ -74,7 +74,7 @@ const HALTING_FAULTS = [
 const OTHER_FAULTS = [
   ...HALTING_FAULTS,
   ...combine(["terminate-in-turn", "erase-in-turn"], ["all-holders", "all-validators"]),
-  ...combine(["delay-syncs"], ["all-holders"]),
+  ...combine(["delay-syncs", "lose-tail"], ["all-holders"]),
   ...combine(["isolate"], ["leader", "follower"]),
   ...combine(["drop-tail"], ["leader"]),
   ...combine(["erase-signers"], ["all-followers"]),

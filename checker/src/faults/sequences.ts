@@ -66,6 +66,24 @@ async function dropTail({ controller, name, names, selectNodes, durationMs }: Se
   await controller.startNodes(names);
 }
 
+/** The targets show unproven blocks as pending, and then all restart from file copies that lack those blocks. */
+async function loseTail({ controller, name, names, selectNodes, durationMs }: SequenceContext): Promise<void> {
+  const { cluster } = controller;
+  const provers = selectNodes("all-provers");
+  await cluster.signalNodes(provers, "SIGKILL");
+  const startMs = getTimeMs();
+  // Meanwhile the proven blocks finalize, so the copies have every final block.
+  await sleep(OUTAGE_MS);
+  await controller.saveOldCopies(names);
+  await sleep(durationMs);
+  await cluster.signalNodes(names, "SIGKILL");
+  controller.beginDataLoss(names);
+  for (const node of names)
+    await replaceDirectory(controller.getOldCopyDirectory(node), cluster.getNode(node).data_directory);
+  controller.writeFault(name, startMs, { stopped_nodes: provers });
+  await controller.startNodes([...names, ...provers]);
+}
+
 /** The targets attest blocks, and lose their disks before those are proven. */
 async function eraseSigners({ controller, name, names, selectNodes, durationMs }: SequenceContext): Promise<void> {
   const provers = selectNodes("all-provers");
@@ -145,6 +163,7 @@ export const SEQUENCES = {
   "delay-syncs": delaySyncs,
   isolate: isolateNodes,
   "drop-tail": dropTail,
+  "lose-tail": loseTail,
   "erase-signers": eraseSigners,
   "roll-back": rollBackCluster,
 } satisfies Record<string, (context: SequenceContext) => Promise<void>>;
