@@ -34,6 +34,24 @@ With real processes, `reference`, two provers of one thread and a load average n
 `send-oversized-jobs`, and 304 and 364 ms under `flood-jobs`, against 176 to 248 ms without a fault. The review had seen timeouts. The
 size limit is the gain: the `flood-jobs` scenario passed before too, and I did not measure the shares by themselves.
 
+## A temporary silence that did not end
+
+In 3 of about 15,000 random scenarios at `1bac80a` (seeds 1073051, 1084162 and 1087385), one producer never finalized a block of a new
+epoch. It reported `degraded`, so I first suspected the degradation monitor; that was an effect. In each, the producer itself ran
+`order-oversized-batch` and started the epoch during its silence. The fault dropped its `EpochStatus` and reported success. A status is
+sent once for each link and epoch, so the peers kept the old epoch for it and exchanged no consensus messages with it. Honest nodes
+were unaffected.
+
+The fault was wrong, and neither the product nor the check: a transport reports a dropped message or closes the link. That fault and
+`order-private-forks` still send nothing, but now report failure on the membership channel, which exercises the tracker's retry. The three
+seeds pass at `1bac80a` with that change alone, and `ProducerThatIsSilentDuringAHandoverRejoins` times out without it. Repeating the
+status periodically would add traffic on every link only to help a node that drops its own messages.
+
+Eight more seeds of that run timed out on receipts. All were halts in which validators refused proposals with `lock_not_extended`.
+To test a fix without shifting the schedule, I enabled it only after 30 s of virtual time, when the chain had already halted. Merging
+inherited proofs before a view's second round ended four halts (1069096, 1073092, 1089451, 1110205), and not the others (1084082, 1101097,
+1101178, 1112135).
+
 ## Unchanged
 
 | Table or queue | Bound | One member can |

@@ -1,6 +1,7 @@
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
 #include "faults/forwarding_transport.hpp"
+#include "faults/temporary_silence.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,7 +23,7 @@ class OversizedBatchOrderer final : public ForwardingTransport {
       block_ = nullptr;
       order_time_ = TimePoint::max();
     }
-    if (block_ && now >= order_time_ + serving_duration) return true;
+    if (block_ && now >= order_time_ + serving_duration) return get_silent_send_result(channel);
     if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (block_ && has_alternative_tag<OrderingMessage, BlockOrder>(*message)) return true;
     if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message); status && status->head) {

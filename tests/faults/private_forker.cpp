@@ -4,6 +4,7 @@
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
 #include "faults/forwarding_transport.hpp"
+#include "faults/temporary_silence.hpp"
 
 namespace proofledger {
 namespace {
@@ -31,7 +32,7 @@ class PrivateForker final : public ForwardingTransport {
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    if (is_silent_ && !has_ended_) return true;
+    if (is_silent_ && !has_ended_) return get_silent_send_result(channel);
     if (has_ended_ || channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
     if (const auto order = decode_alternative<OrderingMessage, BlockOrder>(*message)) {
       set_head(order->view, order->manifest.compute_key());

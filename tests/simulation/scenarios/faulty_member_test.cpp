@@ -47,6 +47,16 @@ TEST_F(FaultyMemberTest, NextLeaderDropsABlockWithAnOversizedInvalidBatch) {
   cluster.finish();
 }
 
+// The epoch starts while the fault sends nothing, so the first send of the producer's EpochStatus fails.
+TEST_F(FaultyMemberTest, ProducerThatIsSilentDuringAHandoverRejoins) {
+  const ClusterMember& leader = install_faulty_leader("order-oversized-batch");
+  const View view = cluster.get_view();
+  cluster.wait_until("the faulty leader is replaced", [&] { return cluster.get_view() > view; });
+  apply_change({.validators = {{4, cluster.get_plan().create_validator()}}});
+  cluster.finish();
+  EXPECT_GT(leader.get_number("finalized_height"), cluster.get_plan().get_last_chain().base_header.height);
+}
+
 TEST_F(FaultyMemberTest, LeasesOfAFormerLeaderDoNotBlockTheNext) {
   run_view_of_faulty_leader("flood-leases");
   wait_for_progress(3s);
