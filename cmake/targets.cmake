@@ -5,6 +5,8 @@ target_compile_options(proofledger_options INTERFACE
   -Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -Wno-missing-field-initializers
   # GCC 12 reports false positives of these four inside libstdc++ (GCC bugs 105329, 105562 and 107852).
   $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-stringop-overflow -Wno-array-bounds>
+  # libstdc++ 12's stable_sort() calls a function that it deprecates itself.
+  $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>
   $<$<BOOL:${PROOFLEDGER_WARNINGS_AS_ERRORS}>:-Werror>)
 # Makes the table of resolved symbols read-only before main().
 target_link_options(proofledger_options INTERFACE LINKER:-z,relro,-z,now)
