@@ -47,10 +47,16 @@ The fault was wrong, and neither the product nor the check: a transport reports 
 seeds pass at `1bac80a` with that change alone, and `ProducerThatIsSilentDuringAHandoverRejoins` times out without it. Repeating the
 status periodically would add traffic on every link only to help a node that drops its own messages.
 
-Eight more seeds of that run timed out on receipts. All were halts in which validators refused proposals with `lock_not_extended`.
-To test a fix without shifting the schedule, I enabled it only after 30 s of virtual time, when the chain had already halted. Merging
-inherited proofs before a view's second round ended four halts (1069096, 1073092, 1089451, 1110205), and not the others (1084082, 1101097,
-1101178, 1112135).
+At that commit, 35 seeds of this run and its continuation timed out on receipts. All were halts in which validators refused proposals with
+`lock_not_extended`. To test [the fixes](overlap.md) without shifting the schedules, I enabled them only after 30 s of virtual time.
+
+| Seeds | Example | The halt ended with |
+|---|---|---|
+| 18 | 1069096 | Merging inherited proofs before a view's second round |
+| 14 | 1101178 | Also attesting a locked block whose timestamp is in the future |
+| 3 | 2087032 | A second recovery, which drops a withheld ordered block |
+
+The simulated operator at first examined only the order tip. In seed 2087032 an honest holder had the tip, and its parent was withheld.
 
 ## Unchanged
 

@@ -58,17 +58,22 @@ void RecoveryOperator::recover_if_halted() {
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());
   const Status status = apply_draft(draft);
   PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
-  if (is_order_tip_withheld(draft.get_recovery().lock.vote)) drop_ordered_blocks();
+  if (is_ordered_block_withheld(draft.get_recovery().lock.vote)) drop_ordered_blocks();
 }
 
-bool RecoveryOperator::is_order_tip_withheld(const Vote& lock) {
-  bool is_withheld = false;
-  for (ClusterMember& member : cluster_.get_members()) {
-    if (member.get_id().role != NodeRole::producer || !member.has_durable_block(get_block_key(lock.tip))) continue;
-    if (!member.is_byzantine) return false;
-    is_withheld = !has_header_hash(lock.tip);
+bool RecoveryOperator::is_ordered_block_withheld(const Vote& lock) {
+  for (BlockKey key = get_block_key(lock.tip); key.height > get_commit_tip(lock).height; --key.height) {
+    OrderedBlockPtr honest_copy;
+    bool has_faulty_holder = false;
+    for (ClusterMember& member : cluster_.get_members()) {
+      if (member.get_id().role != NodeRole::producer || !member.has_durable_block(key)) continue;
+      has_faulty_holder |= member.is_byzantine;
+      if (!member.is_byzantine && !honest_copy) honest_copy = member.read_durable_block(key);
+    }
+    if (!honest_copy) return has_faulty_holder;
+    key.ordering_id = honest_copy->block->descriptor.parent_ordering_id;
   }
-  return is_withheld;
+  return false;
 }
 
 void RecoveryOperator::drop_ordered_blocks() {

@@ -22,8 +22,8 @@ class RecoveryOperator {
   void recover_if_halted();
 
  private:
-  /// Returns true if `lock` only orders its tip, and only faulty holders have that block.
-  bool is_order_tip_withheld(const Vote& lock);
+  /// Returns true if only faulty holders have one of the blocks that `lock` orders above its commit tip.
+  bool is_ordered_block_withheld(const Vote& lock);
   /// If the chain stays halted, erases the validators that a recovery has locked on an order tip, and recovers again.
   void drop_ordered_blocks();
 
