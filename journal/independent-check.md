@@ -9,7 +9,7 @@ changed tests.
 
 ## Recorded histories
 
-Each row is one run on a shared 32-core machine, with a load average of 20 to 77. A *round* has every fault of the checker once, with the random
+Each row is one run on a shared 32-core machine, with a load average of 20 to 107. A *round* has every fault of the checker once, with the random
 schedule's simultaneous faults, dealt to three clusters under 1,000 background transfers a second each.
 
 | Commit | Run | Seeds | Result |
@@ -20,6 +20,9 @@ schedule's simultaneous faults, dealt to three clusters under 1,000 background t
 | `07bfc8f` | Hubs: `--validators 80 --link-profile home`, 10 episodes | 204 | All held |
 | `07bfc8f` | Overload: `--bench-rate 4000 --proof-profile reference --set prover.thread_count=1`, 9 episodes | 206 | All held |
 | `07bfc8f` | `lose-tail` three times | 208 | All held; 72 pending results were dropped |
+| `07bfc8f` | 4 archives and pruning, 120 s of the random schedule | 207 | All held |
+| `5a762b0` | A round of 77 faults with 5 holders and home links; hubs; overload | 301 to 304, 306 | All held |
+| `5a762b0` | The run with 6 holders, without erased signers | 305 | All held; no block had under 4 copies |
 
 The check found two defects in the checker itself.
 
@@ -27,6 +30,12 @@ The check found two defects in the checker itself.
   wrong: clients get the ordinary one.
 - `pending-results` reported `held` with 0 dropped results in every run, so it tested nothing. A result is shown as pending only once
   its block has custody, and no fault dropped such a block. The new fault `lose-tail` does.
+
+## A stale read
+
+`proofledger-simulate --seeds 40293` fails at `5a762b0`, and a trace of the confirmations shows that its check is right. A hand-over adds a fifth
+holder. Two holders lag in the old epoch, where they are half, and confirm each other although three of five are ahead. One then serves a
+balance that is 25 blocks and 0.45 s old. Receipts are not affected.
 
 ## Upgrade
 
@@ -40,7 +49,8 @@ interrupted one, two hand-overs, pruned blocks and about 140 unproven ones. Afte
 - all of that holds again after `salt-accounts`, the erasure of two holders and the loss of the payout cache;
 - the audit passes from the genesis.
 
-It passed after a kill at `c0415c1` (12,494 old outcomes), and after a clean stop at `cb871f0` (13,046).
+It passed after a kill at `c0415c1` (12,494 old outcomes), and after a clean stop at `cb871f0` (13,046). Both passed again at
+`5a762b0` (18,387 and 28,336).
 
 ## Changed tests since `cbb397c`
 
@@ -56,7 +66,9 @@ It passed after a kill at `c0415c1` (12,494 old outcomes), and after a clean sto
 | `RunRecord`, merged shards | Its input changed, because a merged finality gap can be shorter than that of the whole run | Open |
 | `AdmissionWindowTest`, fixed delay | It needs a light load first | Open: see [admission](admission.md) |
 | The simulator's copy and header checks | A fuzzed holder counts as a copy, and a header that any node has pruned may be missing | Weaker, within the assumptions |
-| The model | `no_base_check`, `no_round_margin` and `old_disks_too_early` no longer show a fork, and three removed rules now break progress instead of agreement | The lock on a header made these rules redundant for agreement |
+| The model | `old_disks_too_early` is gone. Removing the base check or the round margin is no longer expected to fork, and removing three other rules breaks only progress. | It follows the lock on a header. I read these changes, but ran no search. |
+| The model's `hidden_locks` | Progress is searched exhaustively with one open ballot, not two | Weaker; two remain in a partial search |
+| The simulated operator | It drafts a second recovery if a faulty holder withholds an ordered block, which makes failing seeds pass | A limit of the product, now in the promises. The model shows that such a recovery can fork. |
 
 The others are as strict as before, or follow a changed rule. The ten mutations of the changed voting and custody rules are caught.
 
