@@ -34,6 +34,24 @@ On loopback, at a load average near 70, the median of 300 sequential `GET /v1/ac
 4.1 and 4.6 ms. That request makes two queries, and probes are at least 2 ms apart. Valid submissions wait for no probe.
 `transfer` reported an unknown wallet in 0.03 to 0.16 s, and a wrong key in 0.07 s.
 
+## Half of the holders of an ended epoch
+
+Seed 40293 at `da04577` served an account at height 197 after three of five holders had finalized 222. The check was right.
+A hand-over at height 220 had added the fifth holder. Two slowed producers still ran the previous epoch, in which they were
+two of four, so they confirmed each other. The other two could not have custody in that epoch, but they could in the next.
+
+Now exactly half does not confirm while a connected holder's status has a later epoch. The seed passes with that change on
+its commit, and `StaleEpochTest` fails without it. Two options were rejected by argument. Refusing every read on such a
+status would let one faulty holder make all others unready. Relying on the stored hand-over would leave the fault for as
+long as a slow disk takes to store it.
+
+The epoch in a status is not verified. So with one of four holders down, another that reports a false epoch and confirms
+no probe makes the last two unready. Holders of an ended epoch can still confirm a stale state in two cases: they are
+exactly half and have no status of the later epoch, or they were over half and the change has made them a minority.
+
+Seed 40204 of the same run was a defect of the fault `order-oversized-batch`, which dropped an `EpochStatus` and reported
+success. The peers then ignored that producer's consensus messages. See [faulty-member.md](faulty-member.md).
+
 ## Permanence
 
 A refusal is evaluated on the executed state, as before. If the final state does not show the same reason, the answer is

@@ -35,7 +35,7 @@ The check found two defects in the checker itself.
 
 `proofledger-simulate --seeds 40293` fails at `5a762b0`, and a trace of the confirmations shows that its check is right. A hand-over adds a fifth
 holder. Two holders lag in the old epoch, where they are half, and confirm each other although three of five are ahead. One then serves a
-balance that is 25 blocks and 0.45 s old. Receipts are not affected.
+balance that is 25 blocks and 0.45 s old. Receipts are not affected. [current-answers.md](current-answers.md) has the fix and its limits.
 
 ## Upgrade
 

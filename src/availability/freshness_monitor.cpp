@@ -57,10 +57,12 @@ bool FreshnessMonitor::is_confirmed(const OpenProbe& probe) const {
   if (probe.final_heights.at(context_.self_index) > heights_.finalized) return false;
   const Membership& membership = context_.chain->membership;
   size_t reached_count = 0;
+  bool has_later_epoch = false;
   std::vector<CustodyAttestation> passed_holders;
   std::vector<CustodyAttestation> other_holders;
   for (uint32_t index = 0; index < membership.producers.size(); ++index) {
     if (membership.producers[index].is_vacant()) continue;
+    has_later_epoch |= context_.peers.get_status(index).epoch > membership.epoch;
     const auto report = probe.final_heights.find(index);
     if (report == probe.final_heights.end() || report->second > heights_.finalized) {
       other_holders.push_back({.producer_index = index});
@@ -69,8 +71,10 @@ bool FreshnessMonitor::is_confirmed(const OpenProbe& probe) const {
     ++reached_count;
     if (report->second < heights_.finalized) passed_holders.push_back({.producer_index = index});
   }
+  // A later epoch may have more holders, so exactly half of this epoch's holders no longer suffice.
+  const size_t reached_count_min = other_holders.size() + (has_later_epoch ? 1 : 0);
   // Either the others cannot have custody of a block without these holders, or these still finalize blocks themselves.
-  return (reached_count >= other_holders.size() && !check_custody_policy(membership, other_holders)) ||
+  return (reached_count >= reached_count_min && !check_custody_policy(membership, other_holders)) ||
          check_custody_policy(membership, passed_holders);
 }
 

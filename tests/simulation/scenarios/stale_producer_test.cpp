@@ -30,6 +30,25 @@ TEST_F(StaleProducerTest, MessagesThatWaitedDuringAPauseDoNotMakeAProducerReady)
   cluster.finish();
 }
 
+TEST(StaleEpochTest, HalfOfThePreviousHoldersDoNotConfirmEachOther) {
+  SimulatedCluster cluster({.chain = {.governance_key_count = 1}, .links = {.latency = {10ms, 10ms}}});
+  cluster.wait_until_ready();
+  ClusterMember& leader = cluster.get_member(make_producer_id(0));
+  const std::array slow_producers{&cluster.get_member(make_producer_id(2)), &cluster.get_member(make_producer_id(3))};
+  cluster.change_membership({.producers = {{4, cluster.get_plan().create_producer(4)}}});
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return leader.get_number("epoch") == 1; }, 10s));
+  // Delays the jobs that store the final header and the hand-over. Probes are still answered.
+  for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {5s, 5s};
+  cluster.run_for(3s);
+  EXPECT_TRUE(leader.get_status().is_ready);
+  for (ClusterMember* producer : slow_producers) {
+    ASSERT_EQ(producer->get_number("epoch"), 0);
+    EXPECT_FALSE(producer->get_status().is_ready);
+    producer->host.settings.job_duration = HostSettings().job_duration;
+  }
+  cluster.finish();
+}
+
 class StaleMinorityTest : public LoadedClusterTest {
  protected:
   StaleMinorityTest() : LoadedClusterTest({.chain = {.producer_count = 7}}) {}
