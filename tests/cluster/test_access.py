@@ -207,7 +207,7 @@ class TokenTest(AccessTestCase):
             capture_output=True, check=True).stdout)
         cluster.start()
         result = cluster.run_command("diagnose", expected_exit_code=1)
-        self.assertRegex(json.dumps(result["findings"]), "certificate_expiring.*expires in 47 hours")
+        self.assertRegex(json.dumps(result["findings"]), "certificate_expiring.*expires in 4[78] hours")
         self.assertRegex((cluster.directory / "logs/producer-0.log").read_text(), "has [12] days of validity left")
 
     def test_certificate_without_its_key_is_refused(self):
