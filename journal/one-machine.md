@@ -1,0 +1,53 @@
+# One machine
+
+The goals on 32 cores, load generator included, are 180,000 transfers a second with a p99 of 500 ms, and 140,000/s with AVX2
+only. Without IFMA, the previous release had shown no gain over the [baseline](baseline.md).
+
+## Against the baseline
+
+`bench/local_benchmark.py --wallets 40000000 --rate RATE`: 4 producers, 4 provers, 64 validator processes, profile `dev`, 60 s, default
+settings. The virtual machine ran nothing else and had 32 AMD EPYC cores (family 25, model 1) with AVX2 and SHA-NI, and no AVX-512.
+So the IFMA path is not measured here. The rows are in the order of the runs, without warm-up. Every run with figures passed its audit.
+
+| Commit | Offered/s | Finalized/s | p50 ms | p99 ms | Worst 10 s p99 ms | Refusals | CPU µs per transfer: load, producers, provers, validators |
+|---|---|---|---|---|---|---|---|
+| `fee5176` | 180,000 | Timeout at 200 s | | | | | |
+| `e183bf2` | 180,000 | 151,538 | 745 | 22,479 | 22,807 | 5,426,223 | 11, 45, 112, 29 |
+| `e183bf2` | 140,000 | 139,614 | 328 | 518 | 549 | 0 | 11, 46, 112, 31 |
+| `fee5176` | 180,000 | Timeout at 200 s | | | | | |
+| `e183bf2` | 180,000 | 150,912 | 756 | 23,855 | 24,117 | 5,373,171 | 12, 45, 113, 29 |
+| `e183bf2` | 140,000 | 139,655 | 278 | 458 | 517 | 0 | 11, 44, 111, 31 |
+| `fee5176` | 180,000 | 101,888 | 32,178 | 46,137 | 46,251 | 1,462,723 | 40, 111, 107, 49 |
+| `e183bf2` | 180,000 | 153,140 | 752 | 21,889 | 22,086 | 5,371,880 | 11, 44, 112, 28 |
+| `e183bf2` | 140,000 | 139,664 | 292 | 458 | 509 | 0 | 10, 44, 111, 31 |
+| `0bf8e21`, another machine of that type | 140,000 | 139,500 | 368 | 733 | 846 | 111,344 | 11, 45, 113, 31 |
+
+The timeout covered start-up, load, audit and clean-up, and was too short for the baseline. Against its one result, throughput
+is 1.5 times as high, and CPU outside the provers fell from 200 to 84 µs per transfer. The provers use 5 µs more.
+
+## The limit
+
+At 197 µs per transfer, 32 cores allow 162,000/s, and 180,000/s would need 35 cores. The machine was 90% busy at saturation, and
+85 to 87% at 140,000/s. There, proving is the longest stage, with a mean of 178 to 257 ms, and it accounts for most of the difference
+between the runs. One run cannot tell whether `0bf8e21` or its machine was slower.
+
+On a shared host, `cluster up` starts 1.5 prover threads for each core, here 12 for each prover. One run with
+`--set prover.thread_count=20` at 150,000/s reached a timeout of 125 s and has no result. No lower rate or other setting was tried.
+
+## HTTP batches and payouts
+
+On the second machine, alternately, each run on a fresh default cluster with 1 million wallets: `bench --rate 250000 --seconds 4`
+with each protocol, the two files of `bench/payout_benchmark.py`, then an audit, which passed. Loads this short include the
+pipeline's start and drain.
+
+| Commit | Binary/s | HTTP/s | 15,000 rows, s | 1 million rows, rows/s | Its CPU µs per row | Its peak MiB |
+|---|---|---|---|---|---|---|
+| `f0f3f5e` | 95,543 | 94,321 | 0.41 | 90,199 | 37 | 153 |
+| `0bf8e21` | 154,732 | 138,403 | 0.40 | 126,075 | 13 | 192 |
+| `f0f3f5e` | 110,735 | 98,119 | 0.47 | 96,443 | 36 | 134 |
+| `0bf8e21` | 161,649 | 152,079 | 0.35 | 147,643 | 11 | 184 |
+| `f0f3f5e` | 117,038 | 105,383 | 0.50 | 101,336 | 34 | 155 |
+| `0bf8e21` | 163,265 | 146,810 | 0.37 | 140,410 | 11 | 184 |
+
+Receipt look-ups over HTTP were timed only on a machine with a load average of 120, at 20,000/s with about 1 million transfers stored:
+p50 0.8 ms and p99 14.9 ms (`bench/http_api_benchmark.py`), above the goal of 10 ms.
