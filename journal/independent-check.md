@@ -9,7 +9,7 @@ changed tests.
 
 ## Recorded histories
 
-Each row is one run on a shared 32-core machine, with a load average of 20 to 107. A *round* has every fault of the checker once, with the random
+Each row is one run on a shared 32-core machine, with a load average of up to 107. A *round* has every fault of the checker once, with the random
 schedule's simultaneous faults, dealt to three clusters under 1,000 background transfers a second each.
 
 | Commit | Run | Seeds | Result |
@@ -23,13 +23,16 @@ schedule's simultaneous faults, dealt to three clusters under 1,000 background t
 | `07bfc8f` | 4 archives and pruning, 120 s of the random schedule | 207 | All held |
 | `5a762b0` | A round of 77 faults with 5 holders and home links; hubs; overload | 301 to 304, 306 | All held |
 | `5a762b0` | The run with 6 holders, without erased signers | 305 | All held; no block had under 4 copies |
+| `5a762b0` | `lose-tail` three times | 308 | All held; 33 pending results were dropped |
+| `f7a6671` | A round with 4 holders, dealt to six clusters | 401 to 406 | All held |
 
 The check found two defects in the checker itself.
 
 - It did not know the ordering id of rules version 2, so it rejected every block's data. My first guess, the packed encoding, was
   wrong: clients get the ordinary one.
 - `pending-results` reported `held` with 0 dropped results in every run, so it tested nothing. A result is shown as pending only once
-  its block has custody, and no fault dropped such a block. The new fault `lose-tail` does.
+  its block has custody, and no fault dropped such a block. The new fault `lose-tail` does, but not every time: its single
+  episode in a round dropped none of the recorder's results.
 
 ## A stale read
 
