@@ -49,5 +49,5 @@ pipeline's start and drain.
 | `f0f3f5e` | 117,038 | 105,383 | 0.50 | 101,336 | 34 | 155 |
 | `0bf8e21` | 163,265 | 146,810 | 0.37 | 140,410 | 11 | 184 |
 
-Receipt look-ups over HTTP were timed only on a machine with a load average of 120, at 20,000/s with about 1 million transfers stored:
-p50 0.8 ms and p99 14.9 ms (`bench/http_api_benchmark.py`), above the goal of 10 ms.
+Receipt look-ups over HTTP (`bench/http_api_benchmark.py`, `0bf8e21`) ran on a shared machine, at 20,000/s with under 1 million
+transfers stored. Their p99 was 3.3 ms at a load average of 7, and 14.9 ms, above the goal of 10 ms, at one of 120.
