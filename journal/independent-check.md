@@ -53,7 +53,7 @@ interrupted one, two hand-overs, pruned blocks and about 140 unproven ones. Afte
 - the audit passes from the genesis.
 
 It passed after a kill at `c0415c1` (12,494 old outcomes), and after a clean stop at `cb871f0` (13,046). Both passed again at
-`5a762b0` (18,387 and 28,336).
+`5a762b0` (28,336 and 18,387).
 
 ## Changed tests since `cbb397c`
 
