@@ -85,11 +85,18 @@ fixes are partly later than `4a5531f`, and no large range ran after them. A seed
 | A halt: every leader drops a locked block whose timestamp is in the future | 6084206, 6096326, 6111026, 6112116, 6115152, 6115342 | They pass with the source change of `0bf8e21` applied. |
 | A halt: a recovery has locked an unprovable block | 6087267 | The [documented limit](../docs/halt-recovery.md); the simulated operator does not detect this case. |
 | A producer that ran `order-oversized-batch` stays behind | 6071319, 6101040 | The symptom of the test fault that `5a762b0` corrects. Not rerun with it. |
-| One producer is never ready: its history ends at height 8, and the later blocks are pruned | 6082199 | **Open.** The chain continues. |
-| The block at height 1 is on too few disks | 6072255, 6073455, 6084215, 6087335, 6108055, 6112415, 6115295 | Not examined |
+| One producer is never ready: its history ends at height 8, and the later blocks are pruned | 6082199 | **Open.** The chain continues. In five similar seeds, that producer was the faulty one. |
+| The block at height 1 is on too few disks | 6072255, 6073455, 6084215, 6087335, 6108055, 6112415, 6115295 | Not traced; see below for nine such seeds at `1bac80a`. |
 | A validator joins a view before its restart challenge is covered | 6108342 | Its log shows that a signed recovery authorized it. The check exempts only validators that lost data. |
 | A refusal as expired before that height is final | 6095307 | Raised at a power loss of all nodes. The producer refuses only by its own final height, so the checker's height probably lagged. Not confirmed. |
 
 Tracing the first row showed a waste that remains. A new leader can commit the proven blocks of its own chain in round 1, before it has
 selected its tail. If the validators are locked on another fork, both rounds fail, and only the next leader succeeds. Withholding the
 extension until the tail is selected should save that view.
+
+The missing copies were a fault of the product. Pruning waits for four archives, but the guard against removals asked for only one
+remaining copy when no holder was restoring, and a pruned producer reports a complete history. So governance could remove archives
+until old blocks had a single copy. A pruned block must now keep as many copies as pruning required. My first version also refused to
+replace an archive in one change, which three tests rely on, so one new archive counts. The generator of membership changes now leaves
+the four initial archives alone, which means that only the directed tests cover their removal. Seed 3113175 at `1bac80a`, in which
+a producer cannot read a final header, is not explained.

@@ -19,9 +19,11 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
   });
 }
 
-bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta) const {
+bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_copy_count_min) const {
   const PeerTable& peers = context_.holder.peers;
   HeightSet removed_heights;
+  // A holder with a complete history does not restore the other heights.
+  HeightSet unpruned_heights(HeightInterval(0, UINT64_MAX));
   std::vector<HeightSet> remaining_holdings;
   bool is_restoring = false;
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
@@ -36,13 +38,25 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta) const {
       remaining_holdings.push_back(get_held_heights(status));
       const bool is_complete = status.history.state == HistoryState::complete;
       // Its heartbeat may not cover the newest blocks yet.
-      if (is_complete) remaining_holdings.back() += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+      if (is_complete) {
+        remaining_holdings.back() += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+        unpruned_heights &= remaining_holdings.back();
+      }
       is_restoring |= !is_complete;
     }
   }
-  std::vector<HeightSet> groups = group_by_copy_count(removed_heights, remaining_holdings);
-  groups.resize(is_restoring ? block_copy_count_min : 1);
-  return !std::ranges::all_of(groups, [](const HeightSet& heights) { return heights.empty(); });
+  const auto lacks_copies = [&](const HeightSet& heights, size_t copy_count_min) {
+    std::vector<HeightSet> groups = group_by_copy_count(heights, remaining_holdings);
+    groups.resize(copy_count_min);
+    return !std::ranges::all_of(groups, [](const HeightSet& group) { return group.empty(); });
+  };
+  const bool adds_archive = std::ranges::any_of(delta.producers, [&](const ProducerUpdate& update) {
+    if (!update.member || !update.member->is_archive) return false;
+    return update.index >= peers.get_count() ||
+           update.member->identity_key != context_.get_holder(update.index).identity_key;
+  });
+  return lacks_copies(removed_heights, is_restoring ? block_copy_count_min : 1) ||
+         lacks_copies(removed_heights - unpruned_heights, pruned_copy_count_min - (adds_archive ? 1 : 0));
 }
 
 void HolderMonitor::add_status(NodeStatus& status) const {

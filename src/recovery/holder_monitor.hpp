@@ -14,8 +14,8 @@ class HolderMonitor {
 
   /// Returns true if `delta` removes the last live copy of a final block, or one of its last block_copy_count_min while
   /// a holder that stays is offline or lacks history. Only members serve blocks to each other, so those copies would be
-  /// lost.
-  bool removes_needed_copies(const MembershipDelta& delta) const;
+  /// lost. A block that a holder has pruned must keep `pruned_copy_count_min` copies, counting one new archive.
+  bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_copy_count_min) const;
   void add_status(NodeStatus& status) const;
 
  private:

@@ -46,7 +46,14 @@ void edit_validators(EpochPlan& plan, Membership& membership, SeededRandom& rand
 }
 
 void edit_producers(EpochPlan& plan, Membership& membership, SeededRandom& random) {
-  ProducerMember& producer = membership.producers[random.draw_index(membership.producers.size())];
+  const size_t index = random.draw_index(membership.producers.size());
+  // With this many archives, producers may prune, and then refuse the removal of one.
+  const std::vector<ProducerMember>& initial = plan.get_chain(0).membership.producers;
+  if (index < initial.size() && initial[index].is_archive &&
+      std::ranges::count(initial, true, &ProducerMember::is_archive) >= 4) {
+    return;
+  }
+  ProducerMember& producer = membership.producers[index];
   const ProducerMember added =
       plan.create_producer(static_cast<uint32_t>(random.draw_index(4)), random.draw_chance(30));
   switch (random.draw_index(5)) {
