@@ -6,6 +6,7 @@ import socket
 import ssl
 import stat
 import subprocess
+import time
 import urllib.parse
 from pathlib import Path
 
@@ -205,9 +206,11 @@ class TokenTest(AccessTestCase):
         pem_file.write_bytes(subprocess.run(
             ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-keyout", "-", "-days", "2", "-subj", "/CN=a"],
             capture_output=True, check=True).stdout)
+        # During the second of its creation, the certificate has 48 whole hours left.
+        time.sleep(1)
         cluster.start()
         result = cluster.run_command("diagnose", expected_exit_code=1)
-        self.assertRegex(json.dumps(result["findings"]), "certificate_expiring.*expires in 4[78] hours")
+        self.assertRegex(json.dumps(result["findings"]), "certificate_expiring.*expires in 47 hours")
         self.assertRegex((cluster.directory / "logs/producer-0.log").read_text(), "has [12] days of validity left")
 
     def test_certificate_without_its_key_is_refused(self):
