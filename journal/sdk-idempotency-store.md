@@ -73,3 +73,25 @@ Two stores could also send an equal operation, with a caller's reference, under 
 other signed field is the expiry height, so such a transaction now carries 16 bits of the key's hash there. That extends its validity
 by up to 65,535 blocks, and leaves a chance of 1 in 65,536 for a pair that races. Existing reservations have no tag and must not be
 taken for another's, which would pay twice, so the tag is checked only if the store has it.
+
+## Gaps of another store, and custom stores
+
+2027-01-08. Two cases paid twice without any race, and `other-stores.test.ts` reproduced both.
+
+- The check asked only for the store's next nonce. If another store had reserved that one and sent only later ones, a running wallet
+  noticed nothing. It now also reads the account's used ranges, in a parallel request and unverified, so without a pairing.
+- A store without `getNextNonce` skipped the import. Requiring the method would stop every program with a released custom store. But
+  `consumedNonce` is a compare-and-swap, so the wallet keeps the next nonce in one reservation. The two commits are not atomic, which is
+  harmless: no nonce is sent before the second.
+
+What remains is a store that pays while another has unresolved reservations. It can take their nonces, which the first store never
+imports because they are below its next one, or send one key under a second nonce before the first is visible.
+
+| Option | Verdict |
+|---|---|
+| Send a batch's first nonce alone, as a lock | Doubles the latency of a batch, and the loser races for the second nonce |
+| Import all receipts before resuming a reservation | Every crash of a correctly used store would cost a scan of its history, and races remain |
+| A lease on the ledger, with transactions that expire with it | Exact, but an idle wallet pays a round of finality, and a new store waits for the expiry |
+| Fencing: a store claims a nonce region by cancelling the rest of its predecessor's | Exact, and free in the steady state. It changes the nonces that programs see, needs a claim before the first payment, and `transfer` would have to avoid the regions. The design to build if two live stores must be supported. |
+
+None is built. The README states the limit.

@@ -34,7 +34,7 @@ export interface Timeouts {
 export const statusRowCountMax = 2048;
 const concurrentProofCountMax = 256;
 
-/** The requests that a client and its wallets share. It returns no final outcome or balance unverified. */
+/** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
   /** The highest block that this session has verified. */
   verifiedHeight = 0;
@@ -53,12 +53,7 @@ export class Session {
   fetchAccount(accountId: number, firstNonce?: bigint): Promise<AccountState> {
     const heightMin = this.verifiedHeight;
     return this.runQuery(async (producer) => {
-      const report = await producer.sendRequest({
-        path: `/v1/accounts/${accountId}`,
-        query: { first_nonce: firstNonce?.toString() },
-        response: accountReport,
-        timeoutMs: this.timeouts.attemptTimeoutMs,
-      });
+      const report = await this.fetchAccountReport(producer, accountId, firstNonce);
       const account = await verifyAccountProof(this.chain, report.account_proof, this.#createHandoverSource(producer));
       if (account.accountId !== accountId || account.height < heightMin) {
         const expected = `account ${accountId} at height ${heightMin} or above`;
@@ -70,6 +65,16 @@ export class Session {
       this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
       const decimalCount = getDecimalCount(this.chain, account.currency);
       return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
+    });
+  }
+
+  /** Returns one producer's unverified claim. */
+  fetchAccountReport(producer: Producer, accountId: number, firstNonce?: bigint) {
+    return producer.sendRequest({
+      path: `/v1/accounts/${accountId}`,
+      query: { first_nonce: firstNonce?.toString() },
+      response: accountReport,
+      timeoutMs: this.timeouts.attemptTimeoutMs,
     });
   }
 

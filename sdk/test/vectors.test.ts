@@ -106,7 +106,8 @@ test("a client fetches hand-overs page by page", async (context) => {
   assert.ok(proof && handovers);
   const url = await startMockProducer(context, ({ path }) => {
     const firstEpoch = Number(/first_epoch=(\d+)/.exec(path)?.[1]);
-    if (Number.isNaN(firstEpoch)) return { pending: { balance: "0" }, account_proof: proof };
+    if (Number.isNaN(firstEpoch))
+      return { pending: { balance: "0", next_nonce: "0", used_nonces: [] }, account_proof: proof };
     return { handovers: handovers.slice(firstEpoch, firstEpoch + 1) };
   });
   const account = await new Client({ genesis, urls: [url] }).getAccount(proof.proof.account_id);

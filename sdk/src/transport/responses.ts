@@ -43,7 +43,11 @@ const timestamp: Parser<number> = {
 export const handoverPage = defineResponse({ handovers: defineListParser(handoverCodec) });
 
 export const accountReport = defineResponse({
-  pending: defineResponse({ balance: uint64 }),
+  pending: defineResponse({
+    balance: uint64,
+    next_nonce: uint64,
+    used_nonces: defineListParser(defineResponse({ first: uint64, last: uint64 })),
+  }),
   account_proof: accountProofCodec,
 });
 

@@ -3,7 +3,7 @@ import { encodeOperation, getLastNonce, type Operation } from "../format/ledger.
 import { type Session, statusRowCountMax } from "../session.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import type { Intent } from "./intent.js";
-import { fetchUsedRanges, getNonceMin, type UsedRange } from "./nonce-gaps.js";
+import { fetchUsedRanges, hasUsedNonceFrom, type UsedRange } from "./nonce-gaps.js";
 import type { PaymentStore } from "./store.js";
 import type { Submitter } from "./submitter.js";
 
@@ -17,7 +17,9 @@ export interface ExternalTransaction {
 interface Dependencies {
   session: Session;
   submitter: Submitter;
-  store: PaymentStore;
+  store: Required<PaymentStore>;
+  /** The same store, of which the index needs no next nonce. */
+  indexStore: PaymentStore;
   accountId: number;
   walletId: string;
   firstNonce: bigint;
@@ -44,8 +46,7 @@ export class ExternalHistory {
 
   /** Indexes the used nonces from the store's next one on. Returns the nonce above all used ones. */
   async synchronizeStore(): Promise<bigint> {
-    const { submitter, store, firstNonce } = this.dependencies;
-    if (store.getNextNonce === undefined) return getNonceMin(await submitter.getAccount());
+    const { firstNonce } = this.dependencies;
     for (let count = 0; count < refreshCountMax; count++) {
       if (!(await this.#refreshAfterExternalTransaction())) break;
     }
@@ -72,7 +73,7 @@ export class ExternalHistory {
       const keys = [getReferenceKey(operation), outcome === "applied" ? encodedOperation : undefined];
       return keys.flatMap((key) => (key === undefined ? [] : { idempotencyKey: key, operation: value }));
     });
-    if (entries.length > 0) await this.dependencies.store.reserveNonces(this.#indexId, entries, 0n);
+    if (entries.length > 0) await this.dependencies.indexStore.reserveNonces(this.#indexId, entries, 0n);
   }
 
   /** Finds the transaction with the hash of the key as its reference or, for a tagged intent, an equal applied one. */
@@ -101,24 +102,33 @@ export class ExternalHistory {
     );
   }
 
-  /** Returns true, once that is final, if a transaction that the store did not reserve has taken the next nonce. */
+  /** Returns true, once that is final, if a nonce above those of the store and of the cached account is used. */
   async #refreshAfterExternalTransaction(): Promise<boolean> {
     const { session, submitter, accountId } = this.dependencies;
     const cachedAccount = submitter.getAccount();
-    // Unlike an account proof, the status of an unused nonce costs no pairing.
-    const nonce = getMaximum(getRangesEnd(await this.#getUsedRanges()), await this.#readNextNonce());
+    const knownEnd = getRangesEnd(await this.#getUsedRanges());
+    const readFirstUnknownNonce = async () => getMaximum(knownEnd, await this.#readNextNonce());
     const isExternal = await session.runQuery(async (producer) => {
-      const [row] = await session.fetchStatuses(producer, [{ sender: accountId, nonce: String(nonce) }]);
-      if (row?.status === "unknown" || (await this.#readNextNonce()) > nonce) return false;
-      if (row?.status === "final") return true;
-      throw new LedgerError("store_outdated", `nonce ${nonce} of account ${accountId} is pending without this store`);
+      const firstNonce = await readFirstUnknownNonce();
+      // Neither costs a pairing. The report shows nonces above a gap, but its pending state omits some in a large tree.
+      const [[row], report] = await Promise.all([
+        session.fetchStatuses(producer, [{ sender: accountId, nonce: String(firstNonce) }]),
+        session.fetchAccountReport(producer, accountId, firstNonce),
+      ]);
+      // Another worker of this store may have reserved and sent nonces during the requests.
+      const nonce = await readFirstUnknownNonce();
+      const status = nonce === firstNonce ? row?.status : "unknown";
+      if (status === "final" || hasUsedNonceFrom(report.account_proof.proof.account, nonce)) return true;
+      if (status === "unknown" && !hasUsedNonceFrom(report.pending, nonce)) return false;
+      const message = `account ${accountId} has a pending nonce of ${nonce} or above without this store`;
+      throw new LedgerError("store_outdated", message);
     });
     if (isExternal) await submitter.refreshAccount(cachedAccount);
     return isExternal;
   }
 
-  async #readNextNonce(): Promise<bigint> {
-    return (await this.dependencies.store.getNextNonce?.(this.dependencies.walletId)) ?? 0n;
+  #readNextNonce(): Promise<bigint> {
+    return this.dependencies.store.getNextNonce(this.dependencies.walletId);
   }
 
   /** Includes every nonce from the store's next one on that the submitter's cached account has used. */
@@ -132,7 +142,7 @@ export class ExternalHistory {
   }
 
   async #readEntries(keys: string[]): Promise<(ExternalTransaction | undefined)[]> {
-    const entries = await this.dependencies.store.findReservations(this.#indexId, keys);
+    const entries = await this.dependencies.indexStore.findReservations(this.#indexId, keys);
     return entries.map(
       (entry) =>
         entry && {

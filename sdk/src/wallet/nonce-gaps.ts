@@ -1,4 +1,4 @@
-import type { NonceRange } from "../format/ledger.js";
+import type { Account, NonceRange } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { FinalAccount } from "../verification/proofs.js";
 
@@ -12,10 +12,8 @@ function listOwnRanges(account: FinalAccount): NonceRange[] {
     .sort((left, right) => Number(BigInt(left.first) - BigInt(right.first)));
 }
 
-/** Returns the nonce above all used ones. */
-export function getNonceMin(account: FinalAccount): bigint {
-  const lastRange = listOwnRanges(account).at(-1);
-  return lastRange === undefined ? account.nextNonce : BigInt(lastRange.last) + 1n;
+export function hasUsedNonceFrom(account: Pick<Account, "next_nonce" | "used_nonces">, firstNonce: bigint): boolean {
+  return listUsedRanges(BigInt(account.next_nonce), account.used_nonces, firstNonce, nonceLimit).length > 0;
 }
 
 export interface UsedRange {
@@ -28,12 +26,15 @@ export async function fetchUsedRanges(session: Session, account: FinalAccount, f
   const ranges: UsedRange[] = [];
   for (let [page, start] = [account, firstNonce]; ;) {
     const [omitted] = clipRanges(page.omittedNonces, start, nonceLimit);
-    const used = [{ first: "0", last: String(page.nextNonce - 1n) }, ...page.usedNonces];
-    ranges.push(...clipRanges(used, start, omitted?.first ?? nonceLimit));
+    ranges.push(...listUsedRanges(page.nextNonce, page.usedNonces, start, omitted?.first ?? nonceLimit));
     if (omitted === undefined) return ranges;
     start = omitted.first;
     page = await session.fetchAccount(account.accountId, start);
   }
+}
+
+function listUsedRanges(nextNonce: bigint, usedNonces: NonceRange[], start: bigint, end: bigint): UsedRange[] {
+  return clipRanges([{ first: "0", last: String(nextNonce - 1n) }, ...usedNonces], start, end);
 }
 
 function clipRanges(ranges: NonceRange[], start: bigint, end: bigint): UsedRange[] {

@@ -33,8 +33,8 @@ export interface PaymentStore {
   findReservations(walletId: string, idempotencyKeys: readonly string[]): Promise<(Reservation | undefined)[]>;
 
   /**
-   * Returns the nonce that a new key would get with a `nonceMin` of 0. With it, a wallet notices payments that the store
-   * lacks and reads them from the ledger. Without it, a key that the store has lost pays again.
+   * Returns the nonce that a new key would get with a `nonceMin` of 0. A used nonce from there on is a payment that the
+   * store lacks. Without this method, the wallet keeps that number in a reservation, which takes a second commit.
    */
   getNextNonce?(walletId: string): Promise<bigint>;
 }

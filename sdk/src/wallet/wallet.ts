@@ -8,6 +8,7 @@ import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import { ExternalHistory, type ExternalTransaction } from "./external-history.js";
 import { encodeTaggedOperation, type Intent, isReservedTransaction, matchesStoredOperation } from "./intent.js";
+import { ensureNextNonce } from "./next-nonce-store.js";
 import {
   createOpening,
   createRotation,
@@ -79,13 +80,22 @@ export class Wallet {
   /** Use `Client.createWallet`. */
   constructor(session: Session, options: WalletOptions) {
     validateWalletOptions(options);
-    const { account, signer, store, firstNonce = 0n } = options;
+    const { account, signer, store: indexStore, firstNonce = 0n } = options;
+    const store = ensureNextNonce(indexStore);
     const accountId = (this.accountId = parseAccountName(account));
     const walletId = (this.#walletId = `${session.chain.chainId}/${accountId}`);
     const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
     this.#store = store;
-    this.#externalHistory = new ExternalHistory({ session, submitter, store, accountId, walletId, firstNonce });
+    this.#externalHistory = new ExternalHistory({
+      session,
+      submitter,
+      store,
+      indexStore,
+      accountId,
+      walletId,
+      firstNonce,
+    });
   }
 
   async pay(request: PaymentRequest): Promise<FinalOutcome> {

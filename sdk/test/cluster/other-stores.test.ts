@@ -4,7 +4,13 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { encodeOperation } from "../../src/format/ledger.js";
-import { encodeReference, FileStore, readDevelopmentKey, type WalletOptions } from "../../src/index.js";
+import {
+  encodeReference,
+  FileStore,
+  type PaymentStore,
+  readDevelopmentKey,
+  type WalletOptions,
+} from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 
 // Each test has its own accounts.
@@ -16,6 +22,16 @@ void describe("a wallet that has paid without its store", { concurrency: true },
   const createStore = () => new FileStore(mkdtempSync(join(cluster.rootDirectory, "store-")));
   const createWallet = (account: number, options: Partial<WalletOptions> = {}) =>
     cluster.createWallet(account, undefined, { store: createStore(), ...options });
+
+  /** Has the contract of version 0.1.0. */
+  function createCustomStore(): PaymentStore {
+    const store = createStore();
+    return {
+      reserveNonces: async (walletId, requests, nonceMin) =>
+        requests.length === 0 ? [] : store.reserveNonces(walletId, requests, nonceMin),
+      findReservations: (walletId, keys) => store.findReservations(walletId, keys),
+    };
+  }
 
   test("a new store returns the original outcomes, in any order and over several pages", async () => {
     const payments = [...createPayments(2500, 11), { idempotencyKey: "failed", recipient: 11, minorUnits: 2n ** 60n }];
@@ -56,6 +72,43 @@ void describe("a wallet that has paid without its store", { concurrency: true },
       await wallet.payBatch(createPayments(paymentCount, 21).reverse());
       assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - BigInt(paymentCount));
     }
+  });
+
+  test("a running worker finds a payment above a nonce that another store reserved and never sent", async () => {
+    const wallet = await createWallet(80);
+    await wallet.payBatch(createPayments(1, 81, "first"));
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 80);
+    const sign: typeof key.sign = (message, transaction) =>
+      transaction.nonce === "1" ? assert.fail("crash") : key.sign(message, transaction);
+    const payments = createPayments(2, 81);
+    await (await createWallet(80, { signer: { publicKey: key.publicKey, sign } })).payBatch(payments);
+    await waitUntil(async () => (await wallet.getAccount()).balanceMinorUnits === openingBalance - 2n);
+    await wallet.payBatch(payments.slice(1));
+    assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 2n);
+  });
+
+  test("custom stores without getNextNonce do not repeat each other's keys", async () => {
+    const createCustomWallet = () => createWallet(90, { store: createCustomStore() });
+    const wallets = [await createCustomWallet(), await createCustomWallet()];
+    for (const [index, wallet] of [...wallets, ...wallets, await createCustomWallet()].entries()) {
+      const paymentCount = (index + 1) ** 2;
+      await wallet.payBatch(createPayments(paymentCount, 91).reverse());
+      assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - BigInt(paymentCount));
+    }
+  });
+
+  test("workers that share a store without getNextNonce make equal payments with consecutive nonces", async () => {
+    const store = createCustomStore();
+    const runWorker = async (keyPrefix: string) => {
+      const wallet = await createWallet(100, { store });
+      const nonces: number[] = [];
+      for (const request of createPayments(4, 101, keyPrefix)) {
+        nonces.push(Number((await wallet.pay({ ...request, reference: "rent" })).transaction.nonce));
+      }
+      return nonces;
+    };
+    const nonces = (await Promise.all(["a", "b", "c"].map(runWorker))).flat();
+    assert.deepEqual(new Set(nonces), new Set(Array(12).keys()));
   });
 
   test("an equal payment with the caller's reference is refused until the caller allows it", async () => {
