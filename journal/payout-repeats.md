@@ -27,6 +27,34 @@ Three cases came up while writing the rule down.
   has a random digest; another run cancels its open nonces and appends its own.
 - Excluding a payout's own transfers from the check paid the common rows of two concatenated versions again.
 
+## Mistyped names
+
+2027-01-08. `--name payrol-2027-01` after `payroll-2027-01` paid the file again with exit code 0.
+
+| Option | Verdict |
+|---|---|
+| Refuse equal rows under any new name | Every payroll would carry `--allow-repeats`, which then protects nothing |
+| The same, within a day of the earlier payout | Catches every wrong name for a day. But the released manual says that a new name pays, so daily payouts, catch-up runs and every test of a payroll script would break. Not built. |
+| Store names, and compare by edit distance | An entry has no free bytes, and stored entries have only hashes |
+| **Hash each single edit of the new name, and look it up in the log** | Chosen. About 380 hashes for each character, no format change, and it covers stored logs. |
+
+Consecutive payrolls also differ in one character, so a grown number is exempt. My first version exempted only a greater digit;
+`2027-10` is a transposition of `2027-01`, and `2027-11-1` of `2027-1-11`. `jan` and `jun`, or `mar` and `may`, need no list of months,
+because the payouts between them show that the rows recur. `jun` and `jul` have none between them, and are a special case.
+A typing error that gives a later number is the very command that the next payroll would use, so no rule can refuse it.
+
+## Two changed fields
+
+One unchanged row already stops an unnamed file. Two paths remained, both reproduced.
+
+- A corrected invoice, run alone, kept only its reference. A reference now matches alone if one row and one transfer have it.
+  Counting replaces the old guess from its shape: `salary` is shared, and `INV-17` is not. The cost is that the second lone `refund` of a
+  wallet is refused once. It is a fourth key of the same scan.
+- `--skip-paid`, which the refusal suggests, skipped the unchanged rows and paid the edited one. The skipped rows identify the
+  payout, so the transfers that the file lacks are now compared by recipient or amount alone.
+
+A file whose rows all keep only their recipients is next month's payroll with new amounts, and gets no rule.
+
 ## Searching 100 million transfers
 
 | Option | Assessment |

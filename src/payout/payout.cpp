@@ -1,19 +1,18 @@
 #include "payout/payout.hpp"
 
-#include <locale>
 #include <ranges>
 #include <thread>
 
 #include "ledger/amount.hpp"
 #include "net/host.hpp"
 #include "payout/log_cache.hpp"
+#include "payout/payout_name.hpp"
 #include "payout/repeat_check.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr HashDomain name_domain("proofledger payout name");
 constexpr HashDomain content_domain("proofledger payout content");
 constexpr unsigned step_count_max = 1000;
 constexpr Duration poll_interval = 50ms;
@@ -27,26 +26,13 @@ Hash hash_content(const PayoutFile& file) {
                            : hash_values(content_domain, file.content_hash, extra_digest);
 }
 
-/// Removes ASCII case and separators, except that 1-11 and 11-1 stay distinct. The payout log depends on the result.
-std::string normalize_payout_name(const std::string& name) {
-  const std::locale& locale = std::locale::classic();
-  std::string normalized;
-  bool follows_separator = false;
-  for (const char character : name) {
-    const bool is_separator = std::string_view(" \t\r\n-_./").find(character) != std::string_view::npos;
-    if (std::exchange(follows_separator, is_separator) && std::isdigit(character, locale) && !normalized.empty() &&
-        std::isdigit(normalized.back(), locale)) {
-      normalized += '-';
-    }
-    if (!is_separator) normalized += std::tolower(character, locale);
-  }
-  return normalized.empty() ? name : normalized;
-}
-
 PayoutIdentity identify_file(const PayoutFile& file, const std::string& name) {
-  const Hash key_hash = name.empty() ? hash_content(file) : hash_values(name_domain, name);
   PayoutIdentity identity;
-  std::copy_n(key_hash.bytes.begin(), identity.key.bytes.size(), identity.key.bytes.begin());
+  if (name.empty()) {
+    std::copy_n(hash_content(file).bytes.begin(), identity.key.bytes.size(), identity.key.bytes.begin());
+  } else {
+    identity.key = compute_name_key(name);
+  }
   std::copy_n(file.sequence_hash.bytes.begin(), identity.sequence_digest.bytes.size(),
               identity.sequence_digest.bytes.begin());
   return identity;
@@ -190,11 +176,13 @@ class PayoutRun {
       skipped_nonces = std::move(*equal_nonces);
       PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout, skipped_nonces));
     }
-    const bool has_new_name = payout.empty() && !options_.name.empty() && !options_.skips_paid_rows;
-    if (match_.unpaid_row_count == 0 || has_new_name || options_.allows_repeats) return skipped_nonces;
+    if (match_.unpaid_row_count == 0 || options_.allows_repeats) return skipped_nonces;
+    if (payout.empty() && !options_.name.empty() && !options_.skips_paid_rows)
+      return repeat_check_.check_new_name(options_.name).map([] { return NonceSet(); });
     PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_new_rows(match_, payout, skipped_nonces));
     if (options_.is_amendment || options_.skips_paid_rows)
       PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_duplicated_rows(matched_nonces_.value()));
+    PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_replaced_rows(skipped_nonces));
     return skipped_nonces;
   }
 

@@ -1,6 +1,9 @@
 #include "payout/repeat_check.hpp"
 
+#include <ranges>
+
 #include "ledger/amount.hpp"
+#include "payout/payout_name.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -27,6 +30,40 @@ Status RepeatCheck::check_new_rows(const RowMatch& match, const Payout& payout, 
                             "new payments, give a new --name"
                           : "If they are further payments, add --allow-repeats");
   });
+}
+
+Status RepeatCheck::check_new_name(const std::string& name) const {
+  std::map<PayoutKey, std::string> similar_names = list_similar_names(name);
+  NonceSet later_nonces;
+  for (const PayoutBatch& batch : std::views::reverse(log_.batches)) {
+    later_nonces += make_nonce_interval(batch.get_row_nonces());
+    const auto similar_name = similar_names.extract(batch.file.key);
+    if (similar_name.empty()) continue;
+    const NonceSet nonces = collect_row_nonces(log_.list_batches(batch.payout_nonce));
+    const Result<uint64_t> row_count = count_similar_rows(nonces);
+    PROOFLEDGER_RETURN_IF_ERROR(row_count);
+    if (*row_count == 0) continue;
+    // Rows that were paid again since then recur, as when "jun" follows "jan" to "may".
+    const Result<uint64_t> recurring_row_count = count_similar_rows(later_nonces - nonces);
+    PROOFLEDGER_RETURN_IF_ERROR(recurring_row_count);
+    if (*recurring_row_count >= *row_count) continue;
+    return check_rows({.nonces = nonces},
+                      fmt::format("--name \"{}\" may be a typing error for \"{}\", which made these payments. Repeat "
+                                  "that name, or add --allow-repeats if ALL rows are due again",
+                                  name, similar_name.mapped()));
+  }
+  return {};
+}
+
+Status RepeatCheck::check_replaced_rows(const NonceSet& skipped_nonces) const {
+  NonceSet nonces;
+  for (const PayoutBatch& batch : log_.batches) {
+    if (batch.row_count != 0 && intersects(skipped_nonces, make_nonce_interval(batch.get_row_nonces())))
+      nonces += collect_row_nonces(log_.list_batches(batch.payout_nonce));
+  }
+  return check_rows({.nonces = nonces - skipped_nonces, .rule = MatchRule::related},
+                    "The file has other rows of the same payout, but lacks these payments, so the rows may be edits "
+                    "of them. Restore the paid rows, or add --allow-repeats if the rows are further payments");
 }
 
 Status RepeatCheck::check_duplicated_rows(const NonceSet& paid_nonces) const {
@@ -105,6 +142,13 @@ Result<NonceSet> RepeatCheck::prove_searched_nonces(std::span<const PayoutBatch>
     nonces += *used;
   }
   return nonces;
+}
+
+Result<uint64_t> RepeatCheck::count_similar_rows(const NonceSet& nonces) const {
+  uint64_t row_count = 0;
+  PROOFLEDGER_RETURN_IF_ERROR(
+      history_.search_rows(file_.rows, {.nonces = nonces}, [&](uint64_t, const PaidTransfer&) { ++row_count; }));
+  return row_count;
 }
 
 Status RepeatCheck::check_rows_since(const PayoutBatch& batch, HistorySearch search) const {

@@ -20,6 +20,10 @@ class RepeatCheck {
   /// Compares with all transfers apart from those of `payout` and `skipped_nonces`. Fails with "payout_row_changed" if
   /// `match` has a surplus transfer, since any unpaid row may be its edited version.
   Status check_new_rows(const RowMatch& match, const Payout& payout, const NonceSet& skipped_nonces) const;
+  /// A new name declares all rows due, so this compares only with the payouts whose name it may be a typing error of.
+  Status check_new_name(const std::string& name) const;
+  /// Compares by MatchRule::related with the transfers that the file lacks, of the payouts that have `skipped_nonces`.
+  Status check_replaced_rows(const NonceSet& skipped_nonces) const;
   /// Fails for a further copy of a paid row, as in two concatenated versions of one file. `paid_nonces` paid the
   /// others.
   Status check_duplicated_rows(const NonceSet& paid_nonces) const;
@@ -37,6 +41,7 @@ class RepeatCheck {
  private:
   /// Returns the used nonces of `batches`, and those outside the log's entries and batches.
   Result<NonceSet> prove_searched_nonces(std::span<const PayoutBatch> batches) const;
+  Result<uint64_t> count_similar_rows(const NonceSet& nonces) const;
   Status check_rows_since(const PayoutBatch& batch, HistorySearch search) const;
   Status check_rows(HistorySearch search, std::string_view advice) const;
   std::string describe_transfer(const PaidTransfer& paid) const;

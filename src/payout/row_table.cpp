@@ -1,5 +1,7 @@
 #include "payout/row_table.hpp"
 
+#include <bit>
+
 #include "payout/row_store.hpp"
 
 namespace proofledger {
@@ -7,7 +9,9 @@ namespace {
 
 constexpr uint32_t end_of_list = UINT32_MAX;
 
-bool is_similar(const Transfer& row, const Transfer& paid) {
+bool is_match(MatchRule rule, const Transfer& row, const Transfer& paid) {
+  if (rule == MatchRule::equal) return row == paid;
+  if (rule == MatchRule::related) return row.recipient == paid.recipient || row.amount == paid.amount;
   const bool has_equal_reference = row.reference == paid.reference && row.reference != default_row_reference;
   return std::ranges::count(std::array{row.recipient == paid.recipient, row.amount == paid.amount, has_equal_reference},
                             true) >= 2;
@@ -17,20 +21,40 @@ uint64_t join_words(uint32_t high, uint32_t low) {
   return uint64_t{high} << 32 | low;
 }
 
+size_t get_key_count(MatchRule rule) {
+  if (rule == MatchRule::equal) return 1;
+  return rule == MatchRule::related ? 2 : 4;
+}
+
+/// Returns for each row whether another has its reference.
+std::vector<bool> find_shared_references(std::span<const Transfer> rows) {
+  std::vector<bool> is_shared(rows.size());
+  boost::unordered_flat_map<std::array<uint64_t, 2>, uint32_t> first_row_indexes;
+  for (uint32_t row_index = 0; row_index < rows.size(); ++row_index) {
+    const auto [first, is_new] = first_row_indexes.try_emplace(
+        std::bit_cast<std::array<uint64_t, 2>>(rows[row_index].reference.bytes), row_index);
+    if (!is_new) is_shared[row_index] = is_shared[first->second] = true;
+  }
+  return is_shared;
+}
+
 }  // namespace
 
 RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
     : rows_(std::move(rows)),
       rule_(rule),
-      key_count_(rule == MatchRule::similar ? key_count_max : 1),
+      key_count_(get_key_count(rule)),
       filter_words_(1 + rows_.size() * key_count_ / 3),
       next_entries_(rows_.size() * key_count_),
       is_matched_(rows_.size()) {
+  const std::vector<bool> is_reference_shared = find_shared_references(rows_);
   first_entries_.reserve(next_entries_.size());
   for (size_t row_index = rows_.size(); row_index-- > 0;) {
     const Keys keys = compute_keys(compute_fingerprint(rows_[row_index]));
+    size_t row_key_count = key_count_;
+    if (rule_ == MatchRule::similar && is_reference_shared[row_index]) row_key_count = reference_key_index;
     // The keys after the first cover the reference.
-    const size_t row_key_count = rows_[row_index].reference == default_row_reference ? 1 : key_count_;
+    if (rule_ == MatchRule::similar && rows_[row_index].reference == default_row_reference) row_key_count = 1;
     for (size_t key_index = 0; key_index < row_key_count; ++key_index) {
       const auto [word_index, bits] = locate_filter_bits(keys[key_index]);
       filter_words_[word_index] |= bits;
@@ -44,7 +68,9 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
 inline RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
   const auto [recipient, amount, reference] = fingerprint;
   if (rule_ == MatchRule::equal) return {join_words(recipient ^ amount, reference)};
-  return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference)};
+  if (rule_ == MatchRule::related) return {join_words(0, recipient), join_words(1, amount)};
+  return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference),
+          join_words(UINT32_MAX, reference)};
 }
 
 inline std::pair<size_t, uint64_t> RowTable::locate_filter_bits(uint64_t key) const {
@@ -73,13 +99,13 @@ bool RowTable::may_match_open_row(const Fingerprint& fingerprint) const {
 // The entries of matched rows are unlinked, so many equal rows and transfers take linear time.
 void RowTable::match_transfer(const PaidTransfer& paid) {
   const Keys keys = compute_keys(compute_fingerprint(paid.transfer));
-  for (const uint64_t key : std::span(keys).first(key_count_)) {
+  if (rule_ == MatchRule::similar) match_reference(keys[reference_key_index], paid);
+  for (const uint64_t key : std::span(keys).first(std::min(key_count_, reference_key_index))) {
     const auto list = first_entries_.find(key);
     if (list == first_entries_.end()) continue;
     for (uint32_t* link = &list->second; *link != end_of_list;) {
       const auto row_index = static_cast<uint32_t>(*link / key_count_);
-      const Transfer& row = rows_[row_index];
-      if (rule_ == MatchRule::equal ? row != paid.transfer : !is_similar(row, paid.transfer)) {
+      if (!is_match(rule_, rows_[row_index], paid.transfer)) {
         link = &next_entries_[*link];
         continue;
       }
@@ -92,7 +118,25 @@ void RowTable::match_transfer(const PaidTransfer& paid) {
   }
 }
 
+void RowTable::match_reference(uint64_t key, const PaidTransfer& paid) {
+  const auto list = first_entries_.find(key);
+  if (list == first_entries_.end()) return;
+  for (uint32_t* link = &list->second; *link != end_of_list; link = &next_entries_[*link]) {
+    const auto row_index = static_cast<uint32_t>(*link / key_count_);
+    if (*link % key_count_ != reference_key_index || rows_[row_index].reference != paid.transfer.reference) continue;
+    if (is_matched_[row_index] || is_match(rule_, rows_[row_index], paid.transfer) ||
+        !reference_matches_.try_emplace(row_index, paid).second) {
+      reference_matches_.erase(row_index);
+      *link = next_entries_[*link];
+    }
+    return;
+  }
+}
+
 std::vector<RowTable::Match> RowTable::take_matches() && {
+  for (const auto& [row_index, paid] : reference_matches_) {
+    if (!is_matched_[row_index]) matches_.emplace_back(row_index, paid);
+  }
   std::ranges::sort(matches_, {}, &Match::first);
   return std::move(matches_);
 }

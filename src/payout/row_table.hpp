@@ -8,9 +8,11 @@
 namespace proofledger {
 
 enum class MatchRule : uint8_t {
-  /// Two of recipient, amount and reference are equal, where a missing reference equals none. A transfer matches any
-  /// number of rows.
+  /// Two of recipient, amount and reference are equal, where a missing reference equals none; or the reference is
+  /// equal, and no other row or transfer has it. A transfer matches any number of rows.
   similar,
+  /// The recipient or the amount is equal. A transfer matches any number of rows.
+  related,
   /// All three are equal. A transfer matches one row: the first that has no match yet.
   equal,
 };
@@ -33,13 +35,16 @@ class RowTable {
   std::vector<Match> take_matches() &&;
 
  private:
-  static constexpr size_t key_count_max = 3;
+  static constexpr size_t key_count_max = 4;
+  /// With MatchRule::similar, the key of the reference alone.
+  static constexpr size_t reference_key_index = 3;
   using Keys = std::array<uint64_t, key_count_max>;
 
   /// Transfers that match have the same key at one of the first key_count_ indexes.
   Keys compute_keys(const Fingerprint& fingerprint) const;
   /// Returns an index in filter_words_, and the bits of that word that `key` sets.
   std::pair<size_t, uint64_t> locate_filter_bits(uint64_t key) const;
+  void match_reference(uint64_t key, const PaidTransfer& paid);
 
   std::vector<Transfer> rows_;
   MatchRule rule_;
@@ -51,6 +56,8 @@ class RowTable {
   std::vector<uint32_t> next_entries_;
   std::vector<bool> is_matched_;
   std::vector<Match> matches_;
+  /// By row index: the only transfer so far with the row's reference.
+  boost::unordered_flat_map<uint32_t, PaidTransfer> reference_matches_;
 };
 
 }  // namespace proofledger

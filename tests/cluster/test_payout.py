@@ -125,9 +125,52 @@ class PayoutTest(PayoutTestCase):
         self.cluster.transfer(self.sender, 3, "3.00", reference="INV-3")
         for row in (1, 100, "other"), (1, 101, "INV-1"), (9, 100, "INV-1"), (2, 200, "a"), (3, 300, ""):
             self.assert_error(self.run_payout(self.write_rows([(8, 800, "new"), row]), 1), "payout_similar", "line 3")
-        new_rows = [(2, 201, ""), (9, 200, ""), (7, 700, "INV-1")]
+        new_rows = [(2, 201, ""), (9, 200, ""), (7, 700, "INV-7")]
         self.run_payout(self.write_rows(new_rows))
         self.assert_paid_exactly(rows + new_rows)
+
+    def test_unique_reference_identifies_a_row_whose_recipient_and_amount_changed(self):
+        rows = [(1, 100, "INV-1"), (2, 200, "salary"), (3, 300, "salary"), (4, 400, "bonus")]
+        self.run_payout(self.write_rows(rows))
+        corrected_rows = [(7, 700, "INV-1")]
+        corrected = self.write_rows(corrected_rows, "corrected")
+        for options in {}, {"cache_directory": self.get_path("empty-cache")}:
+            self.assert_error(self.run_payout(corrected, 1, **options), "payout_similar", "INV-1")
+        new_rows = [(8, 800, "salary"), (9, 900, "bonus"), (10, 1000, "bonus")]
+        self.run_payout(self.write_rows(new_rows))
+        self.run_payout(corrected, allow_repeats=True)
+        self.assert_paid_exactly(rows + new_rows + corrected_rows)
+
+    def test_skip_paid_refuses_a_row_that_may_replace_a_paid_one(self):
+        rows = [(1, 100, "INV-1"), (2, 200, "INV-2")]
+        self.run_payout(self.write_rows(rows))
+        # Appends an entry without rows.
+        self.run_payout(self.write_rows(rows[:1]), amend=True)
+        for row in (2, 250, "INV-2b"), (3, 200, "INV-2b"):
+            self.assert_error(self.run_payout(self.write_rows([rows[0], row]), 1, skip_paid=True), "payout_similar",
+                              "2.00 to wallet 2")
+        rows.append((2, 250, "INV-2b"))
+        self.run_payout(self.write_rows(rows), skip_paid=True)
+        self.assert_paid_exactly(rows)
+
+    def test_mistyped_name_pays_only_after_confirmation(self):
+        rows, other_rows = make_rows(3), [(9, 900, "other")]
+        file = self.write_rows(rows)
+        self.run_payout(file, name="payroll-2027-01")
+        self.run_payout(self.write_rows(other_rows, "other"), name="payrolls-2027-01")
+        for name in "payrol-2027-01", "pyaroll-2027-01", "payroll-2026-01", "payroll-2072-01", "payroll-2027-1":
+            self.assert_error(self.run_payout(file, 1, name=name), "payout_similar", 'error for "payroll2027-01"')
+        self.assert_paid_exactly(rows + other_rows)
+        self.run_payout(file, name="payroll-2027-01b", allow_repeats=True)
+        self.assertTrue(self.run_payout(file, name="payroll-2027-01b")["is_already_paid"])
+        self.assert_paid_exactly(2 * rows + other_rows)
+
+    def test_recurring_payroll_needs_only_its_name(self):
+        rows = make_rows(3)
+        names = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "2027-01", "2027-02", "2027-10", "run-a", "run-b"]
+        for name in names:
+            self.run_payout(self.write_rows(rows), name=name)
+        self.assert_paid_exactly(len(names) * rows)
 
     def test_payments_are_found_among_more_nonce_ranges_than_one_proof_has(self):
         rows = [(1, 1 + index, "") for index in range(3000)]

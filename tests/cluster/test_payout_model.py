@@ -94,7 +94,10 @@ class Sequence:
 
     def finish_run(self, file, options):
         """Returns the error code, or "ok"."""
-        report = json.loads(self.start_run(file, options).process.communicate()[0])
+        process = self.start_run(file, options).process
+        output, error_output = process.communicate()
+        self.check(output, f"no report, and exit code {process.returncode}: {error_output}")
+        report = json.loads(output)
         code = "ok" if report["ok"] else report["error"]["code"]
         self.trace.append(code)
         self.statistics[code] += 1

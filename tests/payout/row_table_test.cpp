@@ -19,20 +19,23 @@ std::vector<Transfer> draw_transfers(std::mt19937& random) {
 
 bool matches_naively(MatchRule rule, const Transfer& row, const Transfer& paid) {
   if (rule == MatchRule::equal) return row == paid;
+  if (rule == MatchRule::related) return row.recipient == paid.recipient || row.amount == paid.amount;
   const bool has_same_reference = row.reference == paid.reference && row.reference != default_row_reference;
   return has_same_reference ? row.recipient == paid.recipient || row.amount == paid.amount
                             : row.recipient == paid.recipient && row.amount == paid.amount;
 }
 
 TEST(RowTable, AgreesWithANestedLoop) {
-  for (unsigned seed = 0; seed < 4000; ++seed) {
+  for (unsigned seed = 0; seed < 6000; ++seed) {
     std::mt19937 random(seed);
-    const MatchRule rule = seed % 2 == 0 ? MatchRule::similar : MatchRule::equal;
+    const MatchRule rule =
+        std::array{MatchRule::similar, MatchRule::equal, MatchRule::related}.at(seed < 4000 ? seed % 2 : 2);
     const std::vector<Transfer> rows = draw_transfers(random);
     RowTable table(rows, rule);
     std::map<uint32_t, Nonce> expected_nonces;
     Nonce nonce = 0;
-    for (const Transfer& paid : draw_transfers(random)) {
+    const std::vector<Transfer> history = draw_transfers(random);
+    for (const Transfer& paid : history) {
       for (uint32_t index = 0; index < rows.size(); ++index) {
         if (!matches_naively(rule, rows[index], paid) || !expected_nonces.emplace(index, nonce).second) continue;
         if (rule == MatchRule::equal) break;
@@ -41,6 +44,13 @@ TEST(RowTable, AgreesWithANestedLoop) {
       if (table.may_match_any_row(fingerprint) && table.may_match_open_row(fingerprint))
         table.match_transfer({paid, nonce});
       ++nonce;
+    }
+    for (uint32_t index = 0; rule == MatchRule::similar && index < rows.size(); ++index) {
+      const ClientReference& reference = rows[index].reference;
+      if (reference != default_row_reference && std::ranges::count(rows, reference, &Transfer::reference) == 1 &&
+          std::ranges::count(history, reference, &Transfer::reference) == 1) {
+        expected_nonces.emplace(index, std::ranges::find(history, reference, &Transfer::reference) - history.begin());
+      }
     }
     std::map<uint32_t, Nonce> nonces;
     for (const auto& [index, paid] : std::move(table).take_matches()) nonces[index] = paid.nonce;
