@@ -39,10 +39,39 @@ covers its challenge, so that would deadlock.
 
 ## Three real copies
 
-The rule is in the governance commands. In `validate_membership` it would reject stored genesis files and hand-overs. Governance
-that signs a digest with other tools can therefore bypass it.
+In `validate_membership` the rule would reject stored genesis files and hand-overs. It was first only in the governance commands,
+which a change signed with other tools bypassed. It is now a rule of version 2 blocks.
+
+A hand-built genesis cannot be told from a stored one, whatever field a new format adds: its author would use the old format. But a
+new chain starts only once its validators run `--initialize`, which a stored chain never repeats, so the check is there.
 
 - At least one holder counts as faulty. Otherwise three holders would pass, and could never grow: a fourth needs four signers, and
   the holders that stay must satisfy the new policy.
 - I first raised the signer count on every chain that gained a holder. `test_leader_is_replaced_under_load` then halted: adding a
   fifth holder and removing one left a development cluster with 4 signers of 4. A draft for a cluster directory now keeps the count.
+
+## Removals
+
+A review of `d4d2ef9`, by reading, found these ways to leave a final block with too few copies.
+
+| Fault | Fix |
+|---|---|
+| A silent holder counted as having nothing, so its removal always passed. A client retries, so a restart of the archive, or 0.5 s without its heartbeat at one producer, was enough. | It may have every block. `allows_copy_loss` is the way out if blocks are really gone; its name has to be typed on every holder. |
+| Only admission checked. A faulty producer skips it, and a holder can fail after it. | `ChangeGuard`: each holder drops the batch and attests no block that has it. |
+| A replacement archive had no blocks yet, so it could be removed, which left three archives for good. | An archive counts as having every block. |
+| With `retention_archive_count` 3, a new and empty archive counted as the third copy. | Three copies must exist in any case. |
+| Pruning counts failure domains, but the guard counted holders, so all archives could move into one domain. | It counts domains. |
+| The first pruning could run between the check and the hand-over, or finish after it, on the answers of removed archives. | Nothing is pruned while a change is executed but not final, nor on an earlier epoch's answers. No directed test. |
+
+| Option against a faulty leader | Verdict |
+|---|---|
+| A rule of execution that keeps four archives and lets one leave at a time | Not built. Execution knows neither whether anything is pruned nor whether a new archive has restored, so four changes in a row still lose everything. |
+| Signed readiness claims inside the change | Not built. A custody certificate already is such a list of signatures. |
+| Holders withhold their attestations, as for a wrong timestamp | Chosen |
+
+Holders judge by heartbeats, so they can disagree. An archive that claims its copies only to each leader could then halt the chain with a
+signed change. A holder therefore gives way after f + 2 views with refusals at one final height. The price: if finality is stalled for
+another reason for that long, a faulty leader gets the change through. The removed holder still has its files then.
+
+Random schedules remove initial archives again. If a removal stays refused once blocks are pruned, the schedule cancels its nonce.
+Every seed then counts three copies of each final block on the members' disks.

@@ -97,6 +97,9 @@ extension until the tail is selected should save that view.
 The missing copies were a fault of the product. Pruning waits for four archives, but the guard against removals asked for only one
 remaining copy when no holder was restoring, and a pruned producer reports a complete history. So governance could remove archives
 until old blocks had a single copy. A pruned block must now keep as many copies as pruning required. My first version also refused to
-replace an archive in one change, which three tests rely on, so one new archive counts. The generator of membership changes now leaves
-the four initial archives alone, which means that only the directed tests cover their removal. Seed 3113175 at `1bac80a`, in which
-a producer cannot read a final header, is not explained.
+replace an archive in one change, which three tests rely on, so one new archive counts. A [review](custody.md#removals) found six more faults.
+
+Seed 3113175 at `1bac80a`, in which a producer cannot read a final header, was a fault of the checker. A new producer at height 0 learned
+of height 50, over the `header_skip_lag_min` of 48, and so skipped to a proof of the heights 33 to 46. The checker allowed a gap only if
+the last *stored* height exceeded 48. With the chain's height in that comparison and `428e0bb`, the seed passes, and a log shows the
+repair of the heights 1 to 46 beginning 25 ms after the skip.

@@ -41,10 +41,11 @@ Result<StartedNode> spawn_node(const Cluster& cluster, const NodePlan& node,
   });
 }
 
-/// Runs the daemon of `node` with `flag`, which makes it exit instead of serving.
-Status run_daemon_once(const Cluster& cluster, const NodePlan& node, const std::string& fault, const char* flag) {
+/// Runs the daemon of `node` with `flags`, which make it exit instead of serving.
+Status run_daemon_once(const Cluster& cluster, const NodePlan& node, const std::string& fault,
+                       const std::vector<std::string>& flags) {
   std::vector<std::string> arguments = make_daemon_arguments(cluster, node.id, fault);
-  arguments.emplace_back(flag);
+  arguments.insert(arguments.end(), flags.begin(), flags.end());
   const auto started = spawn_node(cluster, node, arguments);
   PROOFLEDGER_RETURN_IF_ERROR(started);
   const Status exit_status = wait_for_exit(started->process);
@@ -64,7 +65,7 @@ Status initialize_host(const Cluster& cluster, const HostPlan& host, bool is_rep
     const fs::path directory = cluster.layout.get_data_directory(node.id);
     // After an interrupted attempt the record may exist, and the daemon then refuses to replace it.
     const bool was_attempted = fs::exists(directory) && !fs::is_empty(directory);
-    const Status status = run_daemon_once(cluster, node, "", "--initialize");
+    const Status status = run_daemon_once(cluster, node, "", {"--initialize", "--development"});
     if (!was_attempted) statuses[index] = status;
   });
   for (const Status& status : statuses) PROOFLEDGER_RETURN_IF_ERROR(status);
@@ -212,7 +213,7 @@ Status restart_node(const Cluster& cluster, const NodePlan& node, const std::str
                       format_node_id(node.id), node.host.name, cluster.layout.root.string());
   }
   // An unknown fault or a broken configuration must not stop the running node.
-  PROOFLEDGER_RETURN_IF_ERROR(run_daemon_once(cluster, node, fault, "--check"));
+  PROOFLEDGER_RETURN_IF_ERROR(run_daemon_once(cluster, node, fault, {"--check"}));
   std::vector<StartedNode> started;
   {
     const DirectoryLock lock(cluster.layout.root);
@@ -227,7 +228,7 @@ Status restart_node(const Cluster& cluster, const NodePlan& node, const std::str
 
 Status start_new_node(const Cluster& cluster, const NodePlan& node, const ProgressReporter& report_progress) {
   if (node.id.role == NodeRole::validator)
-    PROOFLEDGER_RETURN_IF_ERROR(run_daemon_once(cluster, node, "", "--initialize"));
+    PROOFLEDGER_RETURN_IF_ERROR(run_daemon_once(cluster, node, "", {"--initialize", "--development"}));
   return restart_node(cluster, node, "", report_progress);
 }
 

@@ -1,7 +1,7 @@
 #include "governance/change_file.hpp"
 
+#include "chain/copy_guarantee.hpp"
 #include "chain/membership_json.hpp"
-#include "governance/copy_guarantee.hpp"
 #include "governance/signed_file.hpp"
 
 namespace proofledger {

@@ -2,11 +2,11 @@
 
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
+#include "chain/copy_guarantee.hpp"
 #include "csv/csv_reader.hpp"
 #include "deployment/genesis_accounts.hpp"
 #include "files/directory_lock.hpp"
 #include "files/text_file.hpp"
-#include "governance/copy_guarantee.hpp"
 #include "history/snapshot.hpp"
 #include "ledger/committer.hpp"
 #include "net/host.hpp"

@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
+#include "chain/copy_guarantee.hpp"
 
 namespace proofledger {
 namespace {
@@ -65,7 +66,11 @@ ExecutionResult evaluate_change(const MembershipChange& change, const Transition
   if (context.membership == nullptr || !verify_governance_signatures(context.chain_id, *context.membership, change)) {
     return SkipReason::not_authorized;
   }
-  if (!apply_membership_delta(*context.membership, change.delta)) return SkipReason::invalid_fields;
+  const auto next = apply_membership_delta(*context.membership, change.delta);
+  if (!next) return SkipReason::invalid_fields;
+  if (context.rules_version != RulesVersion::version_1 && !check_copy_guarantee(*context.membership, *next)) {
+    return SkipReason::invalid_fields;
+  }
   return Outcome::applied;
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/version.hpp"
+#include "chain/copy_guarantee.hpp"
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/permissions.hpp"
@@ -24,8 +25,16 @@ void restrict_genesis_accounts(const std::filesystem::path& path) {
   if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) restrict_to_owner(path);
 }
 
+/// A stored genesis must open whatever its custody policy, but a new chain starts only with new voting records.
+Status check_new_chain(const ChainContext& chain, const KeySeed& key_seed) {
+  if (!chain.find_member(SigningKey(key_seed).get_public_key())) return {};
+  return check_copy_guarantee(chain.membership).map_error([](const Error& error) {
+    return Error{error.code, "the genesis is valid only with --development: " + error.message};
+  });
+}
+
 Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
-                    bool is_initializing, const std::optional<InstallationTarget>& installation,
+                    bool is_initializing, bool is_development, const std::optional<InstallationTarget>& installation,
                     const char* const* arguments) {
   const auto config = load_node_config(config_path, definition.role, definition.settings_tables);
   PROOFLEDGER_RETURN_IF_ERROR(config);
@@ -39,6 +48,7 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   const auto https_context = load_https_context(*config);
   PROOFLEDGER_RETURN_IF_ERROR(https_context);
   if (is_checking) return {};
+  if (is_initializing && !is_development) PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
   if (installation) {
     return install_node(config_path, *config, *installation).map([](const InstalledNode& node) {
       fmt::print("{}", format_installed_node(node));
@@ -59,6 +69,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   std::string config_path;
   bool is_checking = false;
   bool is_initializing = false;
+  bool is_development = false;
   CLI::App app(fmt::format("Runs a proofledger {} until SIGTERM or SIGINT.", role_name), "proofledger-" + role_name);
   app.add_option("--config", config_path, "The node's TOML configuration")->required()->type_name("FILE");
   app.set_version_flag("--version", fmt::format("{} {}", app.get_name(), get_version()));
@@ -74,6 +85,8 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
     app.add_flag("--initialize", is_initializing,
                  "Create the first voting record of a new key and exit; never use it after a disk loss")
         ->excludes(install);
+    app.add_flag("--development", is_development, "Accept a genesis that guarantees under three copies of a block")
+        ->needs("--initialize");
   }
   try {
     app.parse(argc, argv);
@@ -86,7 +99,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   restrict_new_files_to_owner();
   Status status;
   try {
-    status = load_and_run(definition, config_path, is_checking, is_initializing,
+    status = load_and_run(definition, config_path, is_checking, is_initializing, is_development,
                           *install ? std::optional(target) : std::nullopt, argv);
   } catch (const IoError& error) {
     status = make_error("io_error", "{}", error.what());

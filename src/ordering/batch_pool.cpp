@@ -111,4 +111,15 @@ std::vector<BatchPtr> BatchPool::remove_lane(uint32_t producer_index) {
   return removed;
 }
 
+void BatchPool::remove_leading_changes(const std::function<bool(const Batch&)>& predicate) {
+  for (const Queue& queue : queues_) {
+    for (auto entry = queue.batch_by_arrival.begin(); queue.change_count != 0;) {
+      const BatchPtr batch = (entry++)->second;
+      if (batch->membership_change_count == 0) continue;
+      if (!predicate(batch->batch)) break;
+      remove_batch(batch->hash);
+    }
+  }
+}
+
 }  // namespace proofledger

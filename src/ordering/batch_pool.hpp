@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -33,6 +34,8 @@ class BatchPool {
   std::vector<BatchPtr> get_oldest_batches(uint32_t source_index, size_t transaction_count_target) const;
   /// Removes and returns all batches of one producer's lane, whoever supplied them.
   std::vector<BatchPtr> remove_lane(uint32_t producer_index);
+  /// Removes the oldest batch with a membership change from each queue, for as long as `predicate` holds for it.
+  void remove_leading_changes(const std::function<bool(const Batch&)>& predicate);
 
   size_t get_transaction_count() const { return transaction_count_; }
   size_t get_transaction_count(uint32_t source_index) const { return queues_[source_index].transaction_count; }

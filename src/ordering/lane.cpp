@@ -17,8 +17,11 @@ Lane::Lane(const Runtime& runtime, Options options)
 void Lane::append(std::span<const Transaction> transactions) {
   appended_count_ += transactions.size();
   for (const Transaction& transaction : transactions) {
+    // A change has a batch of its own, because holders may drop that batch.
+    const bool is_change = find_membership_change(transaction) != nullptr;
+    if (is_change && !unsealed_.empty()) seal();
     unsealed_.push_back(transaction);
-    if (unsealed_.size() == batch_transaction_count_max || find_membership_change(transaction) != nullptr) seal();
+    if (is_change || unsealed_.size() == batch_transaction_count_max) seal();
   }
   if (!is_waiting_) seal_and_wait();
 }

@@ -33,6 +33,7 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   }
   transfer_duration_ =
       std::min(transfer_round_trip_count * context_.delay_meter.get_usual_round_trip(), transfer_duration_max);
+  context_.change_guard.drop_unsafe_batches();
   bool is_any_lane_stalled = false;
   for (uint32_t index = 0; index < lanes_.size(); ++index) is_any_lane_stalled |= is_lane_stalled(index);
 

@@ -162,6 +162,7 @@ bool LeaderRole::append_block() {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
   last_block_time_ = context_.holder.get_time();
+  context_.change_guard.drop_unsafe_batches();
   OrderedBlockPtr block = create_block(
       context_.tree.get_tip(), *timestamp_ms,
       context_.pool.select_batches(std::min(context_.get_tail_capacity(), context_.settings.block_size_max)));

@@ -52,17 +52,9 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                                     exchange_.publish_batch(std::move(batch));
                                   }}),
       clock_(holder_, tree_, dependencies.pipeline),
-      context_{holder_,
-               dependencies.settings,
-               tree_,
-               pool_,
-               writer_,
-               exchange_,
-               custody_,
-               dependencies.pipeline,
-               clock_,
-               delay_meter_,
-               dependencies.leader_timeout},
+      change_guard_(holder_, tree_, pool_, dependencies.removes_needed_copies),
+      context_{holder_,  dependencies.settings, tree_,  pool_,         writer_,      exchange_,
+               custody_, dependencies.pipeline, clock_, change_guard_, delay_meter_, dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
 void OrderingService::start_epoch(const ChainContext& previous) {
@@ -95,13 +87,13 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
   return announced_heads_[view_->leader].second;
 }
 
-std::optional<Height> OrderingService::find_acceptable_height() {
+Height OrderingService::find_settled_height() const {
   Height settled_height = std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
   // If even an honest leader gets no quorum without the inherited blocks, validators are locked on them. Their
   // timestamps were then accepted for a custody certificate that has been lost since.
   const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
   if (failed_view_count_ > faulty_count_max) settled_height = std::max(settled_height, find_inherited_tip_height());
-  return clock_.find_acceptable_height(settled_height);
+  return settled_height;
 }
 
 Height OrderingService::find_inherited_tip_height() const {
@@ -127,9 +119,13 @@ void OrderingService::update_tip() {
     recovered_tip_.reset();
     followed_head_ = {};
     missing_manifest_ = leader_->update_tip(inherited_tips_);
-    // The holders do not attest the blocks above it, whether an earlier leader or this one ordered them.
-    const std::optional<Height> height = is_leading() ? find_acceptable_height() : std::nullopt;
+    if (!is_leading()) return;
+    // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
+    const Height settled_height = find_settled_height();
+    const std::optional<Height> height = clock_.find_acceptable_height(settled_height);
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
+    const ChangeGuard::ChainCheck check = change_guard_.check_chain(settled_height, view_->view);
+    if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
     return;
   }
   std::optional<BlockKey> head = find_leader_head();
@@ -149,7 +145,10 @@ void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
   fetcher_.update(context_.pipeline.get_executed_height(), missing_manifest_);
-  custody_.set_attested_height_max(find_acceptable_height().value_or(0));
+  const Height settled_height = find_settled_height();
+  const Height accepted_height = change_guard_.check_chain(settled_height, view_ ? view_->view : 0).accepted_height;
+  custody_.set_attested_height_max(
+      std::min(accepted_height, clock_.find_acceptable_height(settled_height).value_or(0)));
   custody_.update();
 }
 

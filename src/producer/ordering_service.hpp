@@ -25,6 +25,7 @@ class OrderingService {
     Height final_height = 0;
     StageTimer& stage_timer;
     Duration leader_timeout;
+    ChangeGuard::DeltaPredicate removes_needed_copies;
   };
 
   explicit OrderingService(const Dependencies& dependencies);
@@ -98,8 +99,8 @@ class OrderingService {
   bool is_fork_limit_exceeded();
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
-  /// See BlockClock::find_acceptable_height(). Blocks with a custody or quorum certificate are exempt.
-  std::optional<Height> find_acceptable_height();
+  /// Returns the height up to which a custody or quorum certificate exempts blocks from BlockClock and ChangeGuard.
+  Height find_settled_height() const;
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
   Status handle_status(uint32_t sender_index, HolderStatus status);
@@ -122,6 +123,7 @@ class OrderingService {
   DelayMeter delay_meter_{holder_};
   Lane lane_;
   BlockClock clock_;
+  ChangeGuard change_guard_;
   ProducerContext context_;
   AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max};
   uint64_t executed_transaction_count_ = 0;

@@ -7,6 +7,7 @@
 #include "consensus/producer_consensus.hpp"
 #include "execution/pipeline.hpp"
 #include "producer/block_clock.hpp"
+#include "producer/change_guard.hpp"
 #include "producer/settings.hpp"
 
 namespace proofledger {
@@ -22,6 +23,7 @@ struct ProducerContext {
   const CustodyTracker& custody;
   const Pipeline& pipeline;
   BlockClock& clock;
+  ChangeGuard& change_guard;
   const DelayMeter& delay_meter;
   Duration leader_timeout;
 

@@ -68,7 +68,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
   bool removes_needed_copies(const MembershipDelta& delta) const override {
-    return recovery_.get_holder_monitor().removes_needed_copies(delta, options_.producer.retention_archive_count);
+    return !options_.producer.allows_copy_loss &&
+           recovery_.get_holder_monitor().removes_needed_copies(delta, options_.producer.retention_archive_count);
   }
 
   std::optional<Height> find_final_height() const override;

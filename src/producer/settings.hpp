@@ -39,6 +39,9 @@ struct ProducerSettings {
   /// Archives, each in another failure domain, that must pass a challenge for a block before it is pruned. 4 leaves
   /// three copies if one of them lies.
   uint32_t retention_archive_count = 4;
+  /// Accepts the removal of holders however few copies of old blocks remain. It is off because that can lose history.
+  /// Turn it on only to remove a holder whose copies cannot be restored. See journal/custody.md.
+  bool allows_copy_loss = false;
   /// It is part of the storage format, and so not a configuration key. Tests lower it to get old segments.
   uint64_t block_segment_height_count = BlockStore::default_segment_height_count;
   /// Not a configuration key. A simulation in which one transaction stands for many lowers it.
@@ -62,6 +65,7 @@ struct ProducerSettings {
     visit("custody_challenge_interval_ms", custody_challenge_interval);
     visit("retention_block_count", retention_block_count);
     visit("retention_archive_count", retention_archive_count);
+    visit("allows_copy_loss", allows_copy_loss);
   }
 };
 

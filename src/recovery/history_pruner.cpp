@@ -38,6 +38,13 @@ Height HistoryPruner::find_claimed_height(Height height_max) const {
   return claimed_height;
 }
 
+bool HistoryPruner::is_membership_changing() const {
+  const Pipeline& pipeline = context_.pipeline;
+  const Height height = pipeline.get_executed_height();
+  return verification_epoch_ != context_.holder.get_epoch() ||
+         (height > pipeline.get_finalized_height() && pipeline.get_block(height).executed->change_index);
+}
+
 void HistoryPruner::update(Height snapshot_height) {
   if (is_active_) return;
   if (std::exchange(snapshot_height_, snapshot_height) == snapshot_height && context_.holder.get_time() < next_time_)
@@ -55,7 +62,8 @@ void HistoryPruner::update(Height snapshot_height) {
   overdue_block_count_ = released_height - std::min(released_height, pruned_height);
   const Height target_height = overdue_block_count_ == 0 ? 0 : find_claimed_height(released_height);
   context_.expiring_height = has_failed_ ? 0 : target_height;
-  if (target_height > verified_height_) return verify_next_blocks(target_height);
+  if (verified_height_ == pruned_height) verification_epoch_ = context_.holder.get_epoch();
+  if (target_height > verified_height_ && !is_membership_changing()) return verify_next_blocks(target_height);
   // What was verified must not be relied on after a pause.
   verified_height_ = pruned_height;
   next_time_ = context_.holder.get_time() + poll_interval;
@@ -98,7 +106,7 @@ void HistoryPruner::finish_verification(Height height) {
   is_active_ = false;
   verified_height_ = height;
   context_.holder.request_update();
-  if (round_down(height) <= context_.header_store.get_pruned_height()) return;
+  if (round_down(height) <= context_.header_store.get_pruned_height() || is_membership_changing()) return;
   has_failed_ = false;
   context_.holder.runtime.logger.info("pruning the blocks up to height {}", round_down(height));
   prune_stores(round_down(height));

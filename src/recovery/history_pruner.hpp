@@ -35,6 +35,8 @@ class HistoryPruner {
   bool are_enough_archives(const auto& holder_indexes) const;
   /// Returns the highest segment end, up to `height_max`, that enough archives claim.
   Height find_claimed_height(Height height_max) const;
+  /// Returns true if the archives that passed the challenges may have left the membership, or be about to.
+  bool is_membership_changing() const;
   void verify_next_blocks(Height target_height);
   void challenge_archives(std::vector<Height> heights);
   void finish_verification(Height height);
@@ -51,6 +53,8 @@ class HistoryPruner {
   Height snapshot_height_ = 0;
   /// The archives hold the blocks up to this height.
   Height verified_height_;
+  /// The epoch in which the verification of the unpruned blocks began.
+  Epoch verification_epoch_ = 0;
   /// Blocks that the policy and the snapshot release, and that are not pruned.
   uint64_t overdue_block_count_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "recovery/holder_monitor.hpp"
 
+#include <map>
+
 #include "recovery/copy_map.hpp"
 
 namespace proofledger {
@@ -8,6 +10,21 @@ namespace {
 constexpr Duration sample_interval = 1s;
 /// A holder lags if it has not finalized the height of the oldest sample, which is 5 to 6 s old.
 constexpr size_t sample_count = 6;
+
+bool lacks_copies(const HeightSet& heights, std::span<const HeightSet> holdings, size_t copy_count_min) {
+  std::vector<HeightSet> groups = group_by_copy_count(heights, holdings);
+  groups.resize(std::min(groups.size(), copy_count_min));
+  return !std::ranges::all_of(groups, [](const HeightSet& group) { return group.empty(); });
+}
+
+/// Returns the first archive that `delta` adds to `holders`, or null.
+const ProducerMember* find_new_archive(const std::vector<ProducerMember>& holders, const MembershipDelta& delta) {
+  for (const auto& [index, member] : delta.producers) {
+    if (!member || !member->is_archive) continue;
+    if (index >= holders.size() || member->identity_key != holders[index].identity_key) return &*member;
+  }
+  return nullptr;
+}
 
 }  // namespace
 
@@ -19,44 +36,52 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
   });
 }
 
-bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_copy_count_min) const {
+bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const {
   const PeerTable& peers = context_.holder.peers;
-  HeightSet removed_heights;
-  // A holder with a complete history does not restore the other heights.
-  HeightSet unpruned_heights(HeightInterval(0, UINT64_MAX));
+  const std::vector<ProducerMember>& holders = context_.holder.chain->membership.producers;
+  const HeightSet final_heights(HeightInterval(1, context_.header_store.get_last_header().height + 1));
+  // The heights that a removed holder may have, and those among them that it claims or must have as an archive.
+  HeightSet possible_heights;
+  HeightSet expected_heights;
+  Height pruned_height = 0;
   std::vector<HeightSet> remaining_holdings;
-  bool is_restoring = false;
-  for (uint32_t index = 0; index < peers.get_count(); ++index) {
-    const ProducerMember& holder = context_.get_holder(index);
+  std::set<uint32_t> current_domains;
+  std::map<uint32_t, HeightSet> holdings_by_domain;
+  for (uint32_t index = 0; index < holders.size(); ++index) {
+    const ProducerMember& holder = holders[index];
     if (holder.is_vacant()) continue;
-    // A new member is not live at first.
+    current_domains.insert(holder.failure_domain);
     const HolderStatus status = peers.is_live(index) ? peers.get_status(index) : HolderStatus();
+    HeightSet heights = get_held_heights(status);
     const auto update = std::ranges::find(delta.producers, index, &ProducerUpdate::index);
-    if (update != delta.producers.end() && (!update->member || update->member->identity_key != holder.identity_key)) {
-      removed_heights += get_held_heights(status);
-    } else {
-      remaining_holdings.push_back(get_held_heights(status));
-      const bool is_complete = status.history.state == HistoryState::complete;
-      // Its heartbeat may not cover the newest blocks yet.
-      if (is_complete) {
-        remaining_holdings.back() += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
-        unpruned_heights &= remaining_holdings.back();
-      }
-      is_restoring |= !is_complete;
+    const ProducerMember next = update == delta.producers.end() ? holder : update->member.value_or(ProducerMember());
+    if (next.identity_key != holder.identity_key) {
+      // A holder that is silent, or has not listed its disk yet, may have any block.
+      const HeightSet stored_heights =
+          status.history.state < HistoryState::restoring ? final_heights : heights & final_heights;
+      possible_heights += stored_heights;
+      expected_heights += holder.is_archive ? final_heights : heights & final_heights;
+      continue;
     }
+    // Its heartbeat may not cover the newest blocks yet.
+    if (status.history.state == HistoryState::complete) {
+      heights += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+    }
+    pruned_height = std::max(pruned_height, status.pruned_height);
+    holdings_by_domain[next.failure_domain] += heights;
+    remaining_holdings.push_back(std::move(heights));
   }
-  const auto lacks_copies = [&](const HeightSet& heights, size_t copy_count_min) {
-    std::vector<HeightSet> groups = group_by_copy_count(heights, remaining_holdings);
-    groups.resize(copy_count_min);
-    return !std::ranges::all_of(groups, [](const HeightSet& group) { return group.empty(); });
-  };
-  const bool adds_archive = std::ranges::any_of(delta.producers, [&](const ProducerUpdate& update) {
-    if (!update.member || !update.member->is_archive) return false;
-    return update.index >= peers.get_count() ||
-           update.member->identity_key != context_.get_holder(update.index).identity_key;
-  });
-  return lacks_copies(removed_heights, is_restoring ? block_copy_count_min : 1) ||
-         lacks_copies(removed_heights - unpruned_heights, pruned_copy_count_min - (adds_archive ? 1 : 0));
+  if (lacks_copies(possible_heights, remaining_holdings, block_copy_count_min)) return true;
+
+  // With fewer failure domains, a faulty holder could block every removal by claiming to have pruned.
+  const size_t domain_count_min = std::min<size_t>(pruned_domain_count_min, current_domains.size());
+  if (const ProducerMember* archive = find_new_archive(holders, delta)) {
+    holdings_by_domain[archive->failure_domain] = final_heights;
+  }
+  std::vector<HeightSet> domain_holdings;
+  domain_holdings.reserve(holdings_by_domain.size());
+  for (auto& [domain, heights] : holdings_by_domain) domain_holdings.push_back(std::move(heights));
+  return lacks_copies(expected_heights & HeightInterval(0, pruned_height + 1), domain_holdings, domain_count_min);
 }
 
 void HolderMonitor::add_status(NodeStatus& status) const {

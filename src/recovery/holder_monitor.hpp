@@ -12,10 +12,10 @@ class HolderMonitor {
  public:
   explicit HolderMonitor(const RecoveryContext& context);
 
-  /// Returns true if `delta` removes the last live copy of a final block, or one of its last block_copy_count_min while
-  /// a holder that stays is offline or lacks history. Only members serve blocks to each other, so those copies would be
-  /// lost. A block that a holder has pruned must keep `pruned_copy_count_min` copies, counting one new archive.
-  bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_copy_count_min) const;
+  /// Returns true if `delta` removes a holder that may have a final block of which the live holders that stay have
+  /// under block_copy_count_min copies. Only members serve blocks to each other. A pruned block must also stay in
+  /// `pruned_domain_count_min` failure domains, counting that of one new archive.
+  bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const;
   void add_status(NodeStatus& status) const;
 
  private:

@@ -2,7 +2,7 @@
 
 import shutil
 import signal
-import struct
+import sys
 import threading
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -12,24 +12,8 @@ from failure_case import FailureTestCase
 from harness import TIMEOUT_SECONDS, send_http_request, wait_until
 from test_diagnose import wait_for_diagnosis
 
-FRAME_SIZE = 128
-RECORD_TAG = 0xA5
-# Tag, checksum, payload size, height and ordering id; see docs/storage.md.
-RECORD_PREFIX = struct.Struct("<BQIQ32s")
-RECORD_HEADER_SIZE = 12
-
-
-def read_ordering_ids(data_directory):
-    """Returns the ordering ids of the complete records in a holder's block files."""
-    ordering_ids = set()
-    for path in Path(data_directory).glob("blocks/*/*.blocks"):
-        content = path.read_bytes()
-        for offset in range(FRAME_SIZE, len(content) - FRAME_SIZE + 1, FRAME_SIZE):
-            tag, _, payload_size, _, ordering_id = RECORD_PREFIX.unpack_from(content, offset)
-            capacity = (len(content) - offset) // FRAME_SIZE * (FRAME_SIZE - 1) - RECORD_HEADER_SIZE
-            if tag == RECORD_TAG and payload_size <= capacity:
-                ordering_ids.add(ordering_id.hex())
-    return ordering_ids
+sys.path.append(str(Path(__file__).parents[2] / "bench"))
+from block_files import read_ordering_ids  # noqa: E402
 
 
 def is_probe_successful(url):

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "ledger/transition.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -68,6 +69,19 @@ TEST_F(MembershipChangeTest, ChangeWithoutGovernanceOrWithInvalidDeltaIsSkipped)
   const std::vector<ExecutionResult> expected{not_authorized, not_authorized, not_authorized, invalid_fields};
   EXPECT_EQ(block->executed->results.results, expected);
   EXPECT_EQ(block->header.next_membership_hash, chain.membership_hash);
+}
+
+TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVersion1) {
+  Membership membership = chain.membership;
+  membership.custody_policy.signer_count_min = 4;
+  const Transaction transaction = sign_delta(0, {.custody_policy = chain.membership.custody_policy});
+  const AccountRecord sender{.key = transaction.public_key};
+  TransitionContext context{.chain_id = chain.chain_id, .membership = &membership};
+  EXPECT_EQ(evaluate_transaction(transaction, context, &sender, nullptr, NonceTable()),
+            ExecutionResult(SkipReason::invalid_fields));
+  context.rules_version = RulesVersion::version_1;
+  EXPECT_EQ(evaluate_transaction(transaction, context, &sender, nullptr, NonceTable()),
+            ExecutionResult(Outcome::applied));
 }
 
 TEST_F(MembershipChangeTest, NextBlockBelongsToTheNextEpoch) {

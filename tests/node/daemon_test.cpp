@@ -166,7 +166,9 @@ TEST_F(DaemonTest, InitializeRunsUnderTheLockInsteadOfTheNode) {
     lock_result = get_error_code(DataDirectoryLock::acquire(environment.config.data_directory));
     return Status();
   };
-  EXPECT_EQ(run_with_arguments({"--config", config_path.c_str(), "--initialize"}), 0);
+  EXPECT_EQ(run_with_arguments({"--config", config_path.c_str(), "--initialize"}), 1)
+      << "four holders with three signers";
+  EXPECT_EQ(run_with_arguments({"--config", config_path.c_str(), "--initialize", "--development"}), 0);
   EXPECT_EQ(lock_result, "data_directory_in_use");
   EXPECT_TRUE(DataDirectoryLock::acquire(directory.get_path() / "data"));
 }

@@ -109,7 +109,7 @@ class InstalledNodeTest(PackageTestCase):
         return process
 
     def test_nodes_finalize_under_their_own_users(self):
-        self.assertEqual(self.start_node("validator-0", "--initialize").wait(), 0)
+        self.assertEqual(self.start_node("validator-0", "--initialize", "--development").wait(), 0)
         for name in self.node_names:
             self.start_node(name)
         payment = self.cluster.transfer(1, 2, "1.00", timeout=harness.TIMEOUT_SECONDS - 10)

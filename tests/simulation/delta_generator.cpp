@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chain/copy_guarantee.hpp"
 #include "chain/custody.hpp"
 
 namespace proofledger {
@@ -46,14 +47,7 @@ void edit_validators(EpochPlan& plan, Membership& membership, SeededRandom& rand
 }
 
 void edit_producers(EpochPlan& plan, Membership& membership, SeededRandom& random) {
-  const size_t index = random.draw_index(membership.producers.size());
-  // With this many archives, producers may prune, and then refuse the removal of one.
-  const std::vector<ProducerMember>& initial = plan.get_chain(0).membership.producers;
-  if (index < initial.size() && initial[index].is_archive &&
-      std::ranges::count(initial, true, &ProducerMember::is_archive) >= 4) {
-    return;
-  }
-  ProducerMember& producer = membership.producers[index];
+  ProducerMember& producer = membership.producers[random.draw_index(membership.producers.size())];
   const ProducerMember added =
       plan.create_producer(static_cast<uint32_t>(random.draw_index(4)), random.draw_chance(30));
   switch (random.draw_index(5)) {
@@ -100,6 +94,10 @@ MembershipDelta draw_candidate(EpochPlan& plan, SeededRandom& random) {
                         .validators = list_updates<ValidatorUpdate>(current.validators, next.validators),
                         .producers = list_updates<ProducerUpdate>(current.producers, next.producers),
                         .provers = list_updates<ProverUpdate>(current.provers, next.provers)};
+  if (!check_copy_guarantee(current, next)) {
+    delta.custody_policy = current.custody_policy;
+    ++delta.custody_policy->signer_count_min;
+  }
   if (random.draw_chance(20)) {
     delta.governance = {{plan.create_key(), plan.create_key()}, static_cast<uint32_t>(random.draw_between(1, 2))};
   }

@@ -1,5 +1,6 @@
 #include "simulation/epoch_plan.hpp"
 
+#include "chain/copy_guarantee.hpp"
 #include "simulation/check.hpp"
 #include "support/test_chain.hpp"
 
@@ -54,10 +55,12 @@ ProverMember EpochPlan::create_prover(uint32_t home_producer) {
 }
 
 Result<MembershipChange> EpochPlan::add_change(MembershipDelta delta) {
+  PROOFLEDGER_CHECK(!is_last_change_withdrawn_, "no change can follow a withdrawn one");
   const ChainContext& chain = get_last_chain();
   delta.epoch = chain.membership.epoch;
   auto membership = apply_membership_delta(chain.membership, delta);
   PROOFLEDGER_RETURN_IF_ERROR(membership);
+  PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(chain.membership, *membership));
   const BlockHeader base_header{.epoch = delta.epoch, .next_membership_hash = hash_membership(*membership)};
   PlannedEpoch next = epochs_.back();
   next.chain = create_epoch_context(chain, std::move(*membership), base_header).value();

@@ -23,11 +23,11 @@ class EpochPlan {
   /// `genesis_chain` must have the keys of make_test_key_seed(), and outlive the plan.
   explicit EpochPlan(const ChainContext& genesis_chain);
 
-  Epoch get_last_epoch() const { return epochs_.size() - 1; }
+  Epoch get_last_epoch() const { return epochs_.size() - (is_last_change_withdrawn_ ? 2 : 1); }
   /// Throws CheckFailure if no change leads to `epoch`.
   const PlannedEpoch& get_epoch(Epoch epoch) const;
   const ChainContext& get_chain(Epoch epoch) const { return *get_epoch(epoch).chain; }
-  const ChainContext& get_last_chain() const { return *epochs_.back().chain; }
+  const ChainContext& get_last_chain() const { return get_chain(get_last_epoch()); }
   const KeySeed& get_key_seed(const PublicKey& identity_key) const { return key_seeds_.at(identity_key); }
   /// `key_index` refers to the last epoch.
   SigningKey get_governance_key(uint32_t key_index) const;
@@ -41,6 +41,8 @@ class EpochPlan {
 
   /// Makes `delta` the change of the last epoch, and signs it. Sets delta.epoch. Fails if the ledger would refuse it.
   Result<MembershipChange> add_change(MembershipDelta delta);
+  /// Records that the last change will never apply. Its epoch stays readable for the checkers.
+  void withdraw_last_change() { is_last_change_withdrawn_ = true; }
 
  private:
   MembershipChange sign_change(MembershipDelta delta) const;
@@ -48,6 +50,7 @@ class EpochPlan {
   std::deque<PlannedEpoch> epochs_;
   std::map<PublicKey, KeySeed> key_seeds_;
   uint32_t address_count_ = 0;
+  bool is_last_change_withdrawn_ = false;
 };
 
 /// Returns the members of `chain`, without vacant slots.

@@ -1,6 +1,7 @@
 #include "simulation/random_scenario.hpp"
 
 #include "simulation/answer_checker.hpp"
+#include "simulation/copy_checks.hpp"
 #include "simulation/disk_loss_phases.hpp"
 #include "simulation/fault_injector.hpp"
 
@@ -82,7 +83,10 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     cluster.run_for(random.draw_duration({0s, fault_interval_max}));
   }
   injector.stop_faults();
+  cancel_refused_removal(cluster);
+  const Height final_height = cluster.get_finalized_height();
   cluster.finish();
+  check_member_copies(cluster, final_height);
   constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority,
                               lose_voting_records};
   if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {

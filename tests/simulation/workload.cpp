@@ -28,7 +28,8 @@ const Submission& Workload::submit_transfer(AccountId sender, AccountId recipien
 
 const Submission& Workload::submit_membership_change(MembershipChange change) {
   for (const SimulatedClient* client : clients_) client->connect_producers();
-  return submit(0, next_nonces_[0]++, ChangeMembership{std::make_shared<const MembershipChange>(std::move(change))});
+  change_nonce_ = next_nonces_[0]++;
+  return submit(0, change_nonce_, ChangeMembership{std::make_shared<const MembershipChange>(std::move(change))});
 }
 
 size_t Workload::count_unresolved() const {

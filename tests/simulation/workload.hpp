@@ -33,6 +33,8 @@ class Workload {
   /// Submits one transfer with a new nonce.
   const Submission& submit_transfer(AccountId sender, AccountId recipient, Amount amount);
   const Submission& submit_membership_change(MembershipChange change);
+  /// Submits a cancellation of the nonce of the last membership change. Either transaction may win.
+  const Submission& cancel_membership_change() { return submit(0, change_nonce_, CancelNonces{change_nonce_}); }
 
   const std::vector<const Submission*>& get_submissions() const { return submissions_; }
   size_t count_unresolved() const;
@@ -54,6 +56,7 @@ class Workload {
   uint64_t options_version_ = 0;
   std::vector<SimulatedClient*> clients_;
   std::vector<Nonce> next_nonces_;
+  Nonce change_nonce_ = 0;
   std::vector<const Submission*> submissions_;
 };
 

@@ -101,8 +101,10 @@ export class LocalCluster {
     const { role, data_directory, config_file } = this.getNode(name);
     writeFileSync(join(this.directory, "keys", `${name}.key`), seed.toString("hex"));
     rmSync(data_directory, { recursive: true, force: true });
-    if (role === "validator")
-      execFileSync(`${this.program}-validator`, ["--config", config_file, "--initialize"], { stdio: "pipe" });
+    if (role === "validator") {
+      const options = ["--config", config_file, "--initialize", "--development"];
+      execFileSync(`${this.program}-validator`, options, { stdio: "pipe" });
+    }
   }
 
   /** The command line identifies the process, so a reused pid does not count. */

@@ -44,13 +44,6 @@ TEST(HolderRemovalTest, ReplacementsThatDoNotAwaitReadinessKeepThreeCopies) {
   cluster.finish();
 }
 
-TEST_F(HolderChangeTest, RemovalOfAnArchiveKeepsFourCopiesOfPrunedBlocks) {
-  for (uint32_t index = 0; index < 4; ++index) wait_until_pruned(cluster.get_member(make_producer_id(index)), 1);
-  cluster.change_membership({.producers = {{.index = first_archive_index}}});
-  cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_final_epoch(), 0);
-}
-
 TEST_F(HolderChangeTest, NewProducerLoadsASnapshotAndAttests) {
   apply_change({.producers = {{8, plan.create_producer(0)}}});
   ClusterMember& added = cluster.get_member(make_producer_id(8));

@@ -1,4 +1,4 @@
-#include "governance/copy_guarantee.hpp"
+#include "chain/copy_guarantee.hpp"
 
 #include <gtest/gtest.h>
 

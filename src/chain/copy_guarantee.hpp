@@ -1,5 +1,5 @@
-// The copies of a final block that remain if the tolerated number of its signers lie. These are rules of the governance
-// commands and not of execution, so every stored genesis and hand-over stays valid. See journal/custody.md.
+// The copies of a final block that remain if the tolerated number of its signers lie. They are no part of
+// validate_membership(), so every stored genesis and hand-over stays valid. See journal/custody.md.
 #pragma once
 
 #include "chain/membership.hpp"

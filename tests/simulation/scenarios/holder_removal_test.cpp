@@ -1,0 +1,120 @@
+// Removals of holders that would leave final blocks with too few copies.
+
+#include "simulation/copy_checks.hpp"
+#include "simulation/scenarios/retention_fixture.hpp"
+
+namespace proofledger {
+namespace {
+
+class ArchiveRemovalTest : public RetentionTest {
+ protected:
+  explicit ArchiveRemovalTest(const ClusterOptions& options = make_retention_options()) : RetentionTest(options) {
+    for (uint32_t index = 0; index < first_archive_index; ++index) wait_until_pruned(get_holder(index), 1);
+  }
+
+  ClusterMember& get_holder(uint32_t index) { return cluster.get_member(make_producer_id(index)); }
+
+  MembershipDelta make_replacement(uint32_t index, uint32_t failure_domain) {
+    return {.producers = {{index, cluster.get_plan().create_producer(failure_domain, true)}}};
+  }
+
+  /// Replaces the first archive with one that is stopped, and so restores nothing.
+  ClusterMember& install_stopped_archive() {
+    cluster.change_membership(make_replacement(first_archive_index, 0));
+    get_holder(first_archive_index).host.crash();
+    cluster.wait_for_last_epoch();
+    return get_holder(first_archive_index);
+  }
+
+  void expect_refusal(MembershipDelta delta) {
+    const Epoch epoch = cluster.get_final_epoch();
+    cluster.change_membership(std::move(delta));
+    cluster.run_for(5s);
+    wait_for_progress();
+    EXPECT_EQ(cluster.get_final_epoch(), epoch);
+  }
+
+  const MembershipDelta removal{.producers = {{.index = first_archive_index}}};
+};
+
+TEST_F(ArchiveRemovalTest, PrunedBlocksKeepFourCopies) {
+  expect_refusal(removal);
+  cancel_refused_removal(cluster);
+  cluster.finish();
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
+}
+
+TEST_F(ArchiveRemovalTest, StoppedArchiveIsNotRemoved) {
+  archive.host.crash();
+  cluster.run_for(1s);
+  expect_refusal(removal);
+}
+
+TEST_F(ArchiveRemovalTest, StoppedArchiveAndProducerCanBeReplaced) {
+  archive.host.crash();
+  producer.host.crash();
+  cluster.run_for(1s);
+  apply_change(make_replacement(first_archive_index, 0));
+  apply_change({.producers = {{2, cluster.get_plan().create_producer(2)}}});
+  expect_complete_history(cluster, get_holder(first_archive_index));
+}
+
+TEST_F(ArchiveRemovalTest, ReplacementKeepsFourFailureDomains) {
+  expect_refusal(make_replacement(first_archive_index, 1));
+}
+
+TEST_F(ArchiveRemovalTest, ReplacementIsNotRemovedBeforeItHasRestored) {
+  install_stopped_archive();
+  expect_refusal(removal);
+}
+
+TEST_F(ArchiveRemovalTest, NextReplacementWaitsForTheRestoration) {
+  ClusterMember& replacement = install_stopped_archive();
+  expect_refusal(make_replacement(first_archive_index + 1, 1));
+  replacement.restart();
+  cluster.finish();
+  EXPECT_EQ(cluster.get_final_epoch(), 2);
+}
+
+TEST_F(ArchiveRemovalTest, LeaderDropsARemovalFromAFaultyLane) {
+  get_successor().restart("inject-change");
+  cluster.wait_until_ready();
+  const View view = cluster.get_view();
+  expect_refusal(removal);
+  EXPECT_EQ(cluster.get_view(), view);
+}
+
+TEST_F(ArchiveRemovalTest, RemovalThatAFaultyLeaderOrdersGetsNoCustody) {
+  const ClusterMember& leader = install_faulty_leader("inject-change");
+  cluster.wait_until_ready();
+  expect_refusal(removal);
+  EXPECT_NE(&cluster.get_leader(), &leader);
+}
+
+ClusterOptions make_options(uint32_t archive_count, bool allows_copy_loss) {
+  ClusterOptions options = make_retention_options();
+  options.chain.archive_count = options.settings.producer.retention_archive_count = archive_count;
+  options.settings.producer.allows_copy_loss = allows_copy_loss;
+  return options;
+}
+
+class ThreeArchiveRemovalTest : public ArchiveRemovalTest {
+ protected:
+  ThreeArchiveRemovalTest() : ArchiveRemovalTest(make_options(3, false)) {}
+};
+
+TEST_F(ThreeArchiveRemovalTest, NewArchiveIsNotOneOfTheLastThreeCopies) {
+  expect_refusal(make_replacement(first_archive_index, 0));
+}
+
+class ForcedArchiveRemovalTest : public ArchiveRemovalTest {
+ protected:
+  ForcedArchiveRemovalTest() : ArchiveRemovalTest(make_options(4, true)) {}
+};
+
+TEST_F(ForcedArchiveRemovalTest, SettingAllowsTheLossOfCopies) {
+  apply_change(removal);
+}
+
+}  // namespace
+}  // namespace proofledger
