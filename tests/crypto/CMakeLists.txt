@@ -1,5 +1,13 @@
 add_module_tests(crypto test_support)
 
+set(backends portable)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  list(APPEND backends avx2 avx512_ifma)
+endif()
+foreach(backend ${backends})
+  add_subdirectory(field field_${backend})
+endforeach()
+
 if(NOT PROOFLEDGER_TESTED_MODULES)
   foreach(limit portable avx2 sse9)
     add_test(NAME InstructionSetLimit.${limit} COMMAND crypto_tests --gtest_filter=Hash*:InstructionSetTest.*)

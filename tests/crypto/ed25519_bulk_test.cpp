@@ -106,6 +106,15 @@ TEST_P(Ed25519BulkTest, FindsInvalidSignaturesAmongKeysOfEveryFrequency) {
   EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), expected_indexes);
 }
 
+TEST_P(Ed25519BulkTest, FindsAnInvalidLastSignatureAtEachLaneTableAndChunkBoundary) {
+  const SignedDigest valid_digest = sign_random_digests(1).front();
+  for (const uint32_t count : {1, 2, 3, 4, 5, 7, 8, 9, 15, 16, 17, 1023, 1024, 1025, 1039, 1040, 2049}) {
+    std::vector digests(count, valid_digest);
+    digests.back().digest.bytes[0] ^= 1;
+    EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), std::vector{count - 1});
+  }
+}
+
 TEST_P(Ed25519BulkTest, ResultsDoNotDependOnTheRoundingMode) {
   const std::vector<SignedDigest> digests = sign_random_digests(100);
   for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO, FE_TONEAREST}) {
@@ -172,6 +181,61 @@ TEST_P(CurveLanesTest, ComputesCommitmentsForChosenScalarsAndOneKey) {
   }
 }
 
+// 2^n and 2^(n + 1) - 1 give each digit of every radix its extreme values, and a negative zero.
+TEST_P(CurveLanesTest, HandlesExtremeDigitsAtEveryIndex) {
+  const lanes::EncodedPoint key = multiply_base(draw_scalar());
+  std::vector<lanes::Equation> equations;
+  Scalar low_bits;
+  for (size_t bit = 0; bit < 255; ++bit) {
+    Scalar power;
+    power.bytes[bit / 8] = static_cast<uint8_t>(1 << (bit % 8));
+    low_bits.bytes[bit / 8] |= power.bytes[bit / 8];
+    equations.push_back({key, power, low_bits});
+    equations.push_back({key, low_bits, power});
+  }
+  const auto table_commitments = backend.compute_commitments(equations);
+  for (size_t index = 0; index < equations.size(); ++index) {
+    const lanes::Equation& equation = equations[index];
+    const lanes::EncodedPoint base_multiple = multiply_base(equation.response);
+    EXPECT_EQ(backend.multiply_base_point({&equation.response, 1}).front(), base_multiple) << index;
+    lanes::EncodedPoint expected;
+    uint8_t* bytes = expected.bytes.data();
+    ASSERT_EQ(crypto_scalarmult_ed25519_noclamp(bytes, equation.challenge.bytes.data(), key.bytes.data()), 0);
+    ASSERT_EQ(crypto_core_ed25519_sub(bytes, base_multiple.bytes.data(), bytes), 0);
+    EXPECT_EQ(table_commitments[index], expected) << index;
+    EXPECT_EQ(backend.compute_commitments({&equation, 1}).front(), expected) << index;
+  }
+}
+
+// Equations are sorted by the first 8 bytes of their keys. About half of these keys are not on the curve.
+TEST_P(CurveLanesTest, KeysWithOnePrefixShareNoTable) {
+  lanes::EncodedPoint key = multiply_base(draw_scalar());
+  std::vector<lanes::Equation> equations;
+  std::vector<std::optional<lanes::EncodedPoint>> expected;
+  for (const uint8_t flipped_bits : std::array<uint8_t, 8>{0, 0x80, 1, 2, 4, 8, 16, 32}) {
+    key.bytes.back() ^= flipped_bits;
+    const lanes::Equation equation{key, draw_scalar(), draw_scalar()};
+    equations.insert(equations.end(), 64, equation);
+    expected.insert(expected.end(), 64, compute_commitment(equation));
+  }
+  EXPECT_EQ(backend.compute_commitments(equations), expected);
+}
+
+TEST_P(CurveLanesTest, RejectedKeyDoesNotAffectTheSharedInversion) {
+  const lanes::Equation valid_equation{multiply_base(draw_scalar()), draw_scalar(), draw_scalar()};
+  const auto commitment = compute_commitment(valid_equation);
+  // A point of order 4, the identity, and a y that no point has.
+  for (const uint8_t y : std::array<uint8_t, 3>{0, 1, 2}) {
+    for (const size_t rejected_count : {1, 8, 16}) {
+      std::vector equations(9, valid_equation);
+      std::vector expected(9, commitment);
+      equations.insert(equations.end(), rejected_count, {{{y}}, draw_scalar(), draw_scalar()});
+      expected.resize(equations.size());
+      EXPECT_EQ(backend.compute_commitments(equations), expected);
+    }
+  }
+}
+
 TEST_P(CurveLanesTest, HashesInputsOfEverySize) {
   constexpr size_t input_count = 11;
   for (size_t input_size = 8; input_size <= 104; input_size += 8) {
@@ -221,6 +285,22 @@ TEST_P(ScalarTest, ComputesLikeLibsodium) {
     crypto_core_ed25519_scalar_add(expected.bytes.data(), expected.bytes.data(),
                                    reduce_with_libsodium({addend}).bytes.data());
     ASSERT_EQ(multiply_and_add_scalars(left, right, addend), expected);
+  }
+}
+
+// The error of Barrett's quotient is largest just below 2^512, and decides the result next to a multiple of L.
+TEST_P(ScalarTest, ReducesValuesNextToTheLargestMultiplesOfTheOrder) {
+  const auto subtract_scalar = [](WideScalar& value, const Scalar& scalar) {
+    const WideScalar subtrahend{scalar};
+    sodium_sub(reinterpret_cast<uint8_t*>(&value), reinterpret_cast<const uint8_t*>(&subtrahend), sizeof(value));
+  };
+  WideScalar value;
+  for (Scalar& half : value) half.bytes.fill(0xff);
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    ASSERT_EQ(reduce_scalar(value), reduce_with_libsodium(value));
+    subtract_scalar(value, reduce_with_libsodium(value));
+    ASSERT_EQ(reduce_scalar(value), Scalar{});
+    subtract_scalar(value, Scalar{{1}});
   }
 }
 
