@@ -71,7 +71,7 @@ TEST_F(LeaseSchedulerTest, RepeatsAllLeasesOfALesseeAtItsFirstTimeout) {
   scheduler.update(0);
   EXPECT_THAT(leases, testing::IsEmpty());
 
-  run_for(40ms);
+  run_for(10ms);
   scheduler.update(0);
   EXPECT_EQ(scheduler.get_repeated_transaction_count(), 800);
   for (const Lease& lease : leases) EXPECT_EQ(lease.producer_index == 3, lease.is_probe);

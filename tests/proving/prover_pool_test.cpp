@@ -109,7 +109,7 @@ TEST_F(ProverPoolTest, RepeatsTheJobsOfASilentProverAndReportsEachProofOnce) {
   submit_jobs(8);
   run_for(60ms);
   EXPECT_EQ(answer_jobs(4), 4U);
-  run_for(110ms);
+  run_for(72ms);
   EXPECT_EQ(pool.get_repeated_job_count(), 4U);
   EXPECT_EQ(pool.count_preferred_threads(), 4U);
   EXPECT_EQ(answer_jobs(4), 4U);

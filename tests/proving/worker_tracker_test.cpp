@@ -26,6 +26,12 @@ class WorkerTrackerTest : public testing::Test {
     for (const auto id : ids) tracker.finish_assignment(id);
   }
 
+  /// Records a result that took `duration`, `interval` after the previous one. A sample's weight grows with `interval`.
+  void record_sample(uint32_t index, Duration duration, Duration interval) {
+    run_for(interval);
+    tracker.finish_assignment(tracker.add_assignment(index, estimate, /*grace_period=*/-duration));
+  }
+
   /// Returns how long worker 0 waited for its probe.
   Duration complete_probe(Duration duration) {
     Duration wait_duration{};
@@ -56,7 +62,7 @@ TEST_F(WorkerTrackerTest, OneTimeoutMovesAllAssignmentsOfItsWorker) {
   run_for(150ms);
   const auto second = tracker.add_assignment(0, estimate);
   EXPECT_FALSE(tracker.should_repeat(first, 1));
-  run_for(40ms);
+  run_for(10ms);
   EXPECT_TRUE(tracker.should_repeat(second, 1));
   tracker.mark_late(1);
   EXPECT_TRUE(tracker.should_repeat(first, 1));
@@ -95,9 +101,16 @@ TEST_F(WorkerTrackerTest, WorkerThatAnswersOnlyProbesIsProbedEverMoreRarely) {
 }
 
 TEST_F(WorkerTrackerTest, ErraticWorkerCountsAsSlowerThanASteadyOneWithTheSameMean) {
-  for (int count = 0; count < 50; ++count) complete_work({0}, 100ms);
-  for (int count = 0; count < 50; ++count) complete_work({1}, count % 2 == 0 ? 140ms : 60ms);
-  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 5ms);
+  for (int count = 0; count < 50; ++count) record_sample(0, 100ms, 50ms);
+  for (int count = 0; count < 50; ++count) record_sample(1, count % 2 == 0 ? 140ms : 60ms, 50ms);
+  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 10ms);
+}
+
+TEST_F(WorkerTrackerTest, DelayDecaysWithinThreeRareSamples) {
+  for (int count = 0; count < 20; ++count) record_sample(0, estimate.duration + 500ms, 50ms);
+  EXPECT_GT(tracker.estimate_delay(0, estimate.duration), 400ms);
+  for (int count = 0; count < 3; ++count) record_sample(0, estimate.duration + 60ms, 400ms);
+  EXPECT_LT(tracker.estimate_delay(0, estimate.duration), 75ms);
 }
 
 }  // namespace
