@@ -89,11 +89,25 @@ void ClusterChecker::check_message(const SentMessage& message) {
   PROOFLEDGER_CHECK(interval_message_count_ <= interval_message_count_max, "over {} messages in {} ms; the last is {}",
                     interval_message_count_max, check_interval / 1ms, format_message());
   if (message.channel == Channel::membership) return check_membership_message(message);
+  observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
   if (sender.role != NodeRole::validator && receiver.role != NodeRole::validator) return;
   PROOFLEDGER_CHECK(message.channel == Channel::consensus, "a validator's link carries a message {}", format_message());
   const ClusterMember* honest_sender = is_honest(message.sender) ? find_member(message.sender) : nullptr;
   for (VoteChecker& votes : votes_) votes.observe_message(message, honest_sender);
+}
+
+void ClusterChecker::observe_finality_proof(const SentMessage& message) {
+  if (message.channel != Channel::consensus) return;
+  const auto proof = decode_alternative<ConsensusMessage, FinalityProof>(*message.bytes);
+  if (!proof || proof->headers.empty()) return;
+  const ClusterMember* sender = find_member(message.sender);
+  const HeaderStore* store = sender == nullptr ? nullptr : sender->get_header_store();
+  if (store == nullptr) return;
+  const Height unavailable_height =
+      std::max(store->get_pruned_height(), skippable_heights_[message.sender.get_index()]);
+  Height& height = skippable_heights_[message.receiver.get_index()];
+  height = std::max(height, std::min(unavailable_height, proof->headers.front().height - 1));
 }
 
 void ClusterChecker::check_membership_message(const SentMessage& message) const {
@@ -181,12 +195,12 @@ void ClusterChecker::check_headers(const ClusterMember& member, const HeaderStor
                     format_node_id(member.get_id()), progress.height, last_height);
   check_pruned_blocks(member, store.get_pruned_height());
   progress.height = std::max(progress.height, store.get_pruned_height());
-  pruned_height_max_ = std::max(pruned_height_max_, store.get_pruned_height());
   // A producer that skips headers restores them later. It also skips those that its source has pruned.
-  const bool may_have_gap = member.has_lost_data() || last_height > deployment_.settings.consensus.header_skip_lag_min;
+  const bool may_have_gap = member.has_lost_data() || std::max(last_height, ledger_.get_height()) >
+                                                          deployment_.settings.consensus.header_skip_lag_min;
   for (; progress.height < last_height; ++progress.height) {
     const auto header = store.read_header(progress.height + 1);
-    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < pruned_height_max_,
+    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < skippable_heights_[member.host.get_index()],
                       "{} cannot read a final header: {}", format_node_id(member.get_id()), header.error().message);
     if (header) check_final_header(member.get_id(), *header);
   }

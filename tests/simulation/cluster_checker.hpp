@@ -39,6 +39,7 @@ class ClusterChecker {
   const ClusterMember* find_member(const SimulatedHost& host) const;
   bool is_honest(const SimulatedHost& host) const;
   void check_message(const SentMessage& message);
+  void observe_finality_proof(const SentMessage& message);
   void check_producer_has_caught_up(const SentMessage& message) const;
   void check_membership_message(const SentMessage& message) const;
   void check_vote(Epoch epoch, NodeId validator, std::span<const Proposal> variants);
@@ -62,7 +63,8 @@ class ClusterChecker {
   std::deque<VoteChecker> votes_;
   /// By host index.
   std::map<size_t, Progress> progress_;
-  Height pruned_height_max_ = 0;
+  /// By host index, the last height that a finality proof for that host omitted because its source had pruned it.
+  std::map<size_t, Height> skippable_heights_;
   /// When each height, from 1, was first seen as final.
   std::vector<TimePoint> finality_times_;
   std::set<BlockKey> durable_blocks_;

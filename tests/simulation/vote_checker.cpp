@@ -163,8 +163,12 @@ void VoteChecker::check_join(const ClusterMember& validator, const ObservedJoin&
   PROOFLEDGER_CHECK(record && record->get_epoch() == join.epoch && record->view >= join.view,
                     "{} before its durable record had that view", format_join());
   const bool may_cover = observed.send_time >= validator.host.get_start_time() && join.challenge_root != Hash();
-  // Only a halt recovery locks at round 0. It names the process, which then needs no challenge.
-  const bool is_named = validator.has_lost_data() && record->locked_rank.view != 0 && record->locked_rank.round == 0;
+  // Only a halt recovery locks at round 0. It names one process, which then needs no challenge; the next one does.
+  const TimePoint start_time = validator.host.get_start_time();
+  const bool is_named =
+      validator.has_lost_data() && record->locked_rank.view != 0 && record->locked_rank.round == 0 &&
+      get_history(validator).recovered_start_times.try_emplace(record->locked_rank.view, start_time).first->second ==
+          start_time;
   // An earlier attempt of the same leader may have had the same root.
   PROOFLEDGER_CHECK(may_cover || is_named || find_challenge_rank(validator.host.get_start_time()) ||
                         may_be_covered_earlier(validator.host.get_start_time()),

@@ -59,6 +59,8 @@ class VoteChecker {
     uint64_t data_loss_count = 0;
     /// The last vote before the last loss of data.
     Rank lost_rank;
+    /// By the view floor of a halt recovery, the start time of the first process that joined under it.
+    std::map<View, TimePoint> recovered_start_times;
   };
 
   /// Returns true if a proposal of an earlier epoch, for a block that does not end it, can have covered the challenge
