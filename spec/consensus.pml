@@ -112,9 +112,7 @@ inline form_certificate() {
     CERTIFICATE(ballot.rank, ballot.tip) =
         CERTIFICATE(ballot.rank, ballot.tip) | BIT(CERTIFIED) | (RESTART_COUNT > 0 && IS_FINALIZING) << FINALIZING;
     if
-    :: IS_FINALIZING ->
-      RAISE(finality_view, IS_SET(ONE_FAULT_AT_A_TIME) * VIEW_OF(ballot.rank));
-      finalize_block()
+    :: IS_FINALIZING -> finalize_block()
     :: else
     fi
   fi;
@@ -175,14 +173,12 @@ inline collect_signatures() {
 /* The oldest record is the most permissive one, so it stands for every old disk. */
 inline lose_record(v) {
   RAISE(v.forgotten_rank, IS_SET(LEMMAS) * v.record.last_rank);
-  RAISE(v.forgotten_view, IS_SET(ONE_FAULT_AT_A_TIME) * v.record.view);
   clear_record(v.record);
   restart_validator(v)
 }
 
-/* An old disk that may sign Joins counts as faulty until it has completed rule (a), and there is a finality certificate
- * in a view that is at least every view it has forgotten. */
-#define COUNTS_AS_FAULTY(v) (v.has_old_disk || v.forgotten_view > finality_view)
+/* An old disk that may sign Joins counts as faulty until it has completed rule (a). */
+#define COUNTS_AS_FAULTY(v) (v.has_old_disk)
 
 /* The set `signers` restarts from file copies, and the others with intact disks. record.pml checks the detection. */
 inline restore_validators() {

@@ -47,7 +47,6 @@
 byte certificates[((VIEW_COUNT - 1) * ROUND_COUNT + LONG_ROUND_COUNT + 1) * TIP_COUNT];
 byte base_counts[VIEW_COUNT + 1];
 byte final_blocks;
-byte finality_view;
 byte restart_count;
 /* Blocks 1 and 2 are interchangeable until a validator votes for one. */
 bit has_branched;
@@ -92,7 +91,6 @@ typedef Validator {
   /* Not visible to the validator. */
   bit has_old_disk;
   byte forgotten_rank;
-  byte forgotten_view;
   byte rejoin_event
 }
 Validator validators[HONEST_COUNT];
@@ -162,7 +160,7 @@ inline sort_validators() {
 #endif
       SWAP(is_abstaining); SWAP(is_recovering); SWAP(has_empty_disk); SWAP(joined_view);
       SWAP(covering_rank); SWAP(covering_views); SWAP(signed_ballots); SWAP(stale_ballots);
-      SWAP(has_old_disk); SWAP(forgotten_rank); SWAP(forgotten_view); SWAP(rejoin_event);
+      SWAP(has_old_disk); SWAP(forgotten_rank); SWAP(rejoin_event);
       j--
     :: else -> break
     od
