@@ -49,7 +49,9 @@ One unchanged row already stops an unnamed file. Two paths remained, both reprod
 
 - A corrected invoice, run alone, kept only its reference. A reference now matches alone if one row and one transfer have it.
   Counting replaces the old guess from its shape: `salary` is shared, and `INV-17` is not. The cost is that the second lone `refund` of a
-  wallet is refused once. It is a fourth key of the same scan.
+  wallet is refused once. It is a fourth key of the same scan. For 15,000 rows against 100 million, `payout_history_benchmark` went from
+  0.36-0.44 s to 0.47-0.54 s (CPU 2.2-2.6 s to 2.9-3.2 s; nine runs each, alternated in threes, load 18 to 45). The key has 32 bits,
+  so about 340 false candidates cost a receipt each.
 - `--skip-paid`, which the refusal suggests, skipped the unchanged rows and paid the edited one. The skipped rows identify the
   payout, so the transfers that the file lacks are now compared by recipient or amount alone.
 

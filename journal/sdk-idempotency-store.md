@@ -85,13 +85,15 @@ taken for another's, which would pay twice, so the tag is checked only if the st
   harmless: no nonce is sent before the second.
 
 What remains is a store that pays while another has unresolved reservations. It can take their nonces, which the first store never
-imports because they are below its next one, or send one key under a second nonce before the first is visible.
+imports because they are below its next one, or send one key under a second nonce before the first is visible. Two new stores
+that started one batch of 3,000 together made exactly 3,000 payments in ten of ten runs, because they chose the same nonces. With one
+batch reversed, they made 3,904 to 4,472.
 
 | Option | Verdict |
 |---|---|
 | Send a batch's first nonce alone, as a lock | Doubles the latency of a batch, and the loser races for the second nonce |
 | Import all receipts before resuming a reservation | Every crash of a correctly used store would cost a scan of its history, and races remain |
 | A lease on the ledger, with transactions that expire with it | Exact, but an idle wallet pays a round of finality, and a new store waits for the expiry |
-| Fencing: a store claims a nonce region by cancelling the rest of its predecessor's | Exact, and free in the steady state. It changes the nonces that programs see, needs a claim before the first payment, and `transfer` would have to avoid the regions. The design to build if two live stores must be supported. |
+| Fencing: a store claims a nonce region by cancelling the rest of its predecessor's | Should be exact, and free in the steady state. It changes the nonces that programs see, needs a claim before the first payment, and `transfer` would have to avoid the regions. The design to build if two live stores must be supported. |
 
 None is built. The README states the limit.
