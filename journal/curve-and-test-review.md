@@ -33,6 +33,7 @@ channels.
 | Header gaps in the simulator (`428e0bb`) | Pruning by any node excused a gap on every node. | The node must have been sent a finality proof that skips those heights because its source had pruned them. |
 | A Join after a halt recovery | The exemption followed the durable record, so it covered later processes too. | One process for each recovery |
 | `old_disks_too_early` | Rightly removed: it no longer forks (exhaustive, 3,103,368 states). But no search covered its schedules. | `old_disks_in_turn` covers them. The documented assumption stays wider, because the search has only two views. |
+| `hidden_locks` | Progress with two open ballots had only a partial search. It exceeded the memory limit, but is feasible. | It holds: 41,568,041 states, 705 s of CPU, 6 GiB. `check.sh --deep-exhaustive` repeats that; it is too long for the default set. Dropping `SURPLUS_SIGNERS` did not help: I stopped at 32 million states. |
 
 220 seeds with retention and lost voting records pass with the narrower exemptions. In the 60 that I instrumented, neither exemption
 decided a check, so a rare seed may show one to be too narrow.
@@ -51,7 +52,6 @@ accepts any gap, as it did before.
 | A delay of 9 ms shrinks a lessee's segments. | The test needs 25 ms: delays up to 20 ms count as overhead. |
 | None; the test is new. | The admission window learns a fixed delay above its target only under a light load. |
 | One recovery ends a halt. | A withheld ordered block needs a second one, which can revert hidden finality. The simulated operator performs it. |
-| Progress with two open ballots is searched exhaustively. | Order tips multiply the states: the search had not ended after 38 million states and 5.5 GiB. It found no violation. |
 
 I did not retune the first four. Of these, only the early repeat has a measured cost, probably 66 ms of p99.
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Usage: check.sh [--deep] [NAME...]
+# Usage: check.sh [--deep | --deep-exhaustive] [NAME...]
 # Checks the named configurations, or all, in parallel. JOBS overrides the number of processes.
 # --deep reads deep-configurations.txt and uses bitstate hashing in 2^HASH_BITS bits, which misses states.
+# --deep-exhaustive reads that file too, and stores every state, in up to 8,000 MiB for each search.
 source "$(dirname "$0")/../scripts/common.sh"
 
 configuration_file=spec/configurations.txt
@@ -10,6 +11,10 @@ if [[ ${1:-} == --deep ]]; then
   shift
   configuration_file=spec/deep-configurations.txt
   compiler_options="-DBITSTATE" search_options="-w${HASH_BITS:-24}"
+elif [[ ${1:-} == --deep-exhaustive ]]; then
+  shift
+  configuration_file=spec/deep-configurations.txt
+  compiler_options="-DMEMLIM=8000" search_options="-w27"
 fi
 
 # Leaves the verifier, its output and any counterexample in build/model/NAME.
