@@ -170,7 +170,8 @@ class HistoryBenchmark {
   /// Times the first page of 100 entries, from a random date. The first query covers everything, to check the sums.
   void measure_statements(uint64_t rank, Amount balance) {
     for (Height height = 0; height < block_count_; height += TimestampIndex::scan_header_count_max) {
-      timestamps_.read_times(std::min(height + TimestampIndex::scan_header_count_max, block_count_)).value();
+      timestamps_.read_times(std::min(height + TimestampIndex::scan_header_count_max, block_count_), std::nullopt)
+          .value();
     }
     CallTimes times;
     size_t entry_count = 0;
@@ -181,7 +182,7 @@ class HistoryBenchmark {
       times.measure_call([&] {
         HistoryReader reader(stores_);
         const StatementAnswer answer =
-            read_statement(reader, timestamps_, query, block_count_, {.balance = balance}).value();
+            read_statement(reader, {.timestamps = timestamps_}, query, block_count_, {.balance = balance}).value();
         const Amount last_balance = answer.entries.empty() ? answer.opening_balance : answer.entries.back().balance;
         PROOFLEDGER_ASSERT(
             (count != 0 || answer.opening_balance == 0) && (answer.next_cursor || last_balance == balance),
@@ -207,7 +208,8 @@ class HistoryBenchmark {
   const std::unique_ptr<HeaderStore> header_store_ =
       HeaderStore::open(get_native_file_system(), options_.directory / "headers", context_).value();
   const HistoryStores stores_{*header_store_, *block_store_, *index_, [](const BlockKey&) {}};
-  TimestampIndex timestamps_{get_native_file_system(), options_.directory / "timestamps", context_, *header_store_};
+  TimestampIndex timestamps_{get_native_file_system(), options_.directory / "timestamps", context_, *header_store_,
+                             *block_store_};
   /// Not yet certified.
   std::vector<BlockHeader> headers_;
   std::vector<Transaction> samples_;

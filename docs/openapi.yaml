@@ -748,6 +748,8 @@ components:
         height: {$ref: "#/components/schemas/Height"}
         index: {$ref: "#/components/schemas/Uint32"}
         time_ms: {type: integer, description: The ledger time of the block.}
+        earliest_time_ms: {type: integer, description: The lower bound of the true time. Only if `time_ms` is an estimate.}
+        latest_time_ms: {type: integer, description: The upper bound of the true time. Only if `time_ms` is an estimate.}
         transaction_hash: {$ref: "#/components/schemas/Bytes32"}
         sender: {$ref: "#/components/schemas/Uint32"}
         nonce: {$ref: "#/components/schemas/Uint64"}
@@ -799,6 +801,14 @@ components:
         from_height: {$ref: "#/components/schemas/Height"}
         to_height: {$ref: "#/components/schemas/Height"}
         closed: {type: boolean}
+        covering_range:
+          description: Only if an entry may be on either side of a time bound. These heights include all such entries.
+          type: object
+          required: [from_height, to_height]
+          additionalProperties: false
+          properties:
+            from_height: {$ref: "#/components/schemas/Height"}
+            to_height: {$ref: "#/components/schemas/Height"}
         opening_balance: {$ref: "#/components/schemas/Uint64"}
         closing_balance: {$ref: "#/components/schemas/Uint64"}
         entries: {type: array, items: {$ref: "#/components/schemas/StatementEntry"}}

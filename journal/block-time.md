@@ -17,8 +17,14 @@ The options below were compared by argument and by the cases in `ledger_times_te
 
 A plain lower bound would discard the tail after every outage, because those blocks need new attestations when they are old.
 So an old timestamp passes unless it is below its parent's. That lets a lying leader stop time, which followers treat as a
-stall. A liar can thus move a date 5 s ahead, or hold it for about 6 s and a view change. Directly after an outage, it can
-give its first blocks the date of the last block before it.
+stall. A liar can thus move a date 5 s ahead, or hold it for about 6 s and a view change.
+
+That alone let a liar give its first blocks after an outage any date within it. A reader cannot repair this: blocks 60 s apart
+hide the outage altogether. So a block over 30 s old now needs evidence of its age: the holder accepted it earlier, found it on its
+disk at the start, or has attestations of f + 1 holders. A tail that had custody passes, because its signers stored it. A leader
+drops a stale block that has not got those attestations in 500 ms, which saves a view change. Two gaps remain, each needing a
+second fault beside the liar: a holder that stores the forged block and restarts before the next block is final, and the
+exemption for blocks on which validators may be locked, after f + 1 failed views.
 
 ## Old blocks
 
@@ -37,8 +43,28 @@ keep their intervals, and move to the end of the previous one. A chain without a
 Version 0.1.0 wrote a chain with five payments 2.7 s apart, under a leader clock that was right, a year ahead, right, six days
 behind and right. It dated the last four a year late. After the upgrade, all five were within 2.1 s of their true time.
 
-Three cases stay wrong. A wrong clock that happens to fit into an adjacent outage is not seen. A chain whose very first leader
-was behind looks like one with a wrong genesis. And while most holders' clocks are wrong, dates follow them until they are corrected.
-
 The outcome index stored the running maximum for each block. Rebuilding it would replay all blocks, so that field is now
 ignored, and a separate file holds only the discontinuities, from one scan of the headers.
+
+## Dates that the chain does not determine
+
+The estimate was silently wrong in three cases. In each, two different histories give the same headers, so no estimate can be right.
+
+| Case | Now |
+|---|---|
+| A wrong clock fits into an adjacent outage | Every block that holders did not check gets a range: between the certain periods around it, less the durations of the periods in between |
+| The first leader was behind, or the genesis ahead | The same range. The estimate follows the genesis if a later period continues from it. |
+| Most holders' clocks are wrong | While any two differ by over a minute, the newest period's range includes all clocks. The timestamp's lowest bit records the dispute, so the period stays uncertain if a jump ends it. |
+
+| Option for a statement whose bound is within such a range | Verdict |
+|---|---|
+| Refuse it | An old chain that stopped every night would have no dated statement at all |
+| Widen it | Adjacent periods overlap, so their sum counts payments twice |
+| **Keep the partition, and name the heights that cover the period** | Chosen. Only if the account has an entry in doubt, so the field is rare. |
+
+The header does not say whether holders checked its timestamp, but the descriptor's rules version does. A binary search over
+the runs reads a few blocks after each start. Without that, every period between two outages would be uncertain, on new chains too.
+
+A first draft took a period that continues from the genesis as certain. But a machine that resumes its clock where it stopped
+hides an outage inside that period, so no unchecked block is certain. The cost: while one clock is wrong, recent entries carry
+ranges although their estimates are right. Nothing detects clocks that are all wrong by the same amount, until one is corrected.

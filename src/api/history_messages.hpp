@@ -7,6 +7,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/time_range.hpp"
 #include "chain/outcome.hpp"
 #include "ledger/transaction.hpp"
 
@@ -28,6 +29,8 @@ struct OutcomeEntry {
   uint64_t ledger_time_ms = 0;
   OutcomeRecord record;
   Operation operation;
+  /// The range of the true time, if ledger_time_ms is only an estimate.
+  std::optional<TimeRange> time_range;
 };
 
 /// Final outcomes of one block, with the transaction of each record.
@@ -96,6 +99,14 @@ struct StatementEntry {
   Amount balance = 0;
 };
 
+/// Inclusive heights that contain every block whose true time may be in a statement's range.
+struct CoveringRange {
+  Height first_height = 0;
+  Height last_height = 0;
+
+  bool operator==(const CoveringRange&) const = default;
+};
+
 struct StatementAnswer {
   CurrencyCode currency{};
   /// A range without blocks has last_height + 1 == first_height.
@@ -109,6 +120,8 @@ struct StatementAnswer {
   std::vector<StatementEntry> entries;
   /// Empty on the last page.
   std::optional<StatementCursor> next_cursor;
+  /// Set if an entry of the account has a time_range on both sides of a time bound of the query.
+  std::optional<CoveringRange> covering_range;
 };
 
 }  // namespace proofledger

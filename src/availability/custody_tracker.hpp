@@ -42,6 +42,8 @@ class CustodyTracker {
   std::vector<BlockKey> list_certified_blocks() const;
   /// Returns true if the live holders are enough to form a certificate.
   bool can_live_holders_certify() const;
+  /// Returns the attestations of `key`, verified or not, by ascending producer_index.
+  std::vector<CustodyAttestation> list_attestations(const BlockKey& key) const;
 
  private:
   struct AttestedBlock {
@@ -56,8 +58,6 @@ class CustodyTracker {
   Height get_settled_height() const { return std::max(tree_.get_final_height(), context_.chain->base_header.height); }
   const AttestedBlock* find_attestation(uint32_t holder_index, const BlockKey& key) const;
   bool satisfies_policy(std::span<const CustodyAttestation> attestations) const;
-  /// Returns the attestations of `key`, verified or not, by ascending producer_index.
-  std::vector<CustodyAttestation> list_attestations(const BlockKey& key) const;
   /// Returns a certificate without a redundant signer, from the valid ones among `attestations`.
   std::optional<CustodyCertificate> assemble_certificate(const BlockKey& key,
                                                          std::vector<CustodyAttestation> attestations) const;

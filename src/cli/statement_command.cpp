@@ -84,11 +84,16 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
                                            const RowHandler& on_row) {
   StatementCheck check(query.account_id);
   Result<StatementAnswer> page;
+  std::optional<CoveringRange> covering_range;
+  uint64_t estimated_time_count = 0;
   do {
     page = session.client->fetch_statement(query);
     PROOFLEDGER_RETURN_IF_ERROR(page);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
     for (const StatementEntry& entry : page->entries) PROOFLEDGER_RETURN_IF_ERROR(on_row(format_entry(entry, session)));
+    if (page->covering_range) covering_range = page->covering_range;
+    estimated_time_count += std::ranges::count_if(
+        page->entries, [](const StatementEntry& entry) { return entry.entry.time_range.has_value(); });
     query.cursor = page->next_cursor;
   } while (query.cursor);
 
@@ -98,15 +103,24 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
                       session.format_amount(page->closing_balance),
                       session.format_amount(session.state.account.balance));
   }
-  return boost::json::object{{"wallet", query.account_id},
-                             {"currency", get_currency_code(session.state.currency)},
-                             {"first_height", page->first_height},
-                             {"last_height", page->last_height},
-                             {"is_range_final", page->is_closed},
-                             {"opening_balance", session.format_amount(page->opening_balance)},
-                             {"closing_balance", session.format_amount(page->closing_balance)},
-                             {"is_closing_balance_proven", ends_at_proof},
-                             {"entry_count", check.get_entry_count()}};
+  boost::json::object summary{{"wallet", query.account_id},
+                              {"currency", get_currency_code(session.state.currency)},
+                              {"first_height", page->first_height},
+                              {"last_height", page->last_height},
+                              {"is_range_final", page->is_closed},
+                              {"opening_balance", session.format_amount(page->opening_balance)},
+                              {"closing_balance", session.format_amount(page->closing_balance)},
+                              {"is_closing_balance_proven", ends_at_proof},
+                              {"entry_count", check.get_entry_count()}};
+  if (estimated_time_count != 0) summary["estimated_time_count"] = estimated_time_count;
+  if (covering_range) {
+    summary["covering_first_height"] = covering_range->first_height;
+    summary["covering_last_height"] = covering_range->last_height;
+    summary["warning"] = fmt::format(
+        "the chain does not determine whether some entries are in this period; --from {} --to {} includes all of them",
+        covering_range->first_height, covering_range->last_height);
+  }
+  return summary;
 }
 
 Result<CommandOutput> write_csv_statement(const WalletSession& session, const StatementQuery& query,

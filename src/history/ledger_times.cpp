@@ -17,11 +17,24 @@ int64_t limit_timestamp(uint64_t timestamp_ms) {
   return static_cast<int64_t>(std::min(timestamp_ms, ledger_time_max_ms));
 }
 
+bool has_dispute_bit(uint64_t timestamp_ms) {
+  return timestamp_ms % 2 != 0;
+}
+
+/// A period began no earlier than start_min_ms, and ended no later than end_max_ms.
+struct Uncertainty {
+  int64_t start_min_ms = 0;
+  int64_t end_max_ms = 0;
+  /// False if the periods between two known times are too long to fit, so that their durations are wrong too.
+  bool has_valid_duration = false;
+};
+
 /// Consecutive runs without a jump, whose clocks are therefore all right or all wrong.
 struct Period {
   std::span<const TimestampRun> runs;
   int64_t first_ms = 0;
   int64_t highest_ms = 0;
+  Height last_height = 0;
   uint64_t weight = 0;
   /// When the chain began, if this period's clock is right and there was no outage. Outages only raise it, so it does
   /// not decrease from one period with a right clock to the next.
@@ -29,6 +42,11 @@ struct Period {
   bool is_trusted = false;
   /// The start of the next trusted period.
   int64_t limit_ms = 0;
+  /// Empty if the timestamps are known to be right.
+  std::optional<Uncertainty> uncertainty;
+
+  /// Allows for the skew between the clocks of the period's leaders.
+  int64_t get_duration_min_ms() const { return std::max<int64_t>(highest_ms - first_ms - step_max_ms, 0); }
 };
 
 void append_periods(const TimestampRuns& timestamps, std::vector<Period>& periods) {
@@ -42,12 +60,13 @@ void append_periods(const TimestampRuns& timestamps, std::vector<Period>& period
     period.runs = runs.subspan(index - period.runs.size(), period.runs.size() + 1);
     period.highest_ms = std::max(period.highest_ms, limit_timestamp(runs[index].last_ms));
     const Height end_height = index + 1 < runs.size() ? runs[index + 1].first_height : timestamps.last_height + 1;
+    period.last_height = end_height - 1;
     period.weight += end_height - runs[index].first_height;
   }
   int64_t elapsed_ms = 0;
   for (Period& period : periods) {
     period.origin_ms = period.first_ms - elapsed_ms;
-    elapsed_ms += std::max<int64_t>(period.highest_ms - period.first_ms - step_max_ms, 0);
+    elapsed_ms += period.get_duration_min_ms();
   }
 }
 
@@ -73,11 +92,20 @@ void mark_trusted_periods(std::span<Period> periods) {
   }
 }
 
+/// Returns true if the first block does not precede the genesis, or a later period continues from it without an outage.
+bool is_genesis_confirmed(const TimestampRuns& timestamps, int64_t genesis_ms) {
+  if (genesis_ms - step_max_ms <= limit_timestamp(timestamps.runs.front().first_ms)) return true;
+  std::vector<Period> periods;
+  append_periods(timestamps, periods);
+  return std::ranges::any_of(periods, [&](const Period& period) {
+    return period.origin_ms >= genesis_ms - step_max_ms && period.origin_ms <= genesis_ms + (2 * step_max_ms);
+  });
+}
+
 std::vector<Period> classify_periods(const TimestampRuns& timestamps, int64_t genesis_ms) {
   std::vector<Period> periods;
-  // One machine stamped the genesis, so it counts only if the first block agrees with it.
-  const bool has_genesis = genesis_ms - step_max_ms <= limit_timestamp(timestamps.runs.front().first_ms);
-  if (has_genesis) {
+  // One machine stamped the genesis, so it counts only if another clock agrees with it.
+  if (is_genesis_confirmed(timestamps, genesis_ms)) {
     periods.push_back({.first_ms = genesis_ms - step_max_ms, .highest_ms = genesis_ms, .weight = 2 * anchor_weight});
   }
   append_periods(timestamps, periods);
@@ -93,6 +121,47 @@ std::vector<Period> classify_periods(const TimestampRuns& timestamps, int64_t ge
   return periods;
 }
 
+/// `periods` are consecutive, and lie between `start_ms` and `end_ms`. Any of them may have had a wrong clock.
+void bound_periods(std::span<Period> periods, int64_t start_ms, int64_t end_ms) {
+  int64_t remaining_ms = 0;
+  for (const Period& period : periods) remaining_ms += period.get_duration_min_ms();
+  const bool has_valid_duration = remaining_ms <= end_ms - start_ms;
+  for (Period& period : periods) {
+    remaining_ms -= period.get_duration_min_ms();
+    period.uncertainty = {start_ms, has_valid_duration ? end_ms - remaining_ms : end_ms, has_valid_duration};
+    if (has_valid_duration) start_ms += period.get_duration_min_ms();
+  }
+}
+
+/// A period is certain if the holders checked it, and neither other periods nor a clock at its end contradict it. The
+/// others are bounded by the certain ones around them.
+void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evidence) {
+  if (periods.front().runs.empty()) periods = periods.subspan(1);
+  // At most one of the two clocks is wrong.
+  int64_t start_ms = std::min(limit_timestamp(evidence.genesis_ms), periods.front().first_ms);
+  auto first_uncertain = periods.begin();
+  for (auto period = periods.begin(); period != periods.end(); ++period) {
+    const bool is_disputed = period + 1 == periods.end() ? evidence.disputed_clocks.has_value()
+                                                         : has_dispute_bit(period->runs.back().last_ms);
+    if (!period->is_trusted || period->last_height < evidence.checked_height || is_disputed) continue;
+    bound_periods({first_uncertain, period}, std::min(start_ms, period->first_ms), period->first_ms);
+    first_uncertain = period + 1;
+    start_ms = period->highest_ms;
+  }
+  // No certain period follows the rest.
+  int64_t end_ms = start_ms;
+  for (const Period& period : std::span(first_uncertain, periods.end())) end_ms = std::max(end_ms, period.highest_ms);
+  if (const auto& clocks = evidence.disputed_clocks) {
+    const int64_t duration_ms = periods.back().highest_ms - periods.back().first_ms;
+    if (first_uncertain == periods.begin()) {
+      start_ms = std::clamp<int64_t>(limit_timestamp(clocks->earliest_ms) - duration_ms, 0, start_ms);
+    }
+    end_ms = std::max(end_ms, limit_timestamp(clocks->latest_ms));
+  }
+  if (!periods.back().is_trusted || periods.back().last_height < evidence.checked_height) end_ms = ledger_time_max_ms;
+  bound_periods({first_uncertain, periods.end()}, start_ms, end_ms);
+}
+
 }  // namespace
 
 void TimestampRuns::add_block(Height height, uint64_t timestamp_ms) {
@@ -104,12 +173,23 @@ void TimestampRuns::add_block(Height height, uint64_t timestamp_ms) {
   last_height = height;
 }
 
-LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, uint64_t genesis_ms) {
+bool is_clock_disputed(const TimestampRuns& timestamps, const TimeRange& clocks) {
+  const uint64_t newest_ms = timestamps.runs.empty() ? 0 : timestamps.runs.back().last_ms;
+  return std::max(clocks.latest_ms, newest_ms) - clocks.earliest_ms > step_max_ms;
+}
+
+uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks) {
+  return timestamp_ms + (has_dispute_bit(timestamp_ms) == is_clock_disputed({}, clocks) ? 0 : 1);
+}
+
+LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   if (timestamps.runs.empty()) return;
+  std::vector<Period> periods = classify_periods(timestamps, limit_timestamp(evidence.genesis_ms));
+  mark_uncertain_periods(periods, evidence);
   int64_t time_ms = 0;
-  for (const Period& period : classify_periods(timestamps, limit_timestamp(genesis_ms))) {
+  for (const Period& period : periods) {
     if (period.runs.empty()) {
-      time_ms = std::min({period.highest_ms, period.limit_ms, limit_timestamp(timestamps.runs.front().first_ms)});
+      time_ms = std::min(period.highest_ms, period.limit_ms);
       continue;
     }
     // A wrong clock still measures durations, so its blocks keep their intervals. The newest period is never shifted,
@@ -119,17 +199,51 @@ LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, uint64_t genesis_ms) {
     const int64_t offset_ms = is_shifted ? time_ms - period.first_ms : 0;
     const int64_t maximum_ms = std::max(time_ms, period.limit_ms);
     for (const TimestampRun& run : period.runs) {
-      corrections_.push_back({run.first_height, offset_ms, time_ms, maximum_ms});
-      time_ms = std::clamp(limit_timestamp(run.last_ms) + offset_ms, time_ms, maximum_ms);
+      const Correction estimate{offset_ms, time_ms, maximum_ms};
+      runs_.push_back({run.first_height, estimate, estimate, estimate});
+      time_ms = estimate.apply_to(run.last_ms);
+      if (!period.uncertainty) continue;
+      const auto [start_ms, end_ms, has_valid_duration] = *period.uncertainty;
+      const int64_t duration_ms = has_valid_duration ? period.highest_ms - period.first_ms : 0;
+      if (end_ms - start_ms - duration_ms <= step_max_ms) continue;
+      has_uncertain_times_ = true;
+      runs_.back().earliest = {start_ms - period.first_ms, start_ms, has_valid_duration ? end_ms : start_ms};
+      runs_.back().latest = {end_ms - period.highest_ms, has_valid_duration ? start_ms : end_ms, end_ms};
+    }
+  }
+  make_ranges_monotonic(timestamps.runs);
+}
+
+void LedgerTimes::make_ranges_monotonic(std::span<const TimestampRun> runs) {
+  for (size_t index = 1; index < runs.size(); ++index) {
+    for (const auto bound : {&DatedRun::earliest, &DatedRun::latest}) {
+      const int64_t previous_ms = (runs_[index - 1].*bound).apply_to(runs[index - 1].last_ms);
+      Correction& correction = runs_[index].*bound;
+      correction.minimum_ms = std::max(correction.minimum_ms, previous_ms);
+      correction.maximum_ms = std::max(correction.maximum_ms, previous_ms);
     }
   }
 }
 
+int64_t LedgerTimes::Correction::apply_to(uint64_t timestamp_ms) const {
+  return std::clamp(limit_timestamp(timestamp_ms) + offset_ms, minimum_ms, maximum_ms);
+}
+
+const LedgerTimes::DatedRun& LedgerTimes::get_run(Height height) const {
+  const auto next = std::ranges::upper_bound(runs_, height, {}, &DatedRun::first_height);
+  PROOFLEDGER_ASSERT(next != runs_.begin(), "height {} precedes the dated blocks", height);
+  return *std::prev(next);
+}
+
 uint64_t LedgerTimes::get_time_ms(const BlockHeader& header) const {
-  const auto next = std::ranges::upper_bound(corrections_, header.height, {}, &Correction::first_height);
-  PROOFLEDGER_ASSERT(next != corrections_.begin(), "height {} precedes the dated blocks", header.height);
-  const auto& [first_height, offset_ms, minimum_ms, maximum_ms] = *std::prev(next);
-  return static_cast<uint64_t>(std::clamp(limit_timestamp(header.timestamp_ms) + offset_ms, minimum_ms, maximum_ms));
+  return static_cast<uint64_t>(get_run(header.height).estimate.apply_to(header.timestamp_ms));
+}
+
+TimeRange LedgerTimes::get_time_range(const BlockHeader& header) const {
+  const DatedRun& run = get_run(header.height);
+  const int64_t time_ms = run.estimate.apply_to(header.timestamp_ms);
+  return {static_cast<uint64_t>(std::min(time_ms, run.earliest.apply_to(header.timestamp_ms))),
+          static_cast<uint64_t>(std::max(time_ms, run.latest.apply_to(header.timestamp_ms)))};
 }
 
 }  // namespace proofledger

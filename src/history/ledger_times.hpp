@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/time_range.hpp"
 #include "chain/block_header.hpp"
 
 namespace proofledger {
@@ -23,27 +26,59 @@ struct TimestampRuns {
   void add_block(Height height, uint64_t timestamp_ms);
 };
 
+/// What is known about a chain's clocks besides its timestamps.
+struct ClockEvidence {
+  uint64_t genesis_ms = 0;
+  /// A height in the first run whose last timestamp the holders checked. Version 0.1.0 checked none.
+  Height checked_height = 0;
+  /// The lowest and the highest of the holders' current clocks, if is_clock_disputed() holds for them.
+  std::optional<TimeRange> disputed_clocks;
+};
+
+/// Returns true if the holders' `clocks` differ by over a minute, or one is that far behind the newest timestamp.
+bool is_clock_disputed(const TimestampRuns& timestamps, const TimeRange& clocks);
+
+/// Rounds `timestamp_ms` up to an odd value if the holders' `clocks` differ by over a minute, and otherwise to an even
+/// one. A jump after an odd timestamp may thus be the correction of most clocks, and not an outage.
+uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks);
+
 /// Dates the blocks of a chain. Ledger time never decreases. Unless timestamps fall by over a minute, it is the highest
 /// timestamp up to the block. Otherwise, the fewest blocks that explain the falls count as stamped by a wrong clock,
 /// and are dated between their neighbors. See journal/block-time.md.
 class LedgerTimes {
  public:
-  LedgerTimes(const TimestampRuns& timestamps, uint64_t genesis_ms);
+  LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence);
 
   /// The block must be one of those in `timestamps`.
   uint64_t get_time_ms(const BlockHeader& header) const;
+  /// Returns the range of the block's true time, to about a minute. Both ends equal get_time_ms() if the evidence
+  /// determines it, and neither decreases with the height.
+  TimeRange get_time_range(const BlockHeader& header) const;
+  /// Returns false if every block's range is a single time.
+  bool has_uncertain_times() const { return has_uncertain_times_; }
 
  private:
   /// A block's time is its timestamp plus offset_ms, within the two limits.
   struct Correction {
-    Height first_height = 0;
     int64_t offset_ms = 0;
     int64_t minimum_ms = 0;
     int64_t maximum_ms = 0;
+
+    int64_t apply_to(uint64_t timestamp_ms) const;
+  };
+  struct DatedRun {
+    Height first_height = 0;
+    Correction estimate;
+    Correction earliest;
+    Correction latest;
   };
 
-  /// One for each run.
-  std::vector<Correction> corrections_;
+  const DatedRun& get_run(Height height) const;
+  /// Raises each end of the ranges to its running maximum.
+  void make_ranges_monotonic(std::span<const TimestampRun> runs);
+
+  std::vector<DatedRun> runs_;
+  bool has_uncertain_times_ = false;
 };
 
 }  // namespace proofledger

@@ -11,12 +11,13 @@ constexpr size_t stored_run_count_max = (RecordLog::payload_size_max / sizeof(Ti
 }  // namespace
 
 TimestampIndex::TimestampIndex(FileSystem& file_system, std::filesystem::path path, const ChainContext& chain,
-                               const HeaderStore& header_store)
+                               const HeaderStore& header_store, const BlockStore& block_store)
     : file_system_(file_system),
       path_(std::move(path)),
       chain_id_(chain.chain_id),
       genesis_ms_(chain.genesis.timestamp_ms),
       header_store_(header_store),
+      block_store_(block_store),
       timestamps_(
           read_value_file<TimestampRuns>(file_system, path_, {timestamp_format, chain_id_}).value_or(TimestampRuns{})) {
   // A producer that has become an archive serves heights that were pruned when the scan began.
@@ -49,11 +50,39 @@ Status TimestampIndex::scan_through(Height height) {
   return {};
 }
 
-Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height) {
+bool TimestampIndex::is_timestamp_checked(Height height) {
+  if (height > unchecked_height_ && height < checked_height_) {
+    const auto ordered = header_store_.read_header(height).and_then(
+        [&](const BlockHeader& header) { return block_store_.read_block({height, header.ordering_id}); });
+    if (!ordered) return false;
+    const bool is_checked = (*ordered)->block->descriptor.rules_version != RulesVersion::version_1;
+    (is_checked ? checked_height_ : unchecked_height_) = height;
+  }
+  return height >= checked_height_;
+}
+
+Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height,
+                                                                      const std::optional<TimeRange>& clocks) {
   PROOFLEDGER_RETURN_IF_ERROR(scan_through(height));
   const std::lock_guard lock(mutex_);
-  if (!times_) times_ = std::make_shared<const LedgerTimes>(timestamps_, genesis_ms_);
-  return times_;
+  const bool is_disputed = clocks && is_clock_disputed(timestamps_, *clocks);
+  if (times_ && !is_disputed) return times_;
+  ClockEvidence evidence{genesis_ms_, UINT64_MAX, is_disputed ? clocks : std::nullopt};
+  // A binary search over the last blocks of the runs. An unreadable block only makes more dates uncertain.
+  const std::vector<TimestampRun>& runs = timestamps_.runs;
+  for (size_t low = 0, high = runs.size(); low < high;) {
+    const size_t middle = low + ((high - low) / 2);
+    const Height last_height = middle + 1 < runs.size() ? runs[middle + 1].first_height - 1 : timestamps_.last_height;
+    if (is_timestamp_checked(last_height)) {
+      evidence.checked_height = last_height;
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  auto times = std::make_shared<const LedgerTimes>(timestamps_, evidence);
+  if (!is_disputed) times_ = times;
+  return times;
 }
 
 }  // namespace proofledger

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "history/block_store.hpp"
 #include "history/ledger_times.hpp"
 #include "storage/header_store.hpp"
 
@@ -15,22 +16,30 @@ class TimestampIndex {
   static constexpr Height scan_header_count_max = 16384;
 
   TimestampIndex(FileSystem& file_system, std::filesystem::path path, const ChainContext& chain,
-                 const HeaderStore& header_store);
+                 const HeaderStore& header_store, const BlockStore& block_store);
 
   /// Reads the next headers, up to `height`. Fails with "index_lagging" if more remain, or with "unavailable".
   Status scan_through(Height height);
-  /// Returns the times of the unpruned blocks up to `height`. Fails like scan_through().
-  Result<std::shared_ptr<const LedgerTimes>> read_times(Height height);
+  /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
+  /// Fails like scan_through().
+  Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks);
 
  private:
+  /// Returns true if the block at `height` is known to have a rules version above 1, whose holders check timestamps.
+  bool is_timestamp_checked(Height height);
+
   FileSystem& file_system_;
   const std::filesystem::path path_;
   const Hash chain_id_;
   const uint64_t genesis_ms_;
   const HeaderStore& header_store_;
+  const BlockStore& block_store_;
   std::mutex mutex_;
+  /// The highest height that was read with rules version 1, and the lowest with a later one.
+  Height unchecked_height_ = 0;
+  Height checked_height_ = UINT64_MAX;
   TimestampRuns timestamps_;
-  /// Null if timestamps_ has changed since they were computed.
+  /// For undisputed clocks. Null if timestamps_ has changed since they were computed.
   std::shared_ptr<const LedgerTimes> times_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "access/policy.hpp"
 #include "api/messages.hpp"
+#include "base/time_range.hpp"
 #include "history/block_store.hpp"
 #include "history/outcome_index.hpp"
 #include "ingress/settings.hpp"
@@ -21,6 +22,8 @@ class IngressHost {
 
   /// Returns false until the producer has caught up after its start, and while it lags behind finality.
   virtual bool has_caught_up() const = 0;
+  /// Returns the lowest and the highest wall clock of the live holders, if known.
+  virtual std::optional<TimeRange> find_clock_range() const = 0;
   /// Returns true if the producer has caught up, and other holders have recently confirmed its state.
   virtual bool is_ready() const = 0;
   /// Calls `on_done(true)` once the executor has finalized the blocks that other holders knew to be final after this

@@ -50,7 +50,7 @@ FinalBlockReader::FinalBlockReader(const ClientService::Dependencies& dependenci
                 if (std::ranges::count(unreadable_blocks_, key) == 0) unreadable_blocks_.push_back(key);
               }},
       timestamps_(dependencies.runtime.file_system, dependencies.data_directory / "timestamps", dependencies.chain,
-                  dependencies.header_store) {}
+                  dependencies.header_store, dependencies.block_store) {}
 
 Result<OrderedBlockPtr> FinalBlockReader::read_ordered_block(const BlockHeader& header) const {
   const BlockKey key{header.height, header.ordering_id};

@@ -69,6 +69,8 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
                  std::optional<AccountId> account_id, Page& page) {
   const auto block = reader.load_chunk(location);
   PROOFLEDGER_RETURN_IF_ERROR(block);
+  std::optional<TimeRange> time_range = range.times->get_time_range((*block)->get_header());
+  if (time_range->earliest_ms == time_range->latest_ms) time_range.reset();
   const uint32_t begin = location.chunk_index * chunk_record_count;
   const uint32_t end = std::min(begin + chunk_record_count, (*block)->get_header().outcome_count);
   for (uint32_t index = begin; index < end && !page.next_position; ++index) {
@@ -83,9 +85,9 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
       page.next_position = position;
     } else {
       if (find_membership_change(transaction) != nullptr) page.membership_change_size += encode(transaction).size();
-      page.entries.push_back(
-          {.entry = {position, range.times->get_time_ms((*block)->get_header()), record, transaction.operation},
-           .change = static_cast<int64_t>(*change)});
+      page.entries.push_back({.entry = {position, range.times->get_time_ms((*block)->get_header()), record,
+                                        transaction.operation, time_range},
+                              .change = static_cast<int64_t>(*change)});
     }
   }
   return {};
@@ -151,25 +153,65 @@ Result<Page> read_unfiltered_page(HistoryReader& reader, const PageRange& range)
   return page;
 }
 
-/// Returns the first height whose ledger time is at least `time_ms`, or finalized_height + 1.
-Result<Height> find_height_at_time(const HistoryReader& reader, const LedgerTimes& times, uint64_t time_ms,
-                                   Height finalized_height) {
-  const Height lowest_height = reader.get_pruned_height() + 1;
-  Height low = lowest_height;
+/// Returns the first unpruned height for whose header `is_before` is false, or finalized_height + 1.
+Result<Height> find_partition_height(const HistoryReader& reader, Height finalized_height,
+                                     const std::function<bool(const BlockHeader&)>& is_before) {
+  Height low = reader.get_pruned_height() + 1;
   Height high = finalized_height + 1;
   while (low < high) {
     const Height middle = low + ((high - low) / 2);
     const auto header = reader.read_header(middle);
     PROOFLEDGER_RETURN_IF_ERROR(header);
-    if (times.get_time_ms(*header) < time_ms) {
+    if (is_before(*header)) {
       low = middle + 1;
     } else {
       high = middle;
     }
   }
-  // A pruned block may have reached the time already.
-  if (low == lowest_height) PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(1, finalized_height));
   return low;
+}
+
+/// Returns the first height whose ledger time is at least `time_ms`, or finalized_height + 1.
+Result<Height> find_height_at_time(const HistoryReader& reader, const LedgerTimes& times, uint64_t time_ms,
+                                   Height finalized_height) {
+  auto height = find_partition_height(reader, finalized_height,
+                                      [&](const BlockHeader& header) { return times.get_time_ms(header) < time_ms; });
+  // A pruned block may have reached the time already.
+  if (height && *height == reader.get_pruned_height() + 1)
+    PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(1, finalized_height));
+  return height;
+}
+
+/// Sets the covering_range of `answer`, which has its heights.
+Status add_covering_range(const HistoryReader& reader, const LedgerTimes& times, const StatementQuery& query,
+                          Height finalized_height, StatementAnswer& answer) {
+  if (!times.has_uncertain_times()) return {};
+  CoveringRange covering{answer.first_height, answer.last_height};
+  for (const auto* bound : {&query.from, &query.to}) {
+    if (!*bound || (*bound)->unit != RangeBound::Unit::time_ms) continue;
+    const auto find_height = [&, time_ms = (*bound)->value](uint64_t TimeRange::* end) {
+      return find_partition_height(reader, finalized_height, [&](const BlockHeader& header) {
+        return times.get_time_range(header).*end < time_ms;
+      });
+    };
+    // The blocks in [begin_height, end_height) may be on either side of the bound.
+    const auto begin_height = find_height(&TimeRange::latest_ms);
+    PROOFLEDGER_RETURN_IF_ERROR(begin_height);
+    const auto end_height = find_height(&TimeRange::earliest_ms);
+    PROOFLEDGER_RETURN_IF_ERROR(end_height);
+    if (*begin_height >= *end_height) continue;
+    const bool may_include_pruned = *begin_height > 1 && *begin_height == reader.get_pruned_height() + 1;
+    if (!may_include_pruned &&
+        reader.get_index().list_chunks({query.account_id, {*begin_height, 0}, *end_height - 1}, 1).empty())
+      continue;
+    if (bound == &query.from) {
+      covering.first_height = may_include_pruned ? 1 : std::min(covering.first_height, *begin_height);
+    } else {
+      covering.last_height = std::max(covering.last_height, *end_height - 1);
+    }
+    answer.covering_range = covering;
+  }
+  return {};
 }
 
 /// Returns an answer that has only its heights and is_closed.
@@ -226,7 +268,7 @@ Status add_receipts(HistoryReader& reader, OutcomesAnswer& answer) {
 
 }  // namespace
 
-Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& timestamps, const OutcomesQuery& query,
+Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
                                      Height finalized_height) {
   PROOFLEDGER_RETURN_IF_ERROR(check_page_request(query.first_position, query.entry_count_max));
   const uint32_t entry_count_max = query.includes_receipts ? lookup_key_count_max : page_entry_count_max;
@@ -234,7 +276,7 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& time
                   std::min(query.entry_count_max, entry_count_max)};
   PROOFLEDGER_RETURN_IF_ERROR(check_final(range.last_height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
-  const auto times = timestamps.read_times(finalized_height);
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks);
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
   auto page =
@@ -250,10 +292,10 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& time
   return answer;
 }
 
-Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& timestamps, const StatementQuery& query,
-                                       Height finalized_height, const Account& account) {
+Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& time_source,
+                                       const StatementQuery& query, Height finalized_height, const Account& account) {
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(UINT64_MAX, finalized_height));
-  const auto times = timestamps.read_times(finalized_height);
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks);
   PROOFLEDGER_RETURN_IF_ERROR(times);
   auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);
@@ -267,6 +309,7 @@ Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& ti
                       range.first.height, start.height, range.last_height);
   }
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(start.height, finalized_height));
+  PROOFLEDGER_RETURN_IF_ERROR(add_covering_range(reader, **times, query, finalized_height, *answer));
   auto page = query.is_descending ? read_descending_page(reader, range, start.height, query.account_id)
                                   : read_account_page(reader, range, query.account_id);
   PROOFLEDGER_RETURN_IF_ERROR(page);

@@ -10,12 +10,18 @@
 
 namespace proofledger {
 
-Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, TimestampIndex& timestamps, const OutcomesQuery& query,
+struct TimeSource {
+  TimestampIndex& timestamps;
+  /// The range of the holders' clocks when the query arrived.
+  std::optional<TimeRange> clocks;
+};
+
+Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& time_source, const OutcomesQuery& query,
                                      Height finalized_height);
 
 /// `account` is the state at `finalized_height`. Earlier balances are derived from it, so the statement needs neither
 /// the genesis nor any block before its range.
-Result<StatementAnswer> read_statement(HistoryReader& reader, TimestampIndex& timestamps, const StatementQuery& query,
-                                       Height finalized_height, const Account& account);
+Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& time_source,
+                                       const StatementQuery& query, Height finalized_height, const Account& account);
 
 }  // namespace proofledger

@@ -88,6 +88,10 @@ json::object make_entry_object(const OutcomeEntry& entry) {
   if (entry.record.outcome == Outcome::applied && std::holds_alternative<OpenAccount>(entry.operation)) {
     object["opened_account"] = entry.record.opened_account;
   }
+  if (entry.time_range) {
+    object["earliest_time_ms"] = entry.time_range->earliest_ms;
+    object["latest_time_ms"] = entry.time_range->latest_ms;
+  }
   return object;
 }
 
@@ -186,6 +190,9 @@ HttpResponse make_statement_response(AccountId account_id, const StatementAnswer
                     {"opening_balance", std::to_string(answer.opening_balance)},
                     {"closing_balance", std::to_string(answer.closing_balance)},
                     {"entries", make_array(answer.entries, make_statement_entry_object)}};
+  if (const auto& range = answer.covering_range) {
+    body["covering_range"] = json::object{{"from_height", range->first_height}, {"to_height", range->last_height}};
+  }
   if (answer.next_cursor) body["next_cursor"] = format_cursor(*answer.next_cursor);
   return make_json_response(200, body);
 }

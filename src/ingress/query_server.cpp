@@ -1,6 +1,5 @@
 #include "ingress/query_server.hpp"
 
-#include "ingress/history_queries.hpp"
 #include "ingress/nonce_state.hpp"
 #include "ledger/nonce_growth.hpp"
 
@@ -148,13 +147,17 @@ void QueryServer::look_up_keys(const Ticket& ticket, const BulkLookupQuery& quer
   });
 }
 
+TimeSource QueryServer::get_time_source() const {
+  return {reader_.get_timestamps(), dependencies_.host.find_clock_range()};
+}
+
 void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& query) {
   const Executor& executor = dependencies_.host.get_executor();
   const Height height = executor.get_finalized_height();
   const auto account = executor.find_finalized_account(query.account_id);
   if (!account) return finish_query(ticket, make_unknown_account_error(query.account_id, height));
-  read_history(ticket, [this, query, height, account = *account](HistoryReader& history) {
-    return read_statement(history, reader_.get_timestamps(), query, height, account);
+  read_history(ticket, [time_source = get_time_source(), query, height, account = *account](HistoryReader& history) {
+    return read_statement(history, time_source, query, height, account);
   });
 }
 
@@ -171,9 +174,9 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
     start_statement(ticket, *statement);
   } else if (const auto* outcomes = std::get_if<OutcomesQuery>(&request.query)) {
-    read_history(ticket, [this, query = *outcomes,
+    read_history(ticket, [time_source = get_time_source(), query = *outcomes,
                           height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
-      return read_outcomes(history, reader_.get_timestamps(), query, height);
+      return read_outcomes(history, time_source, query, height);
     });
   } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
     finish_query(ticket, [this, height = headers->first_height] { return read_headers(height); });

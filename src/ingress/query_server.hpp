@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingress/confirmation_queue.hpp"
+#include "ingress/history_queries.hpp"
 #include "ingress/receipt_lookup.hpp"
 
 namespace proofledger {
@@ -32,6 +33,7 @@ class QueryServer {
   void prove_account(const Ticket& ticket, const AccountProofQuery& query);
   void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
   void start_statement(const Ticket& ticket, const StatementQuery& query);
+  TimeSource get_time_source() const;
   /// Runs `read`, which takes a HistoryReader and returns a Result, once the index has the blocks finalized so far.
   template <typename Read>
   void read_history(const Ticket& ticket, Read read);

@@ -1,7 +1,5 @@
 #include "producer/block_clock.hpp"
 
-#include "history/ledger_times.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -11,6 +9,9 @@ constexpr size_t clock_count_min = 3;
 constexpr uint64_t own_clock_margin_ms = 1000;
 constexpr uint64_t acceptance_margin_ms = 5000;
 constexpr Duration backdating_timeout = 1s;
+/// A timestamp this far below the acceptable range is stale.
+constexpr uint64_t stale_age_ms = 25'000;
+constexpr Duration attestation_timeout = 500ms;
 
 }  // namespace
 
@@ -27,16 +28,25 @@ bool BlockClock::sample_clocks() {
   return !sample_.wall_times_ms.empty();
 }
 
-BlockClock::TimeRange BlockClock::get_range(size_t outlier_count, uint64_t margin_ms) const {
+TimeRange BlockClock::get_range(size_t outlier_count, uint64_t margin_ms) const {
   const std::vector<uint64_t>& times_ms = sample_.wall_times_ms;
   const auto age_ms = static_cast<uint64_t>((holder_.get_time() - sample_.time) / 1ms);
   return {std::max(times_ms[outlier_count] + age_ms, margin_ms) - margin_ms,
           times_ms[times_ms.size() - 1 - outlier_count] + age_ms + margin_ms};
 }
 
-BlockClock::TimeRange BlockClock::get_acceptable_range() const {
+TimeRange BlockClock::get_acceptable_range() const {
   const size_t clock_count = sample_.wall_times_ms.size();
   return get_range(std::max<size_t>((clock_count - 1) / 3, 1), acceptance_margin_ms);
+}
+
+std::optional<TimeRange> BlockClock::find_clock_range() const {
+  return sample_.wall_times_ms.empty() ? std::nullopt : std::optional(get_range(0, 0));
+}
+
+bool BlockClock::has_attestation_timed_out(const BlockKey& key) {
+  if (std::exchange(awaited_block_, key) != key) attestation_deadline_ = holder_.get_time() + attestation_timeout;
+  return holder_.get_time() >= attestation_deadline_;
 }
 
 uint64_t BlockClock::get_timestamp(Height height) const {
@@ -51,10 +61,11 @@ std::optional<uint64_t> BlockClock::choose_timestamp() {
   const uint64_t time_ms =
       std::clamp(holder_.runtime.scheduler.get_wall_time_ms(), median.earliest_ms, median.latest_ms);
   const uint64_t parent_ms = get_timestamp(tree_.get_tip().height);
-  return parent_ms <= get_acceptable_range().latest_ms ? std::max(time_ms, parent_ms) : time_ms;
+  return encode_clock_dispute(parent_ms <= get_acceptable_range().latest_ms ? std::max(time_ms, parent_ms) : time_ms,
+                              get_range(0, 0));
 }
 
-std::optional<Height> BlockClock::find_acceptable_height(Height settled_height) {
+std::optional<Height> BlockClock::find_acceptable_height(Height settled_height, bool is_leader) {
   if (!sample_clocks()) return std::nullopt;
   const TimeRange range = get_acceptable_range();
   // Each block causes an update, so a full scan in each would be quadratic in the length of a faulty leader's fork.
@@ -62,11 +73,23 @@ std::optional<Height> BlockClock::find_acceptable_height(Height settled_height) 
     next_full_scan_time_ = holder_.get_time() + holder_status_interval;
     accepted_tip_ = {};
   }
+  timely_blocks_.erase(timely_blocks_.begin(), timely_blocks_.lower_bound({.height = tree_.get_final_height() + 1}));
+  const size_t faulty_count_max = std::max<size_t>((holder_.peers.get_count() - 1) / 3, 1);
+  bool awaits_attestations = false;
   Height height = std::max(settled_height, accepted_tip_.height);
   for (; height < tree_.get_tip().height; ++height) {
     const uint64_t timestamp_ms = get_timestamp(height + 1);
     if (timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height))) break;
-    accepted_tip_ = tree_.get_key(height + 1);
+    const BlockKey key = tree_.get_key(height + 1);
+    if (timestamp_ms + stale_age_ms >= range.earliest_ms) {
+      timely_blocks_.insert(key);
+    } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {
+      // The tail from before an outage needs new attestations, but a new block must not pass for a part of it.
+      if (!timely_blocks_.contains(key)) break;
+      const bool is_first = !std::exchange(awaits_attestations, true);
+      if (is_leader && is_first && signer_count != 0 && has_attestation_timed_out(key)) break;
+    }
+    if (!awaits_attestations) accepted_tip_ = key;
   }
   return height;
 }

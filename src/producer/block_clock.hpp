@@ -1,7 +1,10 @@
 #pragma once
 
-#include "availability/peer_table.hpp"
+#include <set>
+
+#include "availability/custody_tracker.hpp"
 #include "execution/pipeline.hpp"
+#include "history/ledger_times.hpp"
 #include "ordering/block_tree.hpp"
 
 namespace proofledger {
@@ -10,27 +13,31 @@ namespace proofledger {
 /// stops a block. See journal/block-time.md.
 class BlockClock {
  public:
-  BlockClock(const HolderContext& holder, const BlockTree& tree, const Pipeline& pipeline)
-      : holder_(holder), tree_(tree), pipeline_(pipeline) {}
+  /// `recovered_blocks` are the unfinalized blocks that were on disk at the start.
+  BlockClock(const HolderContext& holder, const BlockTree& tree, const Pipeline& pipeline,
+             const CustodyTracker& custody, std::span<const BlockKey> recovered_blocks)
+      : holder_(holder),
+        tree_(tree),
+        pipeline_(pipeline),
+        custody_(custody),
+        timely_blocks_(recovered_blocks.begin(), recovered_blocks.end()) {}
 
   /// Returns the timestamp for the child of the tip, or nothing until three clocks are known.
   std::optional<uint64_t> choose_timestamp();
-  /// Returns the height before the first block above `settled_height` whose timestamp is in the future, or both in the
-  /// past and below its parent's. An old tail passes, because it may need attestations after an outage. Returns nothing
-  /// until three clocks are known.
-  std::optional<Height> find_acceptable_height(Height settled_height);
+  /// Returns the height before the first block above `settled_height` whose timestamp is in the future, both in the
+  /// past and below its parent's, or stale without evidence that the block is that old. Returns nothing until three
+  /// clocks are known.
+  std::optional<Height> find_acceptable_height(Height settled_height, bool is_leader);
   /// Samples the tip. Returns true if the leader of `view` keeps ordering blocks with timestamps in the past.
   bool is_leader_backdating(View view);
+  /// Returns the lowest and the highest of the holders' clocks, or nothing until three are known.
+  std::optional<TimeRange> find_clock_range() const;
 
  private:
   struct ClockSample {
     TimePoint time;
     /// Ascending.
     std::vector<uint64_t> wall_times_ms;
-  };
-  struct TimeRange {
-    uint64_t earliest_ms = 0;
-    uint64_t latest_ms = 0;
   };
 
   /// Keeps the previous sample while fewer than three holders are live. Returns false if there is none.
@@ -40,11 +47,19 @@ class BlockClock {
   TimeRange get_acceptable_range() const;
   /// Returns 0 for a final block whose manifest is unknown.
   uint64_t get_timestamp(Height height) const;
+  /// Returns true if a leader has waited long enough for other holders to attest the stale block `key`.
+  bool has_attestation_timed_out(const BlockKey& key);
 
   const HolderContext& holder_;
   const BlockTree& tree_;
   const Pipeline& pipeline_;
+  const CustodyTracker& custody_;
   ClockSample sample_;
+  /// The unfinalized blocks that this holder accepted before they were stale, or recovered from its disk.
+  std::set<BlockKey> timely_blocks_;
+  /// The argument of has_attestation_timed_out(), and its deadline.
+  BlockKey awaited_block_;
+  TimePoint attestation_deadline_;
   /// The last block that find_acceptable_height() accepted.
   BlockKey accepted_tip_;
   TimePoint next_full_scan_time_;

@@ -51,7 +51,8 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                                     timer.record_sealed(*batch);
                                     exchange_.publish_batch(std::move(batch));
                                   }}),
-      clock_(holder_, tree_, dependencies.pipeline),
+      clock_(holder_, tree_, dependencies.pipeline, custody_,
+             dependencies.block_store.list_blocks(dependencies.final_height + 1)),
       change_guard_(holder_, tree_, pool_, dependencies.removes_needed_copies),
       context_{holder_,  dependencies.settings, tree_,  pool_,         writer_,      exchange_,
                custody_, dependencies.pipeline, clock_, change_guard_, delay_meter_, dependencies.leader_timeout},
@@ -122,7 +123,7 @@ void OrderingService::update_tip() {
     if (!is_leading()) return;
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
     const Height settled_height = find_settled_height();
-    const std::optional<Height> height = clock_.find_acceptable_height(settled_height);
+    const std::optional<Height> height = clock_.find_acceptable_height(settled_height, is_leading());
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
     const ChangeGuard::ChainCheck check = change_guard_.check_chain(settled_height, view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
@@ -148,7 +149,7 @@ void OrderingService::update_data() {
   const Height settled_height = find_settled_height();
   const Height accepted_height = change_guard_.check_chain(settled_height, view_ ? view_->view : 0).accepted_height;
   custody_.set_attested_height_max(
-      std::min(accepted_height, clock_.find_acceptable_height(settled_height).value_or(0)));
+      std::min(accepted_height, clock_.find_acceptable_height(settled_height, is_leading()).value_or(0)));
   custody_.update();
 }
 

@@ -55,6 +55,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
 
   bool has_caught_up() const override;
+  std::optional<TimeRange> find_clock_range() const override {
+    return ordering_.get_context().clock.find_clock_range();
+  }
   bool is_ready() const override {
     return has_caught_up() && ordering_.get_freshness().is_fresh() && !degradation_.is_degraded();
   }
@@ -92,6 +95,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void monitor_leader();
   void monitor_degradation();
   void roll_back_to_chain();
+  /// Executes a block again if is_change_skipped() holds for it.
+  void revert_skipped_change();
   /// Returns how many transactions the tail may hold before the block at `height` is executed.
   uint64_t get_tail_limit(Height height) const;
   void report_rollback();

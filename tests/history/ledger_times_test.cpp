@@ -15,21 +15,37 @@ constexpr int64_t genesis_ms = 1'800'000'000'000;
 constexpr int64_t day = 86'400;
 constexpr int64_t year = 365 * day;
 
-/// The argument and the result count seconds from the genesis.
-Seconds date_blocks(const Seconds& timestamps) {
+uint64_t convert_to_ms(int64_t seconds) {
+  return static_cast<uint64_t>(genesis_ms + (1000 * seconds));
+}
+
+struct Dates {
+  Seconds estimates;
+  Seconds earliest;
+  Seconds latest;
+};
+
+/// `timestamps` and the result count seconds from the genesis.
+Dates compute_dates(const Seconds& timestamps, Height checked_height, std::optional<TimeRange> disputed_clocks = {}) {
   TimestampRuns runs;
   std::vector<BlockHeader> headers;
   for (const int64_t timestamp : timestamps) {
-    headers.push_back(
-        {.height = headers.size() + 1, .timestamp_ms = static_cast<uint64_t>(genesis_ms + (1000 * timestamp))});
+    headers.push_back({.height = headers.size() + 1, .timestamp_ms = convert_to_ms(timestamp)});
     runs.add_block(headers.back().height, headers.back().timestamp_ms);
   }
-  const LedgerTimes times(runs, genesis_ms);
-  Seconds dates(headers.size());
-  std::ranges::transform(headers, dates.begin(), [&](const BlockHeader& header) {
-    return (static_cast<int64_t>(times.get_time_ms(header)) - genesis_ms) / 1000;
-  });
+  const LedgerTimes times(runs, {genesis_ms, checked_height, disputed_clocks});
+  const auto convert_to_seconds = [](uint64_t time_ms) { return (static_cast<int64_t>(time_ms) - genesis_ms) / 1000; };
+  Dates dates;
+  for (const BlockHeader& header : headers) {
+    dates.estimates.push_back(convert_to_seconds(times.get_time_ms(header)));
+    dates.earliest.push_back(convert_to_seconds(times.get_time_range(header).earliest_ms));
+    dates.latest.push_back(convert_to_seconds(times.get_time_range(header).latest_ms));
+  }
   return dates;
+}
+
+Seconds date_blocks(const Seconds& timestamps) {
+  return compute_dates(timestamps, timestamps.size()).estimates;
 }
 
 TEST(LedgerTimesTest, OutagesAndSmallSkewsGiveTheRunningMaximum) {
@@ -67,7 +83,70 @@ TEST(LedgerTimesTest, TimeNeverDecreases) {
     Seconds timestamps(12);
     for (int64_t& timestamp : timestamps)
       timestamp = offsets.at(random() % offsets.size()) + static_cast<int64_t>(random() % 200);
-    ASSERT_TRUE(std::ranges::is_sorted(date_blocks(timestamps))) << seed;
+    const Dates dates = compute_dates(timestamps, random() % 14);
+    for (const Seconds& times : {dates.estimates, dates.earliest, dates.latest}) {
+      ASSERT_TRUE(std::ranges::is_sorted(times)) << seed;
+    }
+  }
+}
+
+TEST(LedgerTimesTest, CheckedBlocksBetweenOutagesAreCertain) {
+  const Seconds timestamps{day, 2 * day, 7 * day};
+  const Dates dates = compute_dates(timestamps, 1);
+  EXPECT_EQ(dates.earliest, timestamps);
+  EXPECT_EQ(dates.latest, timestamps);
+}
+
+TEST(LedgerTimesTest, UncheckedBlocksMayBeAnywhereInAnAdjacentOutage) {
+  const Dates dates = compute_dates({day, day + 10, 7 * day}, 3);
+  EXPECT_EQ(dates.earliest, (Seconds{0, 10, 7 * day}));
+  EXPECT_EQ(dates.latest, (Seconds{(7 * day) - 10, 7 * day, 7 * day}));
+}
+
+TEST(LedgerTimesTest, FirstLeaderThatWasBehindIsCorrectedIfALaterClockConfirmsTheGenesis) {
+  EXPECT_EQ(date_blocks({1 - day, 2 - day, 3}), (Seconds{0, 1, 3}));
+}
+
+TEST(LedgerTimesTest, BlocksBeforeAnUnconfirmedGenesisAreUncertain) {
+  const Dates dates = compute_dates({-day, day}, 2);
+  EXPECT_EQ(dates.earliest, (Seconds{-day, day}));
+  EXPECT_EQ(dates.latest, (Seconds{day, day}));
+}
+
+TEST(LedgerTimesTest, OneRightClockKeepsTheTrueTimeInRangeWhileMostAreWrong) {
+  for (const int64_t offset : {year, -6 * day, -year}) {
+    const Seconds true_times{1, 7 * day, (7 * day) + 1};
+    const auto [lowest, highest] = std::minmax({true_times[2], true_times[2] + offset});
+    const Dates dates = compute_dates({1, 7 * day, true_times[2] + offset}, 1,
+                                      TimeRange{convert_to_ms(lowest), convert_to_ms(highest)});
+    for (size_t index = 0; index < true_times.size(); ++index) {
+      EXPECT_LE(dates.earliest[index], true_times[index] + 60) << offset << " " << index;
+      EXPECT_GE(dates.latest[index], true_times[index] - 60) << offset << " " << index;
+    }
+  }
+}
+
+TEST(LedgerTimesTest, RangeContainsTheTrueTimeUnderAnyUncheckedClocksAndOutages) {
+  constexpr std::array<int64_t, 6> offsets{0, 0, year, -6 * day, day, -600};
+  constexpr std::array<int64_t, 5> outages{0, 0, 600, 6 * day, 2 * year};
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    std::mt19937_64 random(seed);
+    Seconds true_times;
+    Seconds timestamps;
+    int64_t now = 0;
+    for (int leader_index = 0; leader_index < 5; ++leader_index) {
+      now += outages.at(random() % outages.size());
+      const int64_t offset = leader_index == 4 ? 0 : offsets.at(random() % offsets.size());
+      for (uint64_t block_count = 1 + (random() % 100); block_count > 0; --block_count) {
+        true_times.push_back(now += 2);
+        timestamps.push_back(now + offset);
+      }
+    }
+    const Dates dates = compute_dates(timestamps, timestamps.size());
+    for (size_t index = 0; index < true_times.size(); ++index) {
+      ASSERT_LE(dates.earliest[index], true_times[index] + 60) << seed << " " << index;
+      ASSERT_GE(dates.latest[index], true_times[index] - 60) << seed << " " << index;
+    }
   }
 }
 
@@ -87,8 +166,10 @@ TEST(TimestampIndexTest, ScansInBoundedStepsAndResumesFromItsFile) {
     }
     store->append(chain.make_finality_proof(std::move(headers)));
   }
+  const auto blocks = BlockStore::open(file_system, "data/blocks", chain.get_context().chain_id).value();
   const auto read_after_start = [&] {
-    return TimestampIndex(file_system, "data/timestamps", chain.get_context(), *store).read_times(header.height);
+    return TimestampIndex(file_system, "data/timestamps", chain.get_context(), *store, *blocks)
+        .read_times(header.height, std::nullopt);
   };
   EXPECT_EQ(get_error_code(read_after_start()), "index_lagging");
   const auto times = read_after_start().value();

@@ -1,6 +1,7 @@
 #include "api/bulk_lookup.hpp"
 #include "api/utc_time.hpp"
 #include "client/receipt_verification.hpp"
+#include "history/ledger_times.hpp"
 #include "ingress/ingress_fixture.hpp"
 
 namespace proofledger {
@@ -71,6 +72,38 @@ TEST_F(HistoryQueryTest, WrongTimestampsMoveNoOtherBlockToAnotherPeriod) {
   std::vector<uint64_t> times_ms;
   std::ranges::transform(stream.entries, std::back_inserter(times_ms), &OutcomeEntry::ledger_time_ms);
   EXPECT_THAT(times_ms, ElementsAre(1000, 2000, 2000, 3000, 3000, 4000));
+}
+
+TEST_F(HistoryQueryTest, StatementReportsUncheckedBlocksThatMayBeInItsPeriod) {
+  block_rules_version = RulesVersion::version_1;
+  commit_blocks_at({1'000'000, 1'001'000});
+  block_rules_version = current_rules_version;
+  commit_blocks_at({7'000'000, 9'000'000});
+  StatementQuery statement = make_time_query(6'000'000, 8'000'000);
+  const auto answer = std::get<StatementAnswer>(query(statement));
+  EXPECT_EQ(answer.first_height, 3);
+  EXPECT_EQ(answer.covering_range, (CoveringRange{1, 3}));
+  EXPECT_EQ(std::get<StatementAnswer>(query(make_time_query(0, 500'000))).covering_range, (CoveringRange{1, 2}));
+  EXPECT_FALSE(std::get<StatementAnswer>(query(make_time_query(0, 8'000'000))).covering_range);
+  statement.account_id = 2;
+  EXPECT_FALSE(std::get<StatementAnswer>(query(statement)).covering_range);
+  const auto stream = std::get<OutcomesAnswer>(query(OutcomesQuery{}));
+  EXPECT_EQ(stream.entries.at(0).time_range.value().latest_ms, 6'999'000);
+  EXPECT_FALSE(stream.entries.at(2).time_range);
+}
+
+TEST_F(HistoryQueryTest, NewestDatesAreUncertainOnlyWhileTheHoldersClocksDisagree) {
+  commit_blocks_at({1000, 9'000'000});
+  clock_range = {2000, 9'000'000};
+  EXPECT_EQ(std::get<StatementAnswer>(query(make_time_query(0, 500'000))).covering_range, (CoveringRange{1, 2}));
+  clock_range = {9'000'000, 9'001'000};
+  EXPECT_FALSE(std::get<StatementAnswer>(query(make_time_query(0, 500'000))).covering_range);
+}
+
+TEST_F(HistoryQueryTest, DatesBeforeACorrectionOfMostClocksStayUncertain) {
+  commit_blocks_at({1000, encode_clock_dispute(2'000'000, {2'000'000, 8'000'000}), 8'001'000});
+  const auto answer = std::get<StatementAnswer>(query(make_time_query(7'000'000, 9'000'000)));
+  EXPECT_EQ(answer.covering_range, (CoveringRange{2, 3}));
 }
 
 TEST_F(HistoryQueryTest, LaggingIndexNeverGivesAShortAnswer) {

@@ -107,7 +107,8 @@ void IngressTest::execute_block(std::vector<Transaction> transactions) {
                           .subspan(offset, std::min<size_t>(batch_transaction_count_max, transactions.size() - offset));
     batches.push_back(hash_batch({.transactions = {part.begin(), part.end()}}));
   }
-  const OrderedBlockPtr ordered = create_block(ledger.block_keys.back(), block_timestamp_ms, batches);
+  const OrderedBlockPtr ordered =
+      create_block(ledger.block_keys.back(), block_timestamp_ms, batches, block_rules_version);
   block_store.append_blocks({&ordered, 1});
   const ExecutedBlockPtr executed = ledger.executor->execute_block(ordered->block);
   ledger.committer->append_block(executed);

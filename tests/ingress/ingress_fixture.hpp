@@ -142,6 +142,8 @@ class IngressTest : public testing::Test, private IngressHost {
 
   /// For the next blocks.
   uint64_t block_timestamp_ms = 0;
+  RulesVersion block_rules_version = current_rules_version;
+  std::optional<TimeRange> clock_range;
   bool is_host_ready = true;
   bool is_host_fresh = true;
   bool holds_confirmations = false;
@@ -153,6 +155,7 @@ class IngressTest : public testing::Test, private IngressHost {
 
  private:
   bool has_caught_up() const override { return is_host_ready; }
+  std::optional<TimeRange> find_clock_range() const override { return clock_range; }
   bool is_ready() const override { return is_host_ready && is_host_fresh; }
   void confirm_state(std::function<void(bool)> on_done) override {
     holds_confirmations ? held_confirmations.push_back(std::move(on_done)) : on_done(true);

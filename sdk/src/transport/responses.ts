@@ -71,6 +71,9 @@ const outcomeEntry = defineResponse({
   height: safeInteger,
   index: uint32,
   time_ms: timestamp,
+  /** With latest_time_ms, the range of the true time. Present only if time_ms is an estimate. */
+  earliest_time_ms: defineOptionalParser(timestamp),
+  latest_time_ms: defineOptionalParser(timestamp),
   transaction_hash: bytes32,
   sender: uint32,
   nonce: uint64,
@@ -93,6 +96,8 @@ export const statementPage = defineResponse({
   from_height: safeInteger,
   to_height: safeInteger,
   closed: boolean,
+  /** Present if an entry may be on either side of a time bound. These heights include all such entries. */
+  covering_range: defineOptionalParser(defineResponse({ from_height: safeInteger, to_height: safeInteger })),
   opening_balance: uint64,
   closing_balance: uint64,
   entries: defineListParser(defineResponse({ entry: outcomeEntry, change: signedDecimal, balance: uint64 })),

@@ -22,7 +22,11 @@ const dayMs = 86_400_000;
 export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   yield createElement("h2", "", "Statement, newest first");
   yield createFilterForm(accountId, filter);
-  const { rows, searchedCount, nextCursor } = await fetchRows(accountId, filter, cursor);
+  const { rows, searchedCount, nextCursor, isRangeUncertain } = await fetchRows(accountId, filter, cursor);
+  if (isRangeUncertain) {
+    const note = "Some entries have estimated times, so this period may lack some. Clear the dates to list them all.";
+    yield createElement("p", "warning", note);
+  }
   if (filter.text !== "") {
     const scope = nextCursor === undefined ? "" : " Older entries have not been searched.";
     yield createElement("p", "note", `${rows.length} of ${formatCount(searchedCount)} entries match.${scope}`);
@@ -41,7 +45,7 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   }
   if (rows.length > 0) {
     yield createTable(rows, [
-      { title: "Time", render: (row) => createLink(formatTime(row.time_ms), "transfer", row.sender, row.nonce) },
+      { title: "Time", render: (row) => createLink(row.timeText, "transfer", row.sender, row.nonce) },
       { title: "Counterparty", render: (row) => createAccountLink(row.counterparty) ?? formatName(row.kind) },
       { title: "Reference", render: (row) => (row.reference ? createCode(row.reference) : "") },
       { title: "Outcome", render: (row) => createOutcome(row.outcome) },
@@ -80,20 +84,23 @@ async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
   };
   const rows = [];
   let searchedCount = 0;
+  let isRangeUncertain = false;
   /** @type {string | undefined} */
   let nextCursor = cursor;
   while (nextCursor !== undefined && rows.length < pageSize && searchedCount < searchedEntryCountMax) {
     const path = `v1/accounts/${accountId}/statement`;
     const page = await fetchPaymentData(path, { ...query, ...(nextCursor && { cursor: nextCursor }) });
     for (const { entry, change, balance } of page.entries) {
-      const row = { ...describeEntry(entry), change, balance };
+      const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
+      const row = { ...describeEntry(entry), change, balance, timeText };
       if (row.kind === "transfer") row.counterparty = row.sender === accountId ? row.recipient : row.sender;
       if (matchesText(row, text.toLowerCase())) rows.push(row);
     }
     searchedCount += page.entries.length;
+    isRangeUncertain ||= page.covering_range !== undefined;
     nextCursor = page.next_cursor;
   }
-  return { rows, searchedCount, nextCursor };
+  return { rows, searchedCount, nextCursor, isRangeUncertain };
 }
 
 /**

@@ -35,6 +35,8 @@ TEST_P(BlockTimeTest, LeaderWithAWrongClockKeepsLeadingAndStampsTheTrueTime) {
   cluster.get_leader().host.settings.wall_clock_offset = get_offset();
   expect_timestamps_within(2s);
   EXPECT_EQ(cluster.get_view(), view);
+  EXPECT_EQ(start_ms % 2, 0);
+  EXPECT_EQ(get_timestamp_ms(cluster.get_finalized_height()) % 2, 1) << "the timestamp must record the clock dispute";
   cluster.finish();
 }
 
@@ -57,6 +59,29 @@ TEST_P(BlockTimeTest, FinalityContinuesWhenAllClocksDiffer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OffsetDays, BlockTimeTest, testing::Values(365, -6));
+
+using OutageTimeTest = BlockTimeTest;
+
+// All nodes stop for a day. The leader of a following view claims that no time has passed.
+TEST_P(OutageTimeTest, LeaderCannotBackdateItsFirstBlocks) {
+  ClusterMember& forger = get_successor(GetParam());
+  const uint64_t restart_ms = forger.host.get_runtime().scheduler.get_wall_time_ms();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member != &forger) member.host.settings.wall_clock_offset = 24h;
+    member.restart(&member == &forger ? "forge-timestamps" : "");
+  }
+  Height height = cluster.get_finalized_height();
+  cluster.run_for(10s);
+  wait_for_progress();
+  constexpr uint64_t day_ms = 86'400'000;
+  while (height < cluster.get_finalized_height()) {
+    const uint64_t timestamp_ms = get_timestamp_ms(++height);
+    ASSERT_TRUE(timestamp_ms <= restart_ms || timestamp_ms >= start_ms + day_ms - 5000) << "height " << height;
+  }
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(ViewOffsets, OutageTimeTest, testing::Values(0, 1, 2));
 
 using StoppedClockTest = LoadedClusterTest;
 
