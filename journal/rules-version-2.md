@@ -49,7 +49,13 @@ a stored block that has one almost certainly applied it. Execution therefore acc
 signature verification allows mixed-order keys. The commands accept only L. Both tests now rest on `[L + 1] P = P`, which
 no library version affects. The test passes with Debian's fixed 1.0.18, and with conda-forge's 1.0.18 and 1.0.22.
 
-One history does not replay: a producer with the old library admitted such a change, and provers with the fixed one skipped it.
-That chain had already stopped its producers with the old library.
+"Almost certainly" left one history that did not replay: a producer with the old library admitted such a change, provers with the
+fixed one skipped it, and the chain resumed once the producers had the fix too. `tests/fixtures/skipped-change.tar.xz` is that
+chain. Now the certified header decides: if its `next_membership_hash` is unchanged, a block of version 1 rejects keys of order
+2 L. A block has one change at most, so that suffices, and the header cannot excuse any other difference.
+
+An audit and the recomputation of results know the header beforehand. A producer may execute the block before it learns the
+header, so it needs a rollback in any case, and has only that path: it applies the change, and executes the block again when
+a final header or a view's base contradicts it. Provers need no choice, because a certified block is not proven again.
 
 Key validity and single verification have since moved to [the project's own curve code](curve-backends.md).

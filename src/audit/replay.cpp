@@ -104,7 +104,7 @@ Status Replay::apply_block(BlockPtr block, const BlockHeader& certified_header) 
     return make_error("header_mismatch", "final block {} is not the child of final block {}", height, header_.height);
   }
   transaction_count_ += block->transactions.size();
-  const ExecutedBlockPtr executed = executor_->execute_block(std::move(block));
+  const ExecutedBlockPtr executed = executor_->replay_block(std::move(block), certified_header.next_membership_hash);
   committer_->append_block(executed);
   const BlockHeader replayed_header = committer_->commit_block(height)->header;
   if (replayed_header != certified_header) {

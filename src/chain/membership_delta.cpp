@@ -174,6 +174,13 @@ Result<Membership> apply_membership_delta(const Membership& membership, const Me
   return next;
 }
 
+bool adds_mixed_order_key(const Membership& current, const Membership& next) {
+  const std::map<PublicKey, NodeId> current_slots = map_key_slots(current);
+  return std::ranges::any_of(map_key_slots(next), [&](const auto& entry) {
+    return !current_slots.contains(entry.first) && !is_valid_public_key(entry.first);
+  });
+}
+
 Hash hash_governance_claim(const Hash& chain_id, const MembershipDelta& delta) {
   return hash_values(HashDomain("proofledger governance"), chain_id, delta);
 }

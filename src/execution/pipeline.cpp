@@ -14,12 +14,16 @@ Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(c
       committed_height_(state.header.height),
       commit_requested_height_(state.header.height) {}
 
-void Pipeline::execute_block(OrderedBlockPtr block) {
+void Pipeline::execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash) {
   const BlockDescriptor& descriptor = block->block->descriptor;
   PROOFLEDGER_ASSERT(descriptor.parent_ordering_id == get_key(get_executed_height()).ordering_id,
                      "block {} is not the child of the executed block {}", descriptor.height, get_executed_height());
   const uint64_t transaction_total = finalized_transaction_total_ + count_transactions() + descriptor.transaction_count;
-  ExecutedBlockPtr executed = executor_->execute_block(block->block);
+  ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
+  if (executed->change_index && descriptor.rules_version == RulesVersion::version_1 &&
+      adds_mixed_order_key(executed->membership->membership, executed->next_membership->membership)) {
+    ambiguous_heights_.insert(descriptor.height);
+  }
   commit_queue_.submit([this, executed] { committer_->append_block(executed); }, [] {});
   tail_.push_back(
       {.ordered = std::move(block), .executed = std::move(executed), .transaction_total = transaction_total});
@@ -29,6 +33,7 @@ std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   std::vector<OrderedBlockPtr> dropped;
   for (Height next = height + 1; next <= get_executed_height(); ++next) dropped.push_back(get_block(next).ordered);
   tail_.resize(height - finalized_header_.height);
+  ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
   executor_->roll_back(height);
   commit_queue_.submit([this, height] { committer_->roll_back(height); }, [] {});
   committed_height_ = std::min(committed_height_, height);
@@ -62,6 +67,7 @@ TailBlock Pipeline::finalize_block(const BlockHeader& final_header) {
                      format_hex(final_header.state_root));
   TailBlock block = std::move(tail_.front());
   tail_.pop_front();
+  ambiguous_heights_.erase(final_header.height);
   finalized_header_ = final_header;
   finalized_transaction_total_ = block.transaction_total;
   executor_->finalize(final_header.height);

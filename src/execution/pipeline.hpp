@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "ledger/committer.hpp"
 #include "ordering/manifest.hpp"
@@ -35,8 +36,8 @@ class Pipeline {
   /// Calls `on_committed` for each block, by ascending height, when its header is known.
   Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(const BlockHeader&)> on_committed);
 
-  /// `block` must be the child of the executed tip.
-  void execute_block(OrderedBlockPtr block);
+  /// `block` must be the child of the executed tip. See Executor::replay_block() for `next_membership_hash`.
+  void execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash = std::nullopt);
   /// Drops the blocks above `height` and returns them by ascending height.
   std::vector<OrderedBlockPtr> roll_back(Height height);
   /// Starts to commit the executed blocks up to `height`.
@@ -67,6 +68,8 @@ class Pipeline {
   /// Returns the number of transactions in the tail up to and including `height`.
   uint64_t count_transactions(Height height) const;
   uint64_t count_transactions() const { return count_transactions(get_executed_height()); }
+  /// Returns the heights of the tail's blocks that applied a membership change which their certified header may skip.
+  const std::set<Height>& get_ambiguous_heights() const { return ambiguous_heights_; }
 
   bool is_replacing_state() const { return is_replacing_state_; }
   /// False while the state is replaced, and if the producer started without one. No block may then be executed.
@@ -84,6 +87,7 @@ class Pipeline {
   BlockHeader finalized_header_;
   uint64_t finalized_transaction_total_ = 0;
   std::deque<TailBlock> tail_;
+  std::set<Height> ambiguous_heights_;
   Height committed_height_;
   Height commit_requested_height_;
   bool is_replacing_state_ = false;

@@ -33,7 +33,7 @@ class SequentialExecutor final : public Executor {
     for (const Account& account : accounts) initial_totals_.add_balance(account.currency, account.balance);
   }
 
-  ExecutedBlockPtr execute_block(BlockPtr block) override {
+  ExecutedBlockPtr replay_block(BlockPtr block, const std::optional<Hash>& next_membership_hash) override {
     const Height height = block->descriptor.height;
     PROOFLEDGER_ASSERT(height == get_executed_height() + 1, "block {} follows executed height {}", height,
                        get_executed_height());
@@ -41,6 +41,8 @@ class SequentialExecutor final : public Executor {
     executed->results.initial_account_count = store_.get_account_count();
     TransitionContext context = make_next_context();
     context.rules_version = block->descriptor.rules_version;
+    context.rejects_mixed_order_keys =
+        context.rules_version == RulesVersion::version_1 && next_membership_hash == get_next_membership()->hash;
     executed->results.results = store_.execute(*block, context);
     executed->block = std::move(block);
     executed->membership = executed->next_membership = get_next_membership();

@@ -46,7 +46,10 @@ class Executor {
   virtual void append_accounts(std::span<const Account> accounts) = 0;
 
   /// `block` must have the height after get_executed_height().
-  virtual ExecutedBlockPtr execute_block(BlockPtr block) = 0;
+  ExecutedBlockPtr execute_block(BlockPtr block) { return replay_block(std::move(block), std::nullopt); }
+  /// Like execute_block(). `next_membership_hash` is that of the block's certified header, if known. It decides only
+  /// whether a change of rules version 1 for which adds_mixed_order_key() holds has applied.
+  virtual ExecutedBlockPtr replay_block(BlockPtr block, const std::optional<Hash>& next_membership_hash) = 0;
   /// Undoes the blocks above `height`, which is at least the finalized height.
   virtual void roll_back(Height height) = 0;
   /// Releases the blocks up to `height`, which is at most the executed height.

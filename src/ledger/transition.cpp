@@ -66,8 +66,10 @@ ExecutionResult evaluate_change(const MembershipChange& change, const Transition
   if (context.membership == nullptr || !verify_governance_signatures(context.chain_id, *context.membership, change)) {
     return SkipReason::not_authorized;
   }
-  const auto next = apply_membership_delta(*context.membership, change.delta);
-  if (!next) return SkipReason::invalid_fields;
+  const Result<Membership> next = apply_membership_delta(*context.membership, change.delta);
+  if (!next || (context.rejects_mixed_order_keys && adds_mixed_order_key(*context.membership, *next))) {
+    return SkipReason::invalid_fields;
+  }
   if (context.rules_version != RulesVersion::version_1 && !check_copy_guarantee(*context.membership, *next)) {
     return SkipReason::invalid_fields;
   }

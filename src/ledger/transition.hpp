@@ -60,6 +60,8 @@ struct TransitionContext {
   /// The block's membership. Null after an applied change in the block, because an epoch has only one.
   const Membership* membership = nullptr;
   RulesVersion rules_version = current_rules_version;
+  /// Skips a change for which adds_mixed_order_key() holds. Set only to reproduce a certified block of rules version 1.
+  bool rejects_mixed_order_keys = false;
 };
 
 /// Returns true if `transaction` ends the epoch when it has `result`.

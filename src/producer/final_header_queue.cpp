@@ -34,6 +34,11 @@ void FinalHeaderQueue::update() {
       });
 }
 
+const BlockHeader* FinalHeaderQueue::find_header(Height height) const {
+  const auto found = std::ranges::find(window_, height, &BlockHeader::height);
+  return found == window_.end() ? nullptr : &*found;
+}
+
 void FinalHeaderQueue::append_headers(std::span<const BlockHeader> headers) {
   for (const BlockHeader& header : headers) {
     // The store can be ahead of what consensus has reported.

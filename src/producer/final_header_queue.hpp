@@ -23,6 +23,8 @@ class FinalHeaderQueue {
 
   /// Returns null if the window is empty.
   const BlockHeader* peek_header() const { return window_.empty() ? nullptr : &window_.front(); }
+  /// Returns null unless `height` is in the window.
+  const BlockHeader* find_header(Height height) const;
   void pop_header() { window_.pop_front(); }
   /// Returns the height that consensus has finalized.
   Height get_final_height() const { return final_height_; }

@@ -1,5 +1,6 @@
 #include "producer/producer_node.hpp"
 
+#include "execution/skipped_change.hpp"
 #include "producer/state_loader.hpp"
 
 namespace proofledger {
@@ -335,6 +336,7 @@ void ProducerNode::update() {
   if (can_attest()) ordering_.get_custody().start_attesting();
   ordering_.update_data();
   execute_blocks();
+  revert_skipped_change();
   if (has_epoch_base && has_all_final_blocks() && ordering_.order_block()) execute_blocks();
   const Height inherited_height = ordering_.get_inherited_height();
   proving_.get_extensions().set_inherited_range(proposed_height_.value_or(inherited_height), inherited_height);
@@ -398,6 +400,23 @@ void ProducerNode::roll_back_to_chain() {
   rolled_back_block_count_ += pipeline_.get_executed_height() - height;
   ordering_.handle_rollback(pipeline_.roll_back(height));
   report_rollback();
+}
+
+void ProducerNode::revert_skipped_change() {
+  const std::optional<ActiveView>& view = ordering_.get_view();
+  for (const Height height : pipeline_.get_ambiguous_heights()) {
+    const bool is_certified = view && height > holder_.chain->base_header.height && height <= view->base.height &&
+                              ordering_.get_tree().is_on_chain({view->base.height, view->base.ordering_id});
+    const TailBlock block = pipeline_.get_block(height);
+    if (!is_change_skipped(block, final_headers_.find_header(height), is_certified ? &view->base : nullptr)) continue;
+    holder_.runtime.logger.info("executing block {} again, because its certified header skips its membership change",
+                                height);
+    ordering_.handle_rollback(pipeline_.roll_back(height - 1));
+    report_rollback();
+    ordering_.handle_executed(*block.ordered);
+    pipeline_.execute_block(block.ordered, block.executed->membership->hash);
+    return request_update();
+  }
 }
 
 void ProducerNode::report_rollback() {

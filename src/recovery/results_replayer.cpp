@@ -11,11 +11,11 @@ Result<std::optional<BlockResults>> ResultsReplayer::compute_results(Height heig
   if (!executor_ || executor_->get_executed_height() >= height) PROOFLEDGER_RETURN_IF_ERROR(load_accounts(height));
   for (unsigned count = 0; count < step_block_count_max; ++count) {
     const Height next_height = executor_->get_executed_height() + 1;
-    const auto ordered = context_.header_store.read_header(next_height).and_then([&](const BlockHeader& header) {
-      return context_.block_store.read_block({next_height, header.ordering_id});
-    });
+    const auto header = context_.header_store.read_header(next_height);
+    PROOFLEDGER_RETURN_IF_ERROR(header);
+    const auto ordered = context_.block_store.read_block({next_height, header->ordering_id});
     PROOFLEDGER_RETURN_IF_ERROR(ordered);
-    const ExecutedBlockPtr executed = executor_->execute_block((*ordered)->block);
+    const ExecutedBlockPtr executed = executor_->replay_block((*ordered)->block, header->next_membership_hash);
     executor_->finalize(next_height);
     if (next_height == height) return executed->results;
   }

@@ -24,7 +24,8 @@ def make_anonymous(entry):
     return entry
 
 
-def main():
+def write_archive(archive_path, extend_chain=lambda cluster: None):
+    """Calls `extend_chain` after the holders' last snapshots, so that a start replays its blocks."""
     workspace = Workspace()
     cluster = workspace.start_cluster(producers=3, archives=1, provers=1, validators=4, wallets=16, base_port=BASE_PORT,
                                       set="producer.snapshot_interval_transactions=100")
@@ -33,6 +34,7 @@ def main():
     holders = [node["name"] for node in cluster.list_nodes() if node["role"] in ("producer", "archive")]
     wait_until("all holders have a snapshot",
                lambda: all(cluster.fetch_node_status(name)["snapshot_height"] > height for name in holders))
+    extend_chain(cluster)
     expected = {"payment_height": height, "balances": cluster.export_balances()}
     cluster.stop()
     (cluster.directory / "expected.json").write_text(json.dumps(expected))
@@ -43,11 +45,11 @@ def main():
     for path in [cluster.directory / "cluster.json", *cluster.directory.rglob("LOG*"),
                  *cluster.directory.rglob("OPTIONS-*")]:
         os.remove(path)
-    with tarfile.open(ARCHIVE, "w:xz") as archive:
+    with tarfile.open(archive_path, "w:xz") as archive:
         archive.add(cluster.directory, "cluster", filter=make_anonymous)
     workspace.close()
-    print(f"wrote {ARCHIVE.stat().st_size} bytes to {ARCHIVE}")
+    print(f"wrote {archive_path.stat().st_size} bytes to {archive_path}")
 
 
 if __name__ == "__main__":
-    main()
+    write_archive(ARCHIVE)

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/hex.hpp"
 #include "ledger/transition.hpp"
 #include "support/test_ledger.hpp"
 
@@ -82,6 +83,26 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   context.rules_version = RulesVersion::version_1;
   EXPECT_EQ(evaluate_transaction(transaction, context, &sender, nullptr, NonceTable()),
             ExecutionResult(Outcome::applied));
+}
+
+TEST_F(MembershipChangeTest, CertifiedHeaderDecidesOnlyAMixedOrderKeyUnderRulesVersion1) {
+  const auto is_applied = [&](const PublicKey& key, RulesVersion version, const std::optional<Hash>& certified_hash) {
+    const Transaction change = sign_delta(0, {.governance = GovernanceUpdate{{key}, 1}});
+    ledger.executor->roll_back(0);
+    return ledger.executor->replay_block(make_test_block(ledger.block_keys[0], {change}, 0, version), certified_hash)
+        ->change_index.has_value();
+  };
+  // 7 B, and 7 B plus the point of order 2.
+  const auto prime_key =
+      parse_fixed_hex<PublicKey>("b862409fb5c4c4123df2abf7462b88f041ad36dd6864ce872fd5472be363c5b1").value();
+  const auto mixed_key =
+      parse_fixed_hex<PublicKey>("359dbf604a3b3bedc20d5408b9d4770fbe52c922979b3178d02ab8d41c9c3a4e").value();
+  using enum RulesVersion;
+  EXPECT_FALSE(is_applied(mixed_key, version_1, chain.membership_hash));
+  EXPECT_TRUE(is_applied(mixed_key, version_1, next_hash));
+  EXPECT_TRUE(is_applied(mixed_key, version_1, std::nullopt));
+  EXPECT_TRUE(is_applied(mixed_key, version_2, chain.membership_hash));
+  EXPECT_TRUE(is_applied(prime_key, version_1, chain.membership_hash));
 }
 
 TEST_F(MembershipChangeTest, NextBlockBelongsToTheNextEpoch) {
