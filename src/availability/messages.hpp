@@ -60,7 +60,7 @@ struct HolderStatus {
   HistoryClaim history;
   /// The epoch of `custody`, and of the attestations and certificates that follow this message.
   Epoch epoch = 0;
-  /// The sender is about to stop, or degraded. Another producer takes over its provers, and it gets no more leases.
+  /// The sender is about to stop, degraded or far behind. Another producer takes its provers, and it gets no leases.
   bool is_draining = false;
   uint64_t wall_time_ms = 0;
   /// By producer index: how much slower than its peers the sender finds it. See DelayMeter.

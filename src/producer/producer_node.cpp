@@ -250,9 +250,11 @@ void ProducerNode::cut_block() {
 }
 
 bool ProducerNode::has_caught_up() const {
-  const Height finalized_height = pipeline_.get_finalized_height();
-  return !is_draining_ && has_current_state() &&
-         finalized_height + finality_lag_max >= final_headers_.get_final_height();
+  return !is_draining_ && has_current_state() && !is_replaying();
+}
+
+bool ProducerNode::is_replaying() const {
+  return pipeline_.get_finalized_height() + finality_lag_max < final_headers_.get_final_height();
 }
 
 void ProducerNode::append_to_lane(std::vector<Transaction> transactions) {
@@ -369,10 +371,7 @@ void ProducerNode::handle_tick() {
 
 void ProducerNode::monitor_leader() {
   // A producer that is catching up cannot tell whose fault a stall is.
-  if (!pipeline_.has_state() ||
-      pipeline_.get_finalized_height() + finality_lag_max < final_headers_.get_final_height()) {
-    return;
-  }
+  if (!pipeline_.has_state() || is_replaying()) return;
   if (const auto reason = ordering_.find_leader_stall()) {
     consensus_->suspect_leader(*reason);
   } else if (!is_leading_ && proving_.is_leader_stalling()) {
@@ -504,7 +503,8 @@ bool ProducerNode::is_drained() const {
 }
 
 void ProducerNode::broadcast_status() {
-  const bool is_draining = is_draining_ || degradation_.is_degraded();
+  // A producer that replays old blocks can build no witness for new ones, so its provers would be idle.
+  const bool is_draining = is_draining_ || degradation_.is_degraded() || is_replaying();
   ordering_.broadcast_status({.prover_thread_count = is_draining ? 0 : proving_.count_preferred_threads(),
                               .snapshot_height = recovery_.get_served_height(),
                               .indexed_height = outcome_index_.get_indexed_height(),

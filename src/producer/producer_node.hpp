@@ -84,6 +84,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   size_t get_index_backlog() const override { return clients_->get_index_backlog(); }
 
   bool has_all_final_blocks() const;
+  /// Returns true while the ledger state is far behind the final headers.
+  bool is_replaying() const;
   void connect_peers() const;
   void handle_committed_block(const BlockHeader& header);
   Status handle_ordering_message(NodeId peer, ByteSpan message);

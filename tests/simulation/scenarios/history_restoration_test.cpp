@@ -57,6 +57,30 @@ TEST_F(HistoryRestorationTest, EverySignalToGoOnImpliesTheWholeHistory) {
   cluster.finish();
 }
 
+class ReplayingProducerTest : public HistoryRestorationTest {
+ protected:
+  ReplayingProducerTest() : HistoryRestorationTest(4, false) {}
+};
+
+TEST_F(ReplayingProducerTest, LeavesItsProversToTheOthers) {
+  const auto count_other_threads = [&] {
+    uint64_t thread_count = 0;
+    for (uint32_t index = 0; index < 4; ++index) thread_count += get_producer(index).get_number("prover_threads");
+    return thread_count - target.get_number("prover_threads");
+  };
+  const uint64_t thread_count = target.get_number("connected_prover_threads");
+  cluster.start_load({.transactions_per_second = 30});
+  cluster.run_for(20s);
+  const Height height = cluster.get_finalized_height();
+  target.restore_disk({});
+  target.restart();
+  cluster.wait_until("half of the blocks are replayed",
+                     [&] { return target.get_number("executed_height") > height / 2; });
+  EXPECT_EQ(count_other_threads(), thread_count);
+  cluster.finish();
+  EXPECT_GT(target.get_number("prover_threads"), 0);
+}
+
 TEST_F(HistoryRestorationTest, IntactIndexDoesNotHideMissingBlockFiles) {
   const Height height = cluster.get_finalized_height();
   replace_disk(target, back_up_without_blocks(target));
