@@ -1,5 +1,7 @@
 // Removals of holders that would leave final blocks with too few copies.
 
+#include "availability/messages.hpp"
+#include "faults/forwarding_transport.hpp"
 #include "simulation/copy_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
 
@@ -89,6 +91,35 @@ TEST_F(ArchiveRemovalTest, RemovalThatAFaultyLeaderOrdersGetsNoCustody) {
   cluster.wait_until_ready();
   expect_refusal(removal);
   EXPECT_NE(&cluster.get_leader(), &leader);
+}
+
+/// Claims its old blocks only to the leaders of the current and the next view.
+class CopyConcealer final : public ForwardingTransport {
+ public:
+  CopyConcealer(Transport& transport, const ChainContext& chain) : ForwardingTransport(transport), chain_(chain) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
+    auto status = decode_alternative<OrderingMessage, HolderStatus>(*message);
+    if (status && peer.index != chain_.get_leader(status->view) && peer.index != chain_.get_leader(status->view + 1)) {
+      status->history.stored_ranges.clear();
+      message = encode_shared<OrderingMessage>(std::move(*status));
+    }
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+
+ private:
+  const ChainContext& chain_;
+};
+
+TEST_F(ArchiveRemovalTest, DisagreementAboutCopiesDoesNotHaltTheChain) {
+  SimulatedHost& host = get_holder(first_archive_index + 1).host;
+  host.settings.decorate_transport = [this](Runtime& runtime) {
+    return std::make_unique<CopyConcealer>(runtime.transport, cluster.get_chain());
+  };
+  host.restart();
+  cluster.wait_until_ready();
+  apply_change(make_replacement(first_archive_index, 0));
 }
 
 ClusterOptions make_options(uint32_t archive_count, bool allows_copy_loss) {
