@@ -83,6 +83,25 @@ TEST_P(OutageTimeTest, LeaderCannotBackdateItsFirstBlocks) {
 
 INSTANTIATE_TEST_SUITE_P(ViewOffsets, OutageTimeTest, testing::Values(0, 1, 2));
 
+using StaleTailTest = LoadedClusterTest;
+
+TEST_F(StaleTailTest, BlocksOrderedBeforeAnOutageBecomeFinalAfterIt) {
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.host.settings.cpu_slowdown = 1000;
+  }
+  cluster.run_for(1s);
+  const Height height = cluster.get_finalized_height();
+  const uint64_t restart_ms = cluster.get_leader().host.get_runtime().scheduler.get_wall_time_ms();
+  for (ClusterMember& member : cluster.get_members()) {
+    member.host.settings.cpu_slowdown = 1;
+    member.host.settings.wall_clock_offset = 24h;
+    member.restart();
+  }
+  wait_for_progress();
+  EXPECT_LE(cluster.get_checker().get_ledger().get_header(height + 2).timestamp_ms, restart_ms);
+  cluster.finish();
+}
+
 using StoppedClockTest = LoadedClusterTest;
 
 TEST_F(StoppedClockTest, LeaderThatRepeatsATimestampIsReplaced) {
