@@ -83,11 +83,11 @@ fixes are partly later than `4a5531f`, and no large range ran after them. A seed
 | Failure at `4a5531f` | Seeds | State |
 |---|---|---|
 | A halt: every leader drops a locked block whose timestamp is in the future | 6084206, 6096326, 6111026, 6112116, 6115152, 6115342 | They pass with the source change of `0bf8e21` applied. |
-| A halt: a recovery has locked an unprovable block | 6087267 | The [documented limit](../docs/halt-recovery.md); the simulated operator does not detect this case. |
+| A halt: a recovery has locked an unprovable block | 6087267 | A recovery now [locks only reported blocks](halt-recovery.md#ordered-blocks). |
 | A producer that ran `order-oversized-batch` stays behind | 6071319, 6101040 | The symptom of the test fault that `5a762b0` corrects. Not rerun with it. |
 | One producer is never ready: its history ends at height 8, and the later blocks are pruned | 6082199 | **Open.** The chain continues. In five similar seeds, that producer was the faulty one. |
 | The block at height 1 is on too few disks | 6072255, 6073455, 6084215, 6087335, 6108055, 6112415, 6115295 | Not traced; see below for nine such seeds at `1bac80a`. |
-| A validator joins a view before its restart challenge is covered | 6108342 | Its log shows that a signed recovery authorized it. The check exempts only validators that lost data. |
+| A validator joins a view before its restart challenge is covered | 6108342 | Its log shows that a signed recovery authorized it. The check exempted only validators that lost data; it now follows the process ids in the messages. |
 | A refusal as expired before that height is final | 6095307 | Raised at a power loss of all nodes. The producer refuses only by its own final height, so the checker's height probably lagged. Not confirmed. |
 
 Tracing the first row showed a waste that remains. A new leader can commit the proven blocks of its own chain in round 1, before it has

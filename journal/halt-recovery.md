@@ -48,3 +48,30 @@ stored as one value and one loss, it holds in 5.2 million, and each of five remo
 With 11 of 32 validator processes erased at 500 transfers/s, three times in a row, `cluster recover` took 1.4, 4.4 and 8.4 s, and no
 transfer stayed unresolved. The last two began at once after the erasure, the first 8 s later. A `cp -a` copy of that cluster resumed in
 3.6 s, its start included. That was at commit `07474a2`, on 32 cores with a load average of 86 to 88.
+
+## Ordered blocks
+
+Since the first vote round overlaps proving, a certificate orders blocks without proof or custody. A lost finality certificate may have
+finalized any of them, so the recovery locked the whole order tip. If one of those blocks was withheld or unprovable, the chain stayed
+halted: 2 of 15,000 seeds, and seed 6087267 at `4a5531f`. The way out, `--drop-ordered-blocks`, forked in the model.
+
+Only the last option was built. The others have no measurements.
+
+| Option | Objection |
+|---|---|
+| Lock only the commit tip, and rely on the witnesses' own locks | The named validators and the witnesses that missed the vote can be a quorum (`halt_no_reported_block`) |
+| Drop the blocks that the holders report as missing or invalid | Holders with restored disks report a final block as missing. Safety would rest on producers. |
+| Lock the highest reported locked block, as reported | One of 4,000 validators could invent a block, and halt every recovery |
+| Accept a locked block only with its proof and custody certificate | Exact even against liars. But every vote would have to sync them, up to 1 MiB under `stark`, and every report carry them. |
+| **Lock the highest reported locked block that a certificate has ordered** | A lying validator together with a faulty producer can still halt the recovered chain |
+
+An honest witness signed every finality certificate, and so locked its commit tip, after verifying proof and custody. The voting record now
+also keeps that proposal's links, which lead from the locked block through its justify's order tip. That justify is the highest certificate or
+the one before, so reports carry both. If the links reach neither, the recovery locks the order tip as before, which is always safe. An
+honest report has that effect only if its links did not fit into the record, which takes over 7,000 validators or blocks of the old rules,
+or if no reporter has the earlier certificate any more and a faulty leader let the links end below the later one.
+
+Wrong guess: the lock's rank can be the view floor. Then no certificate releases it, not even an older one that surfaces later and has
+dropped the block, and the leader does not know what to commit. The rank is now K rounds above the certificate, like a real vote's at most.
+
+The model holds in 2.2 million states. It has no proofs or holders, so only the simulator shows that the chain resumes.

@@ -43,7 +43,7 @@ median of 484 ms and a p99 of 551 ms, against 756 and 848 ms at `f0f3f5e`; that 
   all producers, the first finality waits for that proof.
 - A recovery from a halt cannot tell whether the lock's ordered blocks became final. It keeps them unless told otherwise, and binds
   only their ordering id, so it relies on proof soundness for their headers. If one of them is withheld, a second recovery must drop
-  them: 2 of 15,000 seeds.
+  them: 2 of 15,000 seeds. That was [redesigned later](halt-recovery.md#ordered-blocks).
 
 ## Wrong guesses
 

@@ -33,6 +33,8 @@ bit was_lost;
 /* The survey: who has reported, their highest lock and last vote, and the lowest view that one of them is in. */
 byte reporters, report_count, reported_lock, reported_vote_view;
 byte reported_view = VIEW_COUNT;
+/* A reporter has locked the block that reported_lock orders. */
+bit is_block_reported;
 
 /* Temporaries of one step. They are zero between steps. */
 byte step_index, step_view, step_base, step_kind, step_block;
@@ -69,6 +71,9 @@ inline sign_vote() {
      (step_view > 1 || step_block == 0) && (step_base == 0 || IS_ORDERED(step_base, 0) || IS_ORDERED(step_base, 1)) &&
      (step_view > SELECTED.vote_view || STEP_ROUND > SELECTED.vote_round) &&
      (STEP_ROUND == 2 -> IS_ORDERED(step_view, step_block) : EXTENDS_BASE && EXTENDS_LOCKED_BLOCK) ->
+#ifdef REACH_DROPPED_ORDER_TIP
+    CHECK(is_unreached, !(was_lost && step_index == 0 && SELECTED.lock == 1 && step_view == 2 && COMMITS(1)));
+#endif
     SELECTED.view = step_view;
     SELECTED.lock = MAX(SELECTED.lock, (STEP_ROUND == 1 -> step_base : step_view));
     SELECTED.vote_view = step_view;
@@ -107,27 +112,34 @@ inline lose_record() {
 inline add_report() {
   reporters = reporters | 1 << step_index;
   report_count++;
+  is_block_reported = is_block_reported && reported_lock >= SELECTED.lock;
   reported_lock = MAX(reported_lock, SELECTED.lock);
+#ifndef NO_REPORTED_BLOCK
+  is_block_reported = is_block_reported || (reported_lock != 0 && SELECTED.locked_view == reported_lock);
+#endif
   reported_vote_view = MAX(reported_vote_view, SELECTED.vote_view);
   reported_view = (SELECTED.view < reported_view -> SELECTED.view : reported_view)
 }
 
-/* The lowest view floor that the assumptions allow: nothing more is signed in the forgotten view. */
+#define IS_COMMITTED(view) (IS_QUORUM(VOTES(view, COMMITTING_VOTE, 0)) || IS_QUORUM(VOTES(view, COMMITTING_VOTE, 1)))
+
+/* The lowest view floor that the assumptions allow: nothing more is signed in the forgotten view. The ordered block may
+ * always be locked, because the Byzantine validator can report it. */
 inline apply_recovery() {
   is_lost = 0;
 #ifndef NO_RECOVERY_LOCK
   records[0].lock = reported_lock;
-#ifndef DROP_ORDERED_BLOCKS
-  records[0].locked_view = (reported_lock == 0 -> 0 : MAX(records[0].view, reported_lock));
-  records[0].locked_block = reported_lock != 0 && IS_ORDERED(reported_lock, 1);
-#endif
+  if
+  :: reported_lock != 0 -> records[0].locked_view = reported_lock; records[0].locked_block = IS_ORDERED(reported_lock, 1)
+  :: reported_lock == 0 || !(is_block_reported || IS_COMMITTED(reported_lock))
+  fi;
 #endif
 #ifdef NO_VIEW_FLOOR
   records[0].view = reported_vote_view;
 #endif
   records[0].vote_view = records[0].view;
   records[0].vote_round = 2;
-  reporters = 0; report_count = 0; reported_lock = 0; reported_vote_view = 0; reported_view = 0
+  reporters = 0; report_count = 0; reported_lock = 0; reported_vote_view = 0; reported_view = 0; is_block_reported = 0
 }
 
 /* The reports sign the id of the process that the recovery names, so they follow the loss. */

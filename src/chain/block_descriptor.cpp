@@ -55,4 +55,10 @@ Hash compute_ordering_id(const BlockDescriptor& descriptor) {
       .ordering_id;
 }
 
+std::vector<BlockKey> list_linked_keys(const BlockKey& first, std::span<const BlockLink> links) {
+  std::vector keys{first};
+  for (const BlockLink& link : links) keys.push_back(compute_child_key(keys.back(), link));
+  return keys;
+}
+
 }  // namespace proofledger

@@ -13,5 +13,7 @@ using BlockLink = std::variant<Hash, BlockDescriptor>;
 BlockLink make_block_link(const BlockDescriptor& descriptor);
 /// Returns the key of the child of `parent` that `link` describes.
 BlockKey compute_child_key(const BlockKey& parent, const BlockLink& link);
+/// Returns `first`, followed by the keys of the descendants that `links` describe.
+std::vector<BlockKey> list_linked_keys(const BlockKey& first, std::span<const BlockLink> links);
 
 }  // namespace proofledger

@@ -15,6 +15,16 @@ Hash hash_report(const ChainContext& chain, const StateReport& report) {
   return hash_values(HashDomain("proofledger state report"), chain.chain_id, chain.membership.epoch, report);
 }
 
+bool is_oversized(const QuorumCertificate& certificate) {
+  return certificate.aggregate.signers.bits.size() > member_count_max / 8;
+}
+
+bool is_oversized(const ConsensusState& state) {
+  return is_oversized(state.highest_certificate) ||
+         (state.previous_certificate && is_oversized(*state.previous_certificate)) ||
+         state.locked_block.links.size() > locked_link_count_max;
+}
+
 }  // namespace
 
 Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {
@@ -22,7 +32,7 @@ Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery) {
 }
 
 Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery) {
-  const auto& [view_floor, lock, process_ids, drops_ordered_blocks] = recovery;
+  const auto& [view_floor, lock, process_ids, locked_block] = recovery;
   if (view_floor <= lock.vote.rank.view || view_floor > view_floor_max) {
     return make_error("recovery_invalid", "view_floor is {}, expected above the lock's view {} and at most {}",
                       view_floor, lock.vote.rank.view, view_floor_max);
@@ -31,6 +41,13 @@ Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& rec
       std::ranges::adjacent_find(process_ids, std::greater_equal()) != process_ids.end()) {
     return make_error("recovery_invalid", "process_ids has {} entries, expected at most {} in strictly ascending order",
                       process_ids.size(), chain.membership.validators.size());
+  }
+  if (locked_block.key.height < get_commit_tip(lock.vote).height || locked_block.key.height > lock.vote.tip.height ||
+      locked_block.links.size() > locked_link_count_max) {
+    return make_error("recovery_invalid",
+                      "locked_block has height {} and {} links, expected a height from {} to {} and at most {} links",
+                      locked_block.key.height, locked_block.links.size(), get_commit_tip(lock.vote).height,
+                      lock.vote.tip.height, locked_link_count_max);
   }
   return verify_quorum_certificate(chain, lock);
 }
@@ -73,8 +90,7 @@ SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_k
 
 Status verify_report(const ChainContext& chain, const SignedReport& signed_report) {
   const auto& [report, signature] = signed_report;
-  const size_t bitmap_size = report.state.highest_certificate.aggregate.signers.bits.size();
-  if (report.node.role == NodeRole::prover || !chain.is_member(report.node) || bitmap_size > member_count_max / 8 ||
+  if (report.node.role == NodeRole::prover || !chain.is_member(report.node) || is_oversized(report.state) ||
       !verify_signature(chain.get_identity_key(report.node), hash_report(chain, report).bytes, signature)) {
     return make_error("report_invalid", "the report of {} is oversized, or not signed by that holder or validator",
                       format_node_id(report.node));

@@ -6,6 +6,7 @@
 // A recovery names processes, not validators. A process without a record signs nothing, so all that it has forgotten
 // precedes its start, and an upper bound on that stays true however late it arrives. Any later process has another id.
 
+#include "chain/block_link.hpp"
 #include "chain/membership_delta.hpp"
 #include "chain/vote_tips.hpp"
 
@@ -14,6 +15,18 @@ namespace proofledger {
 /// Leaves room for later views below 2^40.
 inline constexpr View view_floor_max = 1'000'000'000'000;
 
+inline constexpr size_t locked_link_count_max = 64;
+
+/// A locked block, and the links to the order tip of the vote that locked it. They pass through the order tip of that
+/// vote's justify, which proves that a certificate has ordered the block.
+struct LinkedBlock {
+  BlockKey key;
+  /// At most locked_link_count_max.
+  std::vector<BlockLink> links;
+
+  bool operator==(const LinkedBlock&) const = default;
+};
+
 struct HaltRecovery {
   /// Above every view in which an earlier process of a named validator has signed. The chain resumes above it.
   View view_floor = 0;
@@ -21,14 +34,8 @@ struct HaltRecovery {
   QuorumCertificate lock;
   /// In strictly ascending order.
   std::vector<Hash> process_ids;
-  /// A lost certificate may have finalized any block up to the lock's order tip, so the chain normally resumes there.
-  /// This gives up those above its commit tip, for when one of them is lost or unprovable.
-  bool drops_ordered_blocks = false;
-
-  /// Returns the block that must be committed by a validator whose highest certificate is `certificate`.
-  const BlockReference& get_kept_block(const QuorumCertificate& certificate) const {
-    return drops_ordered_blocks ? get_commit_tip(certificate.vote) : certificate.vote.tip;
-  }
+  /// The lock's commit tip, or the highest of its ordered blocks that a lost certificate may have finalized.
+  LinkedBlock locked_block;
 };
 
 struct SignedRecovery {
@@ -38,7 +45,7 @@ struct SignedRecovery {
 };
 
 Hash hash_halt_recovery(const Hash& chain_id, const HaltRecovery& recovery);
-/// Checks the lock, the view floor and the order of the process ids.
+/// Checks the lock, the height of the locked block, the view floor and the order of the process ids.
 Status validate_halt_recovery(const ChainContext& chain, const HaltRecovery& recovery);
 /// Also checks that the threshold of the epoch's governance keys signed.
 Status verify_signed_recovery(const ChainContext& chain, const SignedRecovery& signed_recovery);
@@ -67,6 +74,8 @@ Status verify_survey(const ChainContext& chain, const SignedSurvey& signed_surve
 struct ConsensusState {
   /// For a validator, at least its lock.
   QuorumCertificate highest_certificate;
+  /// Of the round before.
+  std::optional<QuorumCertificate> previous_certificate;
   /// A holder has all block data up to this height.
   Height durable_height = 0;
   // The other fields describe a validator.
@@ -74,6 +83,9 @@ struct ConsensusState {
   bool is_abstaining = false;
   View view = 0;
   View last_vote_view = 0;
+  /// From the voting record, even if that is a restored copy.
+  Rank locked_rank;
+  LinkedBlock locked_block;
 };
 
 struct StateReport {
@@ -91,7 +103,7 @@ struct SignedReport {
 };
 
 SignedReport sign_report(const ChainContext& chain, const SigningKey& identity_key, StateReport report);
-/// Checks the signature, but not the reported certificate.
+/// Checks the signature, but not the reported certificates.
 Status verify_report(const ChainContext& chain, const SignedReport& signed_report);
 
 }  // namespace proofledger

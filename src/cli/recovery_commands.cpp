@@ -26,7 +26,7 @@ struct RecoveryOptions {
   std::vector<fs::path> governance_key_files;
   std::vector<fs::path> receipt_files;
   std::vector<std::string> accepted_warnings;
-  bool drops_ordered_blocks = false;
+  std::vector<uint32_t> excluded_validator_indexes;
   std::string expected_digest;
   std::optional<View> view_floor;
   uint32_t survey_seconds = 20;
@@ -62,7 +62,7 @@ Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const Recove
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
   print_progress(fmt::format("collecting the nodes' reports for up to {} s", options.survey_seconds));
   return session.collect_draft({*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s,
-                                options.view_floor, options.drops_ordered_blocks});
+                                options.view_floor, options.excluded_validator_indexes});
 }
 
 Result<RecoveryDraft> load_draft(const RecoveryOptions& options, const RecoverySession& session,
@@ -90,7 +90,7 @@ CommandOutput describe_draft(const RecoveryDraft& draft) {
   CommandOutput output{.json = {{"chain_id", format_hex(chain.chain_id)},
                                 {"epoch", chain.membership.epoch},
                                 {"digest", format_hex(draft.compute_digest())},
-                                {"lock_height", recovery.lock.vote.tip.height},
+                                {"lock_height", recovery.locked_block.key.height},
                                 {"view_floor", recovery.view_floor},
                                 {"report_count", draft.reports.size()},
                                 {"process_count", recovery.process_ids.size()},
@@ -100,8 +100,9 @@ CommandOutput describe_draft(const RecoveryDraft& draft) {
                                 {"witness_stake", std::to_string(review.witness_stake)}}};
   output.text = format_members(output.json) +
                 fmt::format("This recovery lets {} abstaining validators vote, on the chain up to height {}.\n",
-                            recovery.process_ids.size(), recovery.lock.vote.tip.height);
+                            recovery.process_ids.size(), recovery.locked_block.key.height);
   output.json["missing_nodes"] = boost::json::value_from(review.missing_nodes);
+  output.json["lock_reporters"] = boost::json::value_from(review.lock_reporters);
   append_warnings(output, review.warnings);
   append_signers(output, chain.membership, draft.signed_recovery.signatures);
   return output;
@@ -188,8 +189,9 @@ struct CommandBuilder {
         .add_option("--survey-seconds", options->survey_seconds, "How long to repeat the survey while it has warnings")
         ->transform(make_decimal_range(1, 86400))
         ->capture_default_str();
-    command.add_flag("--drop-ordered-blocks", options->drops_ordered_blocks,
-                     "Give up blocks that are ordered but not known to be proven");
+    add_list_option(command, "--exclude-validator", options->excluded_validator_indexes, "INDEX",
+                    "Treat this validator as offline")
+        ->transform(make_decimal_range(0, member_count_max - 1));
     command.add_option("--view-floor", options->view_floor, "Above all views used so far (default: from the clock)")
         ->transform(make_decimal_range(1, view_floor_max))
         ->type_name("N");

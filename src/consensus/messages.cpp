@@ -33,9 +33,7 @@ Status verify_view_requests(const ChainContext& chain, View view, std::span<cons
 }  // namespace
 
 std::vector<BlockKey> list_ordered_keys(const Proposal& proposal) {
-  std::vector keys{get_block_key(proposal.commit_tip)};
-  for (const BlockLink& link : proposal.links) keys.push_back(compute_child_key(keys.back(), link));
-  return keys;
+  return list_linked_keys(get_block_key(proposal.commit_tip), proposal.links);
 }
 
 Vote make_vote(const ChainContext& chain, const Proposal& proposal) {

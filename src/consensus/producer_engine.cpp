@@ -81,11 +81,15 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   ConsensusState get_consensus_state() const override {
-    return {.highest_certificate = follower_.get_highest_certificate(), .durable_height = host_.get_durable_height()};
+    return {.highest_certificate = follower_.get_highest_certificate(),
+            .previous_certificate = follower_.get_previous_certificate(),
+            .durable_height = host_.get_durable_height()};
   }
 
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {
     view_floor_ = recovery.view_floor;
+    recovery_rank_ = recovery.lock.vote.rank;
+    recovery_block_ = recovery.locked_block.key;
     follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }
@@ -301,7 +305,10 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       tips.push_back(get_block_key(previous->vote.tip));
       tips.push_back(get_block_key(get_commit_tip(previous->vote)));
     }
+    if (highest.rank == recovery_rank_) tips.push_back(recovery_block_);
     std::erase_if(tips, [&](const BlockKey& tip) { return tip.height <= get_commit_tip(highest).height; });
+    std::ranges::sort(tips, std::greater());
+    tips.erase(std::ranges::unique(tips).begin(), tips.end());
     return tips;
   }
 
@@ -386,6 +393,9 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
 
   /// Of a halt recovery. Nobody leads that view, so the next one is requested at once.
   View view_floor_ = 0;
+  /// The rank of its lock, and its locked block.
+  Rank recovery_rank_;
+  BlockKey recovery_block_;
   View entered_view_ = 0;
   /// Rank of the highest certificate when entered_view_ was entered.
   Rank entry_rank_;

@@ -85,7 +85,7 @@ Status RecoveryExchange::handle_recovery(NodeId peer, const SignedRecovery& sign
     view_floor_ = recovery.view_floor;
     recovery_message_ = encode_halt_message(signed_recovery);
     runtime.logger.info("governance has signed a recovery: view floor {}, lock at height {}", view_floor_,
-                        recovery.lock.vote.tip.height);
+                        recovery.locked_block.key.height);
     for (const auto& [member, sent_floor] : members_) announce_recovery(member);
     engine.apply_recovery(recovery, process_id_ && std::ranges::binary_search(recovery.process_ids, *process_id_));
   }

@@ -19,7 +19,7 @@ namespace {
 
 constexpr HashDomain checksum_domain("proofledger voting record");
 constexpr uint32_t format_version = 4;
-/// Has no marker, locked_block or locked_rank. The first write replaces it.
+/// Has no marker, locked_block, locked_rank or locked_links. The first write replaces it.
 constexpr uint32_t unmarked_format_version = 3;
 constexpr const char* marker_directory_name = "voting-sequence";
 constexpr const char* file_name = "voting-record";
@@ -28,7 +28,7 @@ constexpr size_t sectors_per_copy = 8;
 constexpr size_t copy_count = 2;
 constexpr size_t slot_count = 2;
 constexpr size_t slot_size = copy_count * sectors_per_copy * sector_size;
-/// Upper bound of an encoded Payload without the lock's signer bitmap.
+/// Upper bound of an encoded Payload without the lock's signer bitmap and the locked_links.
 constexpr size_t fixed_size_max = 1024;
 
 using SectorData = std::array<uint8_t, sector_size - sizeof(Hash) - sizeof(uint32_t) - sizeof(uint64_t)>;
@@ -207,8 +207,13 @@ void VotingRecordFile::write_record(const VotingRecord& record) {
   written_record_ = record;
   if (!newest_slot_index_) discard_file();
   if (!marker_.get_identity()) marker_.create_marker();
-  Bytes data = encode(Payload{chain_id_, identity_key_, record, marker_.get_identity()});
+  Payload payload{chain_id_, identity_key_, record, marker_.get_identity()};
+  Bytes data = encode(payload);
   const size_t size_max = sectors_per_copy * sizeof(SectorData);
+  if (data.size() > size_max) {
+    payload.record.locked_links.clear();
+    data = encode(payload);
+  }
   PROOFLEDGER_ASSERT(data.size() <= size_max, "voting record of {} bytes exceeds {}", data.size(), size_max);
   data.resize(size_max);
   Writer writer(slot_size);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "chain/block_link.hpp"
 #include "chain/certificate.hpp"
 #include "consensus/sequence_marker.hpp"
 
@@ -21,6 +22,9 @@ struct VotingRecord {
   /// header hash.
   BlockReference locked_block = lock.vote.tip;
   Rank locked_rank = lock.vote.rank;
+  /// From `locked_block` to the order tip of that vote. Only a halt recovery reads them, and it is safe without them,
+  /// so the file omits them if they do not fit.
+  std::vector<BlockLink> locked_links;
 
   /// The other fields describe this epoch.
   Epoch get_epoch() const { return lock.vote.epoch; }

@@ -84,7 +84,7 @@ Status VotingRules::accept_vote(const Vote& vote, const Proposal& proposal, cons
   PROOFLEDGER_RETURN_IF_ERROR(check_evidence(vote, justify.vote, evidence));
   raise_view(vote.rank.view);
   raise_lock(justify);
-  if (vote.justify_rank.view == vote.rank.view) lock_block(vote.justify_tip, vote.rank);
+  if (vote.justify_rank.view == vote.rank.view) lock_block(vote.justify_tip, vote.rank, proposal.links);
   record_.last_vote_rank = vote.rank;
   record_.last_vote_tip = vote.tip;
   return {};
@@ -117,12 +117,19 @@ bool VotingRules::rejoin_by_finality(const RestartChallenge& challenge, const Qu
   return true;
 }
 
-// The view floor keeps every forgotten promise not to vote below a view, and the lock stands in for the forgotten one.
-bool VotingRules::rejoin_by_recovery(View view_floor, const QuorumCertificate& lock, const BlockReference& kept_block) {
+// The view floor keeps every forgotten promise not to vote below a view, and the locks stand in for the forgotten ones.
+bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery) {
   if (!is_abstaining_ || is_epoch_left_) return false;
-  if (view_floor > record_.view) lock_block(kept_block, {view_floor, 0});
-  raise_view(view_floor);
-  raise_lock(lock);
+  const Vote& lock = recovery.lock.vote;
+  const auto& [key, links] = recovery.locked_block;
+  if (record_.locked_rank <= lock.rank || record_.locked_block.height < key.height) {
+    const BlockReference& commit_tip = get_commit_tip(lock);
+    // This is the highest rank of a vote that the lock can justify.
+    lock_block(key.height == commit_tip.height ? commit_tip : BlockReference{key.height, {}, key.ordering_id},
+               {lock.rank.view, lock.rank.round + pipeline_depth}, links);
+  }
+  raise_view(recovery.view_floor);
+  raise_lock(recovery.lock);
   has_record_ = true;
   is_abstaining_ = false;
   return true;
@@ -132,7 +139,7 @@ void VotingRules::adopt_finality(const QuorumCertificate& finality_certificate) 
   const Vote& vote = finality_certificate.vote;
   raise_view(vote.rank.view);
   raise_lock(finality_certificate);
-  lock_block(get_commit_tip(vote), vote.rank);
+  lock_block(get_commit_tip(vote), vote.rank, {});
   if (vote.rank > record_.last_vote_rank) {
     record_.last_vote_rank = vote.rank;
     record_.last_vote_tip = vote.tip;
@@ -218,10 +225,11 @@ void VotingRules::raise_lock(const QuorumCertificate& certificate) {
   if (certificate.vote.rank > record_.lock.vote.rank) record_.lock = certificate;
 }
 
-void VotingRules::lock_block(const BlockReference& block, const Rank& rank) {
+void VotingRules::lock_block(const BlockReference& block, const Rank& rank, const std::vector<BlockLink>& links) {
   if (rank <= record_.locked_rank) return;
   record_.locked_block = block;
   record_.locked_rank = rank;
+  record_.locked_links = links;
 }
 
 }  // namespace proofledger

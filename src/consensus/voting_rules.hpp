@@ -16,6 +16,7 @@
 // The argument needs honest validators to remember what they signed; restart_challenge.hpp says how one that may have
 // forgotten rejoins.
 
+#include "chain/halt_recovery.hpp"
 #include "consensus/restart_challenge.hpp"
 #include "consensus/voting_record.hpp"
 
@@ -55,9 +56,8 @@ class VotingRules {
   bool rejoin_by_finality(const RestartChallenge& challenge, const QuorumCertificate& finality_certificate);
   /// Restart rule (b), for the Join of a verified view certificate. Returns true if it ended the abstention.
   bool rejoin_by_view_certificate(const RestartChallenge& challenge, const Join& view_join);
-  /// For a process that a verified HaltRecovery names; `lock` is at least the recovery's, and the first
-  /// vote must commit `kept_block`. Returns true if it ended the abstention, and the record changed.
-  bool rejoin_by_recovery(View view_floor, const QuorumCertificate& lock, const BlockReference& kept_block);
+  /// For a process that the verified `recovery` names. Returns true if it ended the abstention, and the record changed.
+  bool rejoin_by_recovery(const HaltRecovery& recovery);
 
   bool has_record() const { return has_record_; }
   bool is_abstaining() const { return is_abstaining_; }
@@ -76,7 +76,7 @@ class VotingRules {
   void adopt_finality(const QuorumCertificate& finality_certificate);
   void raise_view(View view);
   void raise_lock(const QuorumCertificate& certificate);
-  void lock_block(const BlockReference& block, const Rank& rank);
+  void lock_block(const BlockReference& block, const Rank& rank, const std::vector<BlockLink>& links);
 
   bool has_record_;
   /// The validator has signed in a later epoch, and has lost the hand-overs that lead there.

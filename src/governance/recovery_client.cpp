@@ -136,11 +136,14 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
     return make_error("cluster_unreachable", "no node of epoch {} answered the survey; {} holders are connected",
                       chain->membership.epoch, holders_.size());
   }
-  const auto reports = std::views::values(drafting_->reports);
-  auto draft = draft_recovery(epochs_, drafting_->subject, {reports.begin(), reports.end()}, request.certificates,
-                              request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
-  if (draft) draft->signed_recovery.recovery.drops_ordered_blocks = request.drops_ordered_blocks;
-  return draft;
+  std::vector<SignedReport> reports;
+  for (const auto& [node, report] : drafting_->reports) {
+    if (node.role != NodeRole::validator || std::ranges::count(request.excluded_validator_indexes, node.index) == 0) {
+      reports.push_back(report);
+    }
+  }
+  return draft_recovery(epochs_, drafting_->subject, std::move(reports), request.certificates,
+                        request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
 }
 
 std::optional<Status> RecoveryClient::find_application_result() const {

@@ -16,8 +16,8 @@ struct DraftRequest {
   Duration timeout = 20s;
   /// By default, derive_view_floor() of the wall clock.
   std::optional<View> view_floor;
-  /// See HaltRecovery.
-  bool drops_ordered_blocks = false;
+  /// The reports of these validators are left out, as if they were offline.
+  std::vector<uint32_t> excluded_validator_indexes;
 };
 
 /// Drafts and applies recoveries through all holders, none of which need be ready. One operation at a time.

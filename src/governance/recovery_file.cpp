@@ -1,6 +1,7 @@
 #include "governance/recovery_file.hpp"
 
 #include "chain/membership_json.hpp"
+#include "governance/recovery_lock.hpp"
 #include "governance/signed_file.hpp"
 
 namespace proofledger {
@@ -21,16 +22,6 @@ struct RecoveryFile {
 };
 BOOST_DESCRIBE_STRUCT(RecoveryFile, (), (chain_id, signatures, recovery, survey_salt, reports, handovers))
 
-/// Returns the highest of `lock` and the valid certificates in `reports`. A faulty node may report an invalid one.
-QuorumCertificate find_highest_certificate(const ChainContext& chain, QuorumCertificate lock,
-                                           std::span<const SignedReport> reports) {
-  for (const auto& [report, signature] : reports) {
-    const QuorumCertificate& certificate = report.state.highest_certificate;
-    if (certificate.vote.rank > lock.vote.rank && verify_quorum_certificate(chain, certificate)) lock = certificate;
-  }
-  return lock;
-}
-
 Status verify_reports(const RecoveryDraft& draft) {
   const HaltRecovery& recovery = draft.get_recovery();
   const Hash nonce = SurveySubject{draft.survey_salt, recovery.process_ids}.compute_nonce();
@@ -43,12 +34,18 @@ Status verify_reports(const RecoveryDraft& draft) {
                         format_node_id(report.node));
     }
   }
-  return draft.check_certificates(std::array{find_highest_certificate(*draft.chain, recovery.lock, draft.reports)});
+  PROOFLEDGER_RETURN_IF_ERROR(
+      draft.check_certificates(std::array{find_highest_certificate(*draft.chain, recovery.lock, draft.reports)}));
+  const LinkedBlock expected = find_locked_block(*draft.chain, recovery.lock.vote, draft.reports);
+  if (recovery.locked_block == expected) return {};
+  return make_error("recovery_invalid",
+                    "locked_block at height {} differs from the one at height {} that the reports give",
+                    recovery.locked_block.key.height, expected.key.height);
 }
 
 Result<RecoveryDraft> verify_draft(RecoveryDraft draft) {
-  PROOFLEDGER_RETURN_IF_ERROR(validate_halt_recovery(*draft.chain, draft.get_recovery()));
   PROOFLEDGER_RETURN_IF_ERROR(verify_reports(draft));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_halt_recovery(*draft.chain, draft.get_recovery()));
   PROOFLEDGER_RETURN_IF_ERROR(
       verify_partial_signatures(draft.chain->membership, draft.compute_digest(), draft.signed_recovery.signatures));
   return draft;
@@ -73,14 +70,14 @@ Status RecoveryDraft::merge_signatures(const RecoveryDraft& other) {
 
 Status RecoveryDraft::check_certificates(std::span<const QuorumCertificate> certificates) const {
   const Vote& lock = get_recovery().lock.vote;
+  const Height lock_height = get_recovery().locked_block.key.height;
   for (const auto& [vote, aggregate] : certificates) {
-    if (std::pair(vote.epoch, vote.rank) > std::pair(lock.epoch, lock.rank) ||
-        vote.justify_tip.height > lock.tip.height) {
+    if (std::pair(vote.epoch, vote.rank) > std::pair(lock.epoch, lock.rank) || vote.justify_tip.height > lock_height) {
       return make_error("recovery_outdated",
                         "a certificate of epoch {}, rank ({}, {}) and height {} is above the recovery's lock of epoch "
                         "{}, rank ({}, {}) and height {}",
                         vote.epoch, vote.rank.view, vote.rank.round, vote.tip.height, lock.epoch, lock.rank.view,
-                        lock.rank.round, lock.tip.height);
+                        lock.rank.round, lock_height);
     }
   }
   return {};
@@ -98,11 +95,13 @@ Result<RecoveryDraft> draft_recovery(const EpochSource& epochs, SurveySubject su
   for (const QuorumCertificate& certificate : certificates) {
     if (certificate.vote.epoch == lock.vote.epoch && certificate.vote.rank > lock.vote.rank) lock = certificate;
   }
-  RecoveryDraft draft{.signed_recovery = {.recovery = {view_floor, lock, std::move(subject.process_ids)}},
-                      .survey_salt = subject.salt,
-                      .reports = std::move(reports),
-                      .handovers = encode_handovers(epochs, chain->membership.epoch),
-                      .chain = chain};
+  LinkedBlock locked_block = find_locked_block(*chain, lock.vote, reports);
+  RecoveryDraft draft{
+      .signed_recovery = {.recovery = {view_floor, lock, std::move(subject.process_ids), std::move(locked_block)}},
+      .survey_salt = subject.salt,
+      .reports = std::move(reports),
+      .handovers = encode_handovers(epochs, chain->membership.epoch),
+      .chain = chain};
   PROOFLEDGER_RETURN_IF_ERROR(draft.check_certificates(certificates));
   return verify_draft(std::move(draft));
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "governance/recovery_lock.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -35,6 +37,15 @@ std::vector<std::string> list_missing_nodes(const RecoveryDraft& draft) {
         names.push_back(format_node_id(node));
       }
     }
+  }
+  return names;
+}
+
+std::vector<std::string> list_lock_reporters(const RecoveryDraft& draft) {
+  const HaltRecovery& recovery = draft.get_recovery();
+  std::vector<std::string> names;
+  for (const auto& [node, block] : list_reported_locks(*draft.chain, recovery.lock.vote, draft.reports)) {
+    if (block.key == recovery.locked_block.key) names.push_back(format_node_id(node));
   }
   return names;
 }
@@ -85,11 +96,10 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
   for (const auto& [report, signature] : draft.reports) {
     if (report.node.role == NodeRole::producer) durable_height = std::max(durable_height, report.state.durable_height);
   }
-  if (const Height lock_height = draft.get_recovery().get_kept_block(draft.get_recovery().lock).height;
-      durable_height < lock_height) {
+  if (const Height lock_height = draft.get_recovery().locked_block.key.height; durable_height < lock_height) {
     review.warnings.push_back(
         {"block_data_missing",
-         fmt::format("The holders have loaded blocks up to height {}, but height {} is certified. The chain stays "
+         fmt::format("The holders have loaded blocks up to height {}, but height {} is locked. The chain stays "
                      "halted until a holder has those blocks: wait for their replay, or start one with a newer disk.",
                      durable_height, lock_height)});
   }
@@ -98,17 +108,10 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
 }  // namespace
 
 RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms) {
-  RecoveryReview review{.missing_nodes = list_missing_nodes(draft)};
+  RecoveryReview review{.missing_nodes = list_missing_nodes(draft), .lock_reporters = list_lock_reporters(draft)};
   count_stake(draft, review);
   add_progress_warnings(draft, review);
   add_view_warning(draft, wall_time_ms, review);
-  if (const Vote& lock = draft.get_recovery().lock.vote; draft.get_recovery().drops_ordered_blocks) {
-    review.warnings.push_back(
-        {"ordered_blocks_dropped",
-         fmt::format("The recovery can revert the blocks after height {} up to {}, which a lost certificate may have "
-                     "finalized. Pass the newest receipts that any client has with --receipt.",
-                     get_commit_tip(lock).height, lock.tip.height)});
-  }
   if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(*draft.chain, review);
   return review;
 }

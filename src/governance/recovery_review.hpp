@@ -16,6 +16,8 @@ struct RecoveryReview {
   uint64_t witness_stake = 0;
   /// The holders and validators without a report.
   std::vector<std::string> missing_nodes;
+  /// The validators whose reports determine the locked block; none if a certificate commits it.
+  std::vector<std::string> lock_reporters;
   std::vector<ReviewWarning> warnings;
 };
 

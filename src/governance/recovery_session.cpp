@@ -42,7 +42,7 @@ Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration
   PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(*this, [&](RecoveryClient& client, auto on_done) {
     client.start_application(draft.signed_recovery, timeout, on_done);
   }));
-  const Height lock_height = draft.get_recovery().lock.vote.tip.height;
+  const Height lock_height = draft.get_recovery().locked_block.key.height;
   while (true) {
     auto height = fetch_finalized_height(genesis, producer_addresses);
     if (height && *height > lock_height) return height;

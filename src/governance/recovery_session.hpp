@@ -12,7 +12,7 @@ struct RecoverySession {
   std::vector<std::string> producer_addresses;
 
   Result<RecoveryDraft> collect_draft(const DraftRequest& request) const;
-  /// Returns a final height above the recovery's lock.
+  /// Returns a final height above the recovery's locked block.
   Result<Height> apply_draft(const RecoveryDraft& draft, Duration timeout) const;
 };
 

@@ -52,9 +52,7 @@ void Voter::apply_restart_rules() {
 }
 
 void Voter::apply_recovery(const HaltRecovery& recovery) {
-  // This node may know a higher certificate than the recovery's.
-  const QuorumCertificate& highest = dependencies_.follower.get_highest_certificate();
-  if (!rules_.rejoin_by_recovery(recovery.view_floor, highest, recovery.get_kept_block(highest))) return;
+  if (!rules_.rejoin_by_recovery(recovery)) return;
   dependencies_.context.runtime.logger.warn("voting above view {}, as a recovery authorizes", recovery.view_floor);
   write_and_sign(std::nullopt);
 }
@@ -202,11 +200,19 @@ void Voter::handle_tallies(const std::vector<Tally>& tallies) {
 }
 
 ConsensusState Voter::get_consensus_state() const {
+  static_assert(extension_header_count_max <= locked_link_count_max);
+  const std::optional<VotingRecord>& restored = record_file_.get_restored_record();
+  const bool uses_restored =
+      !rules_.has_record() && restored && restored->get_epoch() == rules_.get_record().get_epoch();
+  const VotingRecord& locks = uses_restored ? *restored : rules_.get_record();
   return {.highest_certificate = dependencies_.follower.get_highest_certificate(),
+          .previous_certificate = dependencies_.follower.get_previous_certificate(),
           .has_record = rules_.has_record(),
           .is_abstaining = rules_.is_abstaining(),
           .view = rules_.get_record().view,
-          .last_vote_view = rules_.get_record().last_vote_rank.view};
+          .last_vote_view = rules_.get_record().last_vote_rank.view,
+          .locked_rank = locks.locked_rank,
+          .locked_block = {get_block_key(locks.locked_block), locks.locked_links}};
 }
 
 void Voter::add_status(NodeStatus& status) const {

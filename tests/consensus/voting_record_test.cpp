@@ -69,6 +69,16 @@ TEST_F(VotingRecordTest, CorruptCopyNeverYieldsAnOlderRecord) {
   }
 }
 
+TEST_F(VotingRecordTest, LinksAreOmittedOnlyIfTheyDoNotFit) {
+  VotingRecord record = make_record(1);
+  record.locked_links.assign(64, make_test_hash(1));
+  open_file()->write_record(record);
+  EXPECT_EQ(open_file()->get_loaded_record(), record);
+  record.locked_links.assign(64, BlockDescriptor());
+  open_file()->write_record(record);
+  EXPECT_EQ(open_file()->get_loaded_record(), make_record(1));
+}
+
 TEST_F(VotingRecordTest, UpdateCostsOneSync) {
   const auto file = open_file();
   file->write_record(make_record(1));

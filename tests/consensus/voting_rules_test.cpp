@@ -198,13 +198,24 @@ TEST_F(VotingRulesTest, StoredCertificateWithAProvenTipCommitsThatTip) {
   EXPECT_EQ(vote({2, 1}, trunk[2], base), "ok");
 }
 
-TEST_F(VotingRulesTest, RecoveredValidatorKeepsTheOrderedBlocks) {
-  const QuorumCertificate lock = make_order_certificate({1, 5}, trunk[0], trunk[2]);
-  ASSERT_TRUE(rules.rejoin_by_recovery(8, lock, lock.vote.tip));
+TEST_F(VotingRulesTest, RecoveredValidatorKeepsTheLockedBlockButNotTheOrderTip) {
+  const QuorumCertificate lock = make_order_certificate({1, 5}, trunk[0], trunk[4]);
+  ASSERT_TRUE(rules.rejoin_by_recovery({8, lock, {}, {get_block_key(trunk[2])}}));
   view_join = make_join(9, lock);
   EXPECT_EQ(vote({9, 1}, trunk[1], lock), "lock_not_extended");
   EXPECT_EQ(vote({9, 1}, fork[3], lock), "lock_not_extended");
-  EXPECT_EQ(vote({9, 1}, trunk[3], lock), "ok");
+  EXPECT_EQ(vote({9, 1}, trunk[2], lock), "ok");
+}
+
+TEST_F(VotingRulesTest, CertificateTwoRoundsAboveTheRecoverysLockReleasesItsBlock) {
+  ASSERT_TRUE(
+      rules.rejoin_by_recovery({8, make_order_certificate({1, 5}, trunk[0], trunk[4]), {}, {get_block_key(trunk[2])}}));
+  const QuorumCertificate next = make_order_certificate({1, 6}, trunk[0], trunk[4]);
+  view_join = make_join(9, next);
+  EXPECT_EQ(vote({9, 1}, fork[1], next), "lock_not_extended");
+  const QuorumCertificate dropping = make_certificate({1, 7}, trunk[0]);
+  view_join = make_join(10, dropping);
+  EXPECT_EQ(vote({10, 1}, fork[1], dropping), "ok");
 }
 
 TEST_F(VotingRulesTest, JustifyIsAtMostTwoRoundsBack) {

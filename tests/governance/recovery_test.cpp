@@ -95,6 +95,57 @@ TEST_F(RecoveryDraftTest, SignerDetectsADraftThatContradictsItsReports) {
             "governance_unauthorized");
 }
 
+/// The highest certificate commits height 10 and orders up to 15, and the one before orders up to 13.
+class ReportedLockTest : public RecoveryDraftTest {
+ protected:
+  ReportedLockTest() { states[make_producer_id(0)].highest_certificate = make_order_certificate(21, 15); }
+
+  QuorumCertificate make_order_certificate(uint64_t round, Height height) const {
+    return chain.make_quorum_certificate({.rank = {1, round},
+                                          .tip = {height, {}, keys[height - 10].ordering_id},
+                                          .justify_rank = {1, round - 2},
+                                          .justify_tip = {10, make_test_hash(11), keys[0].ordering_id}});
+  }
+
+  ConsensusState& report_lock(uint32_t validator_index, Height height, Height order_height) {
+    ConsensusState& state = states[make_validator_id(validator_index)];
+    const auto range = std::span(links).subspan(height - 10, order_height - height);
+    state.locked_rank = {1, 22};
+    state.locked_block = {keys[height - 10], {range.begin(), range.end()}};
+    return state;
+  }
+
+  BlockKey find_locked_key() const { return create_draft().value().get_recovery().locked_block.key; }
+
+  std::vector<BlockLink> links = std::vector<BlockLink>(5, make_test_hash(12));
+  std::vector<BlockKey> keys = list_linked_keys({10, make_test_hash(10)}, links);
+};
+
+TEST_F(ReportedLockTest, HighestBlockThatTheCertificateDoesNotReleaseIsLocked) {
+  EXPECT_EQ(find_locked_key(), keys[0]);
+  report_lock(3, 14, 15).locked_rank = {1, 21};
+  report_lock(4, 12, 15);
+  report_lock(5, 11, 15);
+  EXPECT_EQ(find_locked_key(), keys[2]);
+  EXPECT_THAT(review_recovery(create_draft().value(), wall_time_ms).lock_reporters, ElementsAre("validator-4"));
+  EXPECT_EQ(parse_edited_draft([&](auto&, auto& recovery) { recovery.locked_block = {keys[1]}; }), "recovery_invalid");
+}
+
+TEST_F(ReportedLockTest, PreviousCertificateProvesThatABlockIsOrdered) {
+  ConsensusState& state = report_lock(4, 12, 13);
+  state.previous_certificate = make_order_certificate(19, 13);
+  ++state.previous_certificate->vote.rank.round;
+  EXPECT_EQ(find_locked_key(), keys[5]);
+  state.previous_certificate = make_order_certificate(20, 13);
+  EXPECT_EQ(find_locked_key(), keys[2]);
+}
+
+TEST_F(ReportedLockTest, InventedBlockDoesNotReplaceAnOrderedOne) {
+  report_lock(4, 12, 15);
+  report_lock(5, 14, 15).locked_block.key.ordering_id = make_test_hash(13);
+  EXPECT_EQ(find_locked_key(), keys[5]);
+}
+
 TEST_F(RecoveryDraftTest, WitnessMustHaveLeftEveryViewInWhichOneOfThemVoted) {
   EXPECT_THAT(list_warnings(), IsEmpty());
   states[make_validator_id(4)].view = 3;

@@ -88,7 +88,10 @@ void ClusterChecker::check_message(const SentMessage& message) {
   ++interval_message_count_;
   PROOFLEDGER_CHECK(interval_message_count_ <= interval_message_count_max, "over {} messages in {} ms; the last is {}",
                     interval_message_count_max, check_interval / 1ms, format_message());
-  if (message.channel == Channel::membership) return check_membership_message(message);
+  if (message.channel == Channel::membership) {
+    for (VoteChecker& votes : votes_) votes.observe_membership_message(message);
+    return check_membership_message(message);
+  }
   observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
   if (sender.role != NodeRole::validator && receiver.role != NodeRole::validator) return;

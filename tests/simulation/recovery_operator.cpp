@@ -1,7 +1,5 @@
 #include "simulation/recovery_operator.hpp"
 
-#include "chain/vote_tips.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -58,38 +56,6 @@ void RecoveryOperator::recover_if_halted() {
                     "the recovery has the warnings {}\n{}", fmt::join(warnings, ", "), cluster_.format_status());
   const Status status = apply_draft(draft);
   PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
-  if (is_ordered_block_withheld(draft.get_recovery().lock.vote)) drop_ordered_blocks();
-}
-
-bool RecoveryOperator::is_ordered_block_withheld(const Vote& lock) {
-  for (BlockKey key = get_block_key(lock.tip); key.height > get_commit_tip(lock).height; --key.height) {
-    OrderedBlockPtr honest_copy;
-    bool has_faulty_holder = false;
-    for (ClusterMember& member : cluster_.get_members()) {
-      if (member.get_id().role != NodeRole::producer || !member.has_durable_block(key)) continue;
-      has_faulty_holder |= member.is_byzantine;
-      if (!member.is_byzantine && !honest_copy) honest_copy = member.read_durable_block(key);
-    }
-    if (!honest_copy) return has_faulty_holder;
-    key.ordering_id = honest_copy->block->descriptor.parent_ordering_id;
-  }
-  return false;
-}
-
-void RecoveryOperator::drop_ordered_blocks() {
-  const Height height = cluster_.get_finalized_height();
-  cluster_.run_for(10s);
-  if (cluster_.get_finalized_height() > height) return;
-  for (ClusterMember& member : cluster_.get_members()) {
-    if (member.get_id().role != NodeRole::validator || !member.host.is_running()) continue;
-    const std::optional<VotingRecord> record = member.read_durable_voting_record();
-    if (!record || has_header_hash(record->locked_block)) continue;
-    member.restore_disk({});
-    member.restart();
-  }
-  const Status status = apply_draft(create_draft(
-      {.accepted_warnings = {"witnesses_missing", "ordered_blocks_dropped"}, .drops_ordered_blocks = true}));
-  PROOFLEDGER_CHECK(status, "cannot apply the recovery that drops ordered blocks: {}", status.error().message);
 }
 
 }  // namespace proofledger

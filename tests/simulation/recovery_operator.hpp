@@ -22,11 +22,6 @@ class RecoveryOperator {
   void recover_if_halted();
 
  private:
-  /// Returns true if only faulty holders have one of the blocks that `lock` orders above its commit tip.
-  bool is_ordered_block_withheld(const Vote& lock);
-  /// If the chain stays halted, erases the validators that a recovery has locked on an order tip, and recovers again.
-  void drop_ordered_blocks();
-
   SimulatedCluster& cluster_;
   EpochHistory epochs_;
   SimulatedHost& host_;

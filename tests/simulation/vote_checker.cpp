@@ -1,6 +1,7 @@
 #include "simulation/vote_checker.hpp"
 
 #include "faults/forwarding_transport.hpp"
+#include "membership/messages.hpp"
 #include "simulation/check.hpp"
 
 namespace proofledger {
@@ -29,6 +30,32 @@ void VoteChecker::observe_message(const SentMessage& message, const ClusterMembe
     };
     if (batch && std::ranges::any_of(batch->parts, includes_sender)) observe_signature(*honest_sender, batch->digest);
   }
+}
+
+void VoteChecker::observe_membership_message(const SentMessage& message) {
+  const auto halt_message = decode_alternative<MembershipMessage, HaltMessage>(*message.bytes);
+  if (!halt_message) return;
+  if (const auto* sent = std::get_if<SignedReport>(&*halt_message);
+      sent && sent->report.node == message.sender.get_id()) {
+    SurveyedProcess& process = surveyed_processes_[sent->report.node];
+    if (process.id != sent->report.process_id) process = {sent->report.process_id, message.sender.get_start_time()};
+  }
+  const auto* sent = std::get_if<SignedRecovery>(&*halt_message);
+  const auto process = surveyed_processes_.find(message.receiver.get_id());
+  if (sent != nullptr && process != surveyed_processes_.end() &&
+      sent->recovery.view_floor < process->second.view_floor &&
+      sent->recovery.lock.vote.epoch == chain_.membership.epoch &&
+      std::ranges::count(sent->recovery.process_ids, process->second.id) != 0 &&
+      verify_governance_claim(chain_.membership, hash_halt_recovery(chain_.chain_id, sent->recovery),
+                              sent->signatures)) {
+    process->second.view_floor = sent->recovery.view_floor;
+  }
+}
+
+bool VoteChecker::is_named_by_recovery(const ClusterMember& validator, View view) const {
+  const auto process = surveyed_processes_.find(validator.get_id());
+  return process != surveyed_processes_.end() && process->second.start_time == validator.host.get_start_time() &&
+         view > process->second.view_floor;
 }
 
 std::optional<Rank> VoteChecker::find_challenge_rank(TimePoint time) const {
@@ -163,14 +190,9 @@ void VoteChecker::check_join(const ClusterMember& validator, const ObservedJoin&
   PROOFLEDGER_CHECK(record && record->get_epoch() == join.epoch && record->view >= join.view,
                     "{} before its durable record had that view", format_join());
   const bool may_cover = observed.send_time >= validator.host.get_start_time() && join.challenge_root != Hash();
-  // Only a halt recovery locks at round 0. It names one process, which then needs no challenge; the next one does.
-  const TimePoint start_time = validator.host.get_start_time();
-  const bool is_named =
-      validator.has_lost_data() && record->locked_rank.view != 0 && record->locked_rank.round == 0 &&
-      get_history(validator).recovered_start_times.try_emplace(record->locked_rank.view, start_time).first->second ==
-          start_time;
   // An earlier attempt of the same leader may have had the same root.
-  PROOFLEDGER_CHECK(may_cover || is_named || find_challenge_rank(validator.host.get_start_time()) ||
+  PROOFLEDGER_CHECK(may_cover || is_named_by_recovery(validator, join.view) ||
+                        find_challenge_rank(validator.host.get_start_time()) ||
                         may_be_covered_earlier(validator.host.get_start_time()),
                     "{} before any ballot covered its restart challenge", format_join());
 

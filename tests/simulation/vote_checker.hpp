@@ -37,6 +37,8 @@ class VoteChecker {
 
   /// `message` must be on Channel::consensus. `honest_sender` is null for a Byzantine one.
   void observe_message(const SentMessage& message, const ClusterMember* honest_sender);
+  /// `message` must be on Channel::membership.
+  void observe_membership_message(const SentMessage& message);
   /// By the digest that validators sign.
   const std::map<Hash, ObservedProposal>& get_proposals() const { return proposals_; }
   /// Returns the lowest rank of a ballot with a challenge root that was first sent at or after `time`. A Join has round
@@ -59,10 +61,17 @@ class VoteChecker {
     uint64_t data_loss_count = 0;
     /// The last vote before the last loss of data.
     Rank lost_rank;
-    /// By the view floor of a halt recovery, the start time of the first process that joined under it.
-    std::map<View, TimePoint> recovered_start_times;
+  };
+  /// The last process of a validator that has answered a survey.
+  struct SurveyedProcess {
+    Hash id;
+    TimePoint start_time;
+    /// The lowest of the valid recoveries that name the process and were sent to it.
+    View view_floor = UINT64_MAX;
   };
 
+  /// Returns true if a halt recovery lets the running process of `validator` join `view` without a challenge.
+  bool is_named_by_recovery(const ClusterMember& validator, View view) const;
   /// Returns true if a proposal of an earlier epoch, for a block that does not end it, can have covered the challenge
   /// of a process that started at `time`.
   bool may_be_covered_earlier(TimePoint time) const;
@@ -94,6 +103,7 @@ class VoteChecker {
   /// By header hash, and by ordering id.
   std::map<Hash, Hash> parent_hashes_;
   std::map<NodeId, History> histories_;
+  std::map<NodeId, SurveyedProcess> surveyed_processes_;
 };
 
 }  // namespace proofledger

@@ -39,6 +39,30 @@ class HaltRecoveryTest : public LoadedClusterTest {
     }
   }
 
+  /// Halts the chain once a published certificate orders a block that satisfies `is_faulty`, and recovers it once.
+  void recover_with_faulty_order_tip(const std::function<bool(const BlockKey&)>& is_faulty) {
+    std::optional<BlockKey> faulty_block;
+    cluster.schedule_after_message(
+        [&](const SentMessage& message) {
+          auto certificate = decode_alternative<ConsensusMessage, QuorumCertificate>(*message.bytes);
+          if (const auto sent = decode_alternative<ConsensusMessage, SignedProposal>(*message.bytes))
+            certificate = sent->proposal.justify;
+          if (message.channel == Channel::consensus && certificate && is_faulty(get_block_key(certificate->vote.tip))) {
+            faulty_block = get_block_key(certificate->vote.tip);
+          }
+          return faulty_block.has_value();
+        },
+        [&] { erase_validators(3); });
+    cluster.wait_until("a certificate orders the faulty block", [&] { return faulty_block.has_value(); }, 10s);
+    expect_finality_halt();
+
+    const RecoveryDraft draft = governance.create_draft();
+    EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
+    ASSERT_TRUE(is_faulty(get_block_key(draft.get_recovery().lock.vote.tip)));
+    EXPECT_LT(draft.get_recovery().locked_block.key.height, faulty_block->height);
+    resume_chain(draft);
+  }
+
   RecoveryOperator governance{cluster};
 };
 
@@ -56,7 +80,7 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
   cluster.finish();
 }
 
-TEST_F(HaltRecoveryTest, LostOrderedBlocksAreDroppedOnRequest) {
+TEST_F(HaltRecoveryTest, LostBlocksThatNoValidatorHasLockedAreDropped) {
   cluster.stop_load();
   cluster.finish();
   std::vector<DiskBackup> backups(4);
@@ -74,11 +98,55 @@ TEST_F(HaltRecoveryTest, LostOrderedBlocksAreDroppedOnRequest) {
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
   expect_finality_halt();
 
-  const RecoveryDraft draft = governance.create_draft({.drops_ordered_blocks = true});
+  const RecoveryDraft draft = governance.create_draft();
   const Vote& lock = draft.get_recovery().lock.vote;
   ASSERT_GT(lock.tip.height, lock.justify_tip.height);
-  EXPECT_THAT(governance.list_warnings(draft), Contains("ordered_blocks_dropped"));
+  EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
   resume_chain(draft);
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, OneRecoveryResumesTheChainBelowAWithheldOrderTip) {
+  ClusterMember& withholder = cluster.get_leader();
+  cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+    return &message.sender == &withholder.host && message.channel == Channel::bulk ? 1h : 0h;
+  });
+  recover_with_faulty_order_tip([&](const BlockKey& key) {
+    uint32_t copy_count = 0;
+    for (uint32_t index = 0; index < 4; ++index) copy_count += get_producer(index).has_durable_block(key) ? 1U : 0U;
+    return copy_count == 1 && withholder.has_durable_block(key);
+  });
+  cluster.get_network().set_delay_rule({});
+  withholder.restart();
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, OneRecoveryResumesTheChainBelowAnUnprovableOrderTip) {
+  get_successor().restart("forge-transaction");
+  ClusterMember& leader = cluster.get_leader();
+  // The first vote round ends before a prover reports the invalid signature.
+  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+    return message.sender.get_id().role == NodeRole::prover ? 100ms : 0ms;
+  });
+  recover_with_faulty_order_tip([&](BlockKey key) {
+    const auto is_forged = [](const Transaction& transaction) { return (transaction.nonce >> 40 & 1) != 0; };
+    for (; key.height > cluster.get_finalized_height(); --key.height) {
+      const OrderedBlockPtr ordered = leader.read_durable_block(key);
+      if (!ordered) return false;
+      if (std::ranges::any_of(ordered->block->transactions, is_forged)) return true;
+      key.ordering_id = ordered->block->descriptor.parent_ordering_id;
+    }
+    return false;
+  });
+  cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, ExcludedValidatorIsNoWitness) {
+  erase_validators(3);
+  expect_finality_halt();
+  const RecoveryDraft draft = governance.create_draft({.timeout = 2s, .excluded_validator_indexes = {3, 4}});
+  EXPECT_THAT(governance.list_warnings(draft), ElementsAre("witnesses_missing", "nodes_missing"));
+  resume_chain(governance.create_draft({.excluded_validator_indexes = {3}}));
   cluster.finish();
 }
 
@@ -118,7 +186,8 @@ TEST_F(HaltRecoveryTest, FinalityCertificateThatOnlyAnIsolatedLeaderHasIsKept) {
 
   const RecoveryDraft draft = governance.create_draft();
   EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
-  EXPECT_GE(draft.get_recovery().lock.vote.tip.height, hidden_height);
+  ASSERT_LT(get_commit_tip(draft.get_recovery().lock.vote).height, hidden_height);
+  EXPECT_GE(draft.get_recovery().locked_block.key.height, hidden_height);
   resume_chain(draft);
   cluster.get_network().heal();
   cluster.finish();
@@ -214,7 +283,7 @@ TEST_F(HaltRecoveryTest, MissingBlockDataKeepsTheChainHaltedUntilADiskReturns) {
   get_producer(0).restore_disk(newest_disk);
   ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
   cluster.run_for(10s);
-  EXPECT_LE(cluster.get_finalized_height(), draft.get_recovery().lock.vote.tip.height);
+  EXPECT_LE(cluster.get_finalized_height(), draft.get_recovery().locked_block.key.height);
   get_producer(0).restart();
   cluster.finish();
 }
