@@ -54,18 +54,26 @@ Status AnswerChecker::on_message(NodeId peer, Channel, ByteSpan message) {
 void AnswerChecker::observe_holders() {
   const ChainContext& chain = cluster_.get_plan().get_chain(cluster_.get_final_epoch());
   std::map<NodeId, Height> heights_by_holder;
+  Floors floors = floors_.empty() ? Floors() : floors_.back();
   for (const ClusterMember& member : cluster_.get_members()) {
-    if (member.get_id().role != NodeRole::producer || !member.is_member_of(chain)) continue;
+    if (member.get_id().role != NodeRole::producer) continue;
+    NodeStatus status = member.host.is_running() && !member.is_byzantine ? member.get_status() : NodeStatus();
+    const Height height = status.numbers["finalized_height"];
+    // A restarted holder replays its own disk before it serves any client.
+    if (status.is_ready || status.is_restoring_history) serving_start_counts_[&member] = member.host.get_start_count();
+    if (serving_start_counts_[&member] == member.host.get_start_count()) {
+      floors.released_height = std::max(floors.released_height, height);
+    }
+    if (!member.is_member_of(chain)) continue;
     if (member.host.settings.wall_clock_offset != Duration()) wrong_clock_holders_.insert(member.get_id());
-    const bool is_counted = member.host.is_running() && !member.is_byzantine;
-    heights_by_holder[member.get_id()] = is_counted ? member.get_number("finalized_height") : 0;
+    heights_by_holder[member.get_id()] = height;
   }
   for (const auto& holder : heights_by_holder) {
     const auto count = static_cast<size_t>(
         std::ranges::count_if(heights_by_holder, [&](const auto& other) { return other.second >= holder.second; }));
-    if (2 * count > heights_by_holder.size()) majority_height_ = std::max(majority_height_, holder.second);
+    if (2 * count > heights_by_holder.size()) floors.majority_height = std::max(floors.majority_height, holder.second);
   }
-  majority_heights_.push_back(majority_height_);
+  floors_.push_back(floors);
 }
 
 void AnswerChecker::observe_outcomes() {
@@ -86,7 +94,7 @@ void AnswerChecker::observe_outcomes() {
 void AnswerChecker::send_requests() {
   if (producers_.empty()) return;
   for (const ClientRequest& request : {ClientRequest(SubmitRequest{{draw_transaction()}}),
-                                       ClientRequest(QueryRequest{majority_heights_.size() - 1, draw_query()})}) {
+                                       ClientRequest(QueryRequest{floors_.size() - 1, draw_query()})}) {
     runtime_.transport.send(random_.draw_element(producers_), Channel::client, encode_shared(request));
   }
 }
@@ -108,7 +116,7 @@ Transaction AnswerChecker::draw_transaction() {
     transaction = sign_test_transaction(chain_id, {opening_key.sender, opening_key.nonce, expiry_height, opening});
   }
   requests_.try_emplace(transaction_hashes_.emplace_back(hash_transaction(transaction)),
-                        SignedRequest{transaction, majority_height_});
+                        SignedRequest{transaction, floors_.back().released_height});
   return transaction;
 }
 
@@ -132,14 +140,18 @@ void AnswerChecker::check_refusal(NodeId peer, const Refusal& refusal) {
 }
 
 void AnswerChecker::check_answer(NodeId peer, const QueryResponse& response) {
-  const auto check_height = [&](std::string_view name, Height height, size_t age = 0) {
-    const Height floor = response.request_id < age ? 0 : majority_heights_.at(response.request_id - age);
-    PROOFLEDGER_CHECK(height >= floor, "{} gave {} at height {}, but most holders had finalized height {}",
+  const auto check_height = [&](std::string_view name, Height height) {
+    const Height floor = floors_.at(response.request_id).released_height;
+    PROOFLEDGER_CHECK(height >= floor, "{} gave {} at height {}, but a holder had released height {}",
                       format_node_id(peer), name, height, floor);
   };
   const Answer* answer = &response.answer;
-  if (const auto* status = std::get_if<StatusAnswer>(answer); status != nullptr && status->is_ready) {
-    check_height("a ready status", status->finalized_height, status_age_interval_count);
+  if (const auto* status = std::get_if<StatusAnswer>(answer)) {
+    if (!status->is_ready || response.request_id < status_age_interval_count) return;
+    const Height floor = floors_.at(response.request_id - status_age_interval_count).majority_height;
+    PROOFLEDGER_CHECK(status->finalized_height >= floor,
+                      "{} is ready at height {}, but most holders had finalized height {}", format_node_id(peer),
+                      status->finalized_height, floor);
   } else if (const auto* lookup = std::get_if<LookupAnswer>(answer)) {
     check_height("a look-up", lookup->finalized_height);
   } else if (const auto* account = std::get_if<AccountProofAnswer>(answer)) {

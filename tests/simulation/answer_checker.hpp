@@ -6,7 +6,7 @@ namespace proofledger {
 
 /// A client whose requests depend on the latest state. It opens an account, and then rotates its key without end, with
 /// short expiries and sometimes one rotation too early. It compares each answer with the replayed ledger, and with the
-/// heights that were final when it sent the request.
+/// highest height whose receipts an honest holder could have given when the request was sent.
 class AnswerChecker final : public TransportHandler {
  public:
   /// Adds a host that runs the checker for the life of `cluster`.
@@ -21,8 +21,15 @@ class AnswerChecker final : public TransportHandler {
  private:
   struct SignedRequest {
     Transaction transaction;
-    /// The value of majority_height_ when it was signed.
+    /// The value of floors_.back().released_height when it was signed.
     Height floor = 0;
+  };
+
+  struct Floors {
+    /// The highest height at which any honest holder has served clients. It bounds reads.
+    Height released_height = 0;
+    /// The highest height that honest holders in over half of the slots have finalized. It bounds a ready status.
+    Height majority_height = 0;
   };
 
   const LedgerChecker& get_ledger() const { return cluster_.get_checker().get_ledger(); }
@@ -41,10 +48,10 @@ class AnswerChecker final : public TransportHandler {
   SeededRandom random_;
   const uint64_t start_wall_time_ms_;
   std::vector<NodeId> producers_;
-  /// The highest height that honest holders in over half of the slots have finalized.
-  Height majority_height_ = 0;
-  /// Its value at each request interval. A query's id is an index.
-  std::vector<Height> majority_heights_;
+  /// One for each request interval. A query's id is an index.
+  std::vector<Floors> floors_;
+  /// The last process of each holder that was seen to serve clients.
+  std::map<const ClusterMember*, uint64_t> serving_start_counts_;
   std::set<NodeId> wrong_clock_holders_;
   std::optional<AccountId> account_id_;
   /// By nonce: the height at which the key that signs it became the account's key.

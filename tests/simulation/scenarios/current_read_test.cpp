@@ -1,0 +1,157 @@
+#include "chain/vote_tips.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+using testing::Ge;
+using testing::Optional;
+
+/// A client that looks up an unused nonce at the producers of the genesis.
+class LookupClient final : public TransportHandler {
+ public:
+  static LookupClient& start(SimulatedCluster& cluster) {
+    SimulatedHost& host = cluster.get_simulator().add_host({NodeRole::client, 1000});
+    host.start([&cluster](Runtime& runtime) { return std::make_unique<LookupClient>(runtime, cluster); });
+    cluster.run_for(500ms);
+    return host.get_node<LookupClient>();
+  }
+
+  LookupClient(const Runtime& runtime, SimulatedCluster& cluster) : transport_(runtime.transport), cluster_(cluster) {
+    for (const uint32_t index : cluster.get_chain().leader_candidates) transport_.connect(make_producer_id(index));
+  }
+
+  /// Returns the height that `producer` serves as current, or nothing if it refuses.
+  std::optional<Height> read_height(const ClusterMember& producer) {
+    answer_.reset();
+    transport_.send(producer.get_id(), Channel::client,
+                    encode_shared(ClientRequest(QueryRequest{0, LookupQuery{{0, Nonce{1} << 20}}})));
+    cluster_.wait_until("the look-up has an answer", [this] { return answer_.has_value(); });
+    if (const auto* lookup = std::get_if<LookupAnswer>(&answer_.value())) return lookup->finalized_height;
+    EXPECT_EQ(std::get<QueryError>(answer_.value()).code, "not_ready");
+    return std::nullopt;
+  }
+
+  void on_connected(NodeId) override {}
+  void on_disconnected(NodeId) override {}
+  Status on_message(NodeId, Channel, ByteSpan message) override {
+    answer_ = std::get<QueryResponse>(decode<ClientResponse>(message).value()).answer;
+    return {};
+  }
+
+ private:
+  Transport& transport_;
+  SimulatedCluster& cluster_;
+  std::optional<Answer> answer_;
+};
+
+class CurrentReadTest : public LoadedClusterTest {
+ protected:
+  explicit CurrentReadTest(uint32_t producer_count = 4)
+      : LoadedClusterTest({.chain = {.producer_count = producer_count, .governance_key_count = 1},
+                           .links = {.latency = {10ms, 10ms}}}) {}
+
+  /// Cuts `side` off from all other members, but not from clients, when the leader sends a certificate that finalizes
+  /// a new block. Returns the leader's height once it has released that block.
+  Height partition_at_finality(const HostList& side) {
+    const ClusterMember& leader = cluster.get_leader();
+    HostList others;
+    for (ClusterMember& member : cluster.get_members()) {
+      if (std::ranges::count(side, &member.host) == 0) others.push_back(&member.host);
+    }
+    Height height = UINT64_MAX;
+    const auto finalizes_block = [&](const SentMessage& message) {
+      if (&message.sender != &leader.host || message.channel != Channel::consensus) return false;
+      const auto certificate = decode_alternative<ConsensusMessage, QuorumCertificate>(*message.bytes);
+      if (!certificate || get_commit_tip(certificate->vote).height <= cluster.get_finalized_height()) return false;
+      height = get_commit_tip(certificate->vote).height;
+      return true;
+    };
+    cluster.schedule_after_message(finalizes_block, [&] { cluster.get_network().partition(side, others); });
+    cluster.wait_until("the leader releases the block", [&] { return leader.get_number("finalized_height") >= height; });
+    return height;
+  }
+
+  void expect_no_read_below(const ClusterMember& producer, Height height) {
+    ASSERT_LT(producer.get_number("finalized_height"), height);
+    EXPECT_GE(client.read_height(producer).value_or(height), height);
+  }
+
+  void expect_current_read(const ClusterMember& producer) {
+    const Height height = cluster.get_leader().get_number("finalized_height");
+    EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
+  }
+
+  LookupClient& client = LookupClient::start(cluster);
+};
+
+TEST_F(CurrentReadTest, HalfOfTheHoldersServeNoStaleState) {
+  const ClusterMember& producer = get_successor(2);
+  expect_no_read_below(producer, partition_at_finality({&producer.host, &get_successor(3).host}));
+  cluster.get_network().heal();
+  cluster.finish();
+  expect_current_read(producer);
+}
+
+TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader) {
+  const ClusterMember& producer = get_successor(2);
+  const Height height = partition_at_finality({&cluster.get_leader().host});
+  ASSERT_LT(producer.get_number("finalized_height"), height);
+  EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
+}
+
+TEST_F(CurrentReadTest, LiarDoesNotConfirmALaggingProducer) {
+  get_successor(3).restart("understate-heights");
+  cluster.wait_until_ready();
+  const ClusterMember& producer = get_successor(2);
+  // Delays the jobs that verify and store final headers. Probes are still sent and answered.
+  producer.host.settings.job_duration = {5s, 5s};
+  cluster.run_for(300ms);
+  expect_no_read_below(producer, cluster.get_leader().get_number("finalized_height"));
+  expect_current_read(cluster.get_leader());
+}
+
+TEST_F(CurrentReadTest, AllHoldersOfAnEndedEpochDoNotConfirmEachOther) {
+  const ClusterMember& liar = install_faulty_leader("understate-heights");
+  cluster.wait_until_ready();
+  const std::array slow_producers{&get_successor(1), &get_successor(2), &get_successor(3)};
+  MembershipDelta delta;
+  for (const uint32_t index : {4U, 5U, 6U}) delta.producers.push_back({index, cluster.get_plan().create_producer(index)});
+  cluster.change_membership(delta);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return liar.get_number("epoch") == 1; }, 10s));
+  for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {60s, 60s};
+  const ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
+  const Height height = cluster.get_finalized_height();
+  cluster.wait_until("a new holder finalizes a block", [&] { return new_holder.get_number("finalized_height") > height; });
+  for (const ClusterMember* producer : slow_producers) {
+    ASSERT_EQ(producer->get_number("epoch"), 0);
+    expect_no_read_below(*producer, new_holder.get_number("finalized_height"));
+  }
+}
+
+TEST_F(CurrentReadTest, ReadsContinueInAHaltWithOneProducerDown) {
+  get_successor(3).host.crash();
+  cluster.run_for(2s);
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::validator) member.host.pause();
+  }
+  expect_finality_halt(3s);
+  for (const ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role != NodeRole::producer || !member.host.is_running()) continue;
+    EXPECT_THAT(client.read_height(member), Optional(cluster.get_finalized_height()));
+  }
+}
+
+class SixteenHolderReadTest : public CurrentReadTest {
+ protected:
+  SixteenHolderReadTest() : CurrentReadTest(16) {}
+};
+
+TEST_F(SixteenHolderReadTest, ReadsAndReceiptsContinueWithoutFiveHolders) {
+  for (View offset = 1; offset <= 5; ++offset) get_successor(offset).host.crash();
+  wait_for_progress();
+  expect_current_read(get_successor(6));
+}
+
+}  // namespace
+}  // namespace proofledger
