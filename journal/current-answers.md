@@ -23,12 +23,8 @@ The options were compared by argument; only the last was built.
 | A lease alone | Bounds staleness by the lease. A producer that lags by 0.5 s still says `wrong_key` to a client that holds the rotation's receipt. |
 | **Numbered probes to the holders: one after each request, and one every 100 ms for readiness** | Chosen. A read costs one round trip between producers, and depends on no clock. |
 
-Holders that report a higher height count as silent, so a liar cannot make others unready. The confirming holders must be
-at least half, and the others too few for a custody certificate. A strict majority would make two survivors of four refuse
-every balance. The price of a half: if the other half has the validators, it can finalize the tail that already had custody,
-and this half then shows those blocks as pending. A holder that lies about a low height can also complete a half. A
-custom custody policy can keep a chain alive on under half of the holders, so holders that satisfy the policy and have all
-been overtaken since they answered confirm too.
+Holders that report a higher height count as silent, so a liar cannot make others unready. The first rule asked half of the
+holders for their final heights. It was a heuristic, and [quorum intersection](#quorum-intersection) has replaced it.
 
 On loopback, at a load average near 70, the median of 300 sequential `GET /v1/accounts/ID` rose from 0.8 and 3.0 ms to between
 4.1 and 4.6 ms. That request makes two queries, and probes are at least 2 ms apart. Valid submissions wait for no probe.
@@ -40,17 +36,52 @@ Seed 40293 at `da04577` served an account at height 197 after three of five hold
 A hand-over at height 220 had added the fifth holder. Two slowed producers still ran the previous epoch, in which they were
 two of four, so they confirmed each other. The other two could not have custody in that epoch, but they could in the next.
 
-Now exactly half does not confirm while a connected holder's status has a later epoch. The seed passes with that change on
-its commit, and `StaleEpochTest` fails without it. Two options were rejected by argument. Refusing every read on such a
-status would let one faulty holder make all others unready. Relying on the stored hand-over would leave the fault for as
-long as a slow disk takes to store it.
-
-The epoch in a status is not verified. So with one of four holders down, another that reports a false epoch and confirms
-no probe makes the last two unready. Holders of an ended epoch can still confirm a stale state in two cases: they are
-exactly half and have no status of the later epoch, or they were over half and the change has made them a minority.
+The first patch refused exactly half while a connected holder announced a later epoch. It left the holders that had no such
+status, and those that were over half of the old epoch.
 
 Seed 40204 of the same run was a defect of the fault `order-oversized-batch`, which dropped an `EpochStatus` and reported
 success. The peers then ignored that producer's consensus messages. See [faulty-member.md](faulty-member.md).
+
+## Quorum intersection
+
+No quorum of reported *final* heights is enough: a leader can give a receipt and be cut off before any other holder has the
+certificate. The quorum must know of a block before its receipt exists. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Report the highest attested height, since every final block has custody | Covers even a lying leader's receipts. But each read waits for the whole tail: 45 s behind a backlog, forever in a halt, and `pending` could never be served. With 8 signers of 16 and 5 liars it needs 14 reports, so no failure domain may be down. |
+| Ask the validators | Exact, but a read costs a vote round of 4,000 nodes, and fails in a halt. |
+| Hold a receipt until a quorum has its certificate | Adds a hop between producers to every submission. |
+| Report the highest proposed height | No cost for submissions, but each read waits for a vote round, and forever if validators halt with a proposal open. |
+| **Grant proposed heights to each live holder, and report the grants by holder** | Chosen. A holder that answers the probe speaks for itself, so only grants to a silent one are awaited. |
+
+With n holders and f = (n - 1) / 3, a holder releases a height after W = (n + f) / 2 + 1 grants, and a read needs
+R = n + f + 1 - W reports. Let an honest holder J release height h before a probe of a reader in epoch e. The reader has reached
+the base of e, which covers earlier epochs.
+
+1. If J's report counts, the reader has reached J's final height, which is at least h.
+2. Otherwise, if J released h in e, the R holders that deny such a grant to J share f + 1 with J's W grantors. One is honest,
+   and reports at least h, as its grant or as its final height.
+3. If J released h in a later epoch, the last block of e has a custody certificate of q signers. A holder reports the highest
+   attested block with a membership change, so an honest signer counts only once the reader has finalized that block and left e.
+   The two sets share R + q - n holders.
+
+Grants are not stored. A restarted holder, with any disk, reports nothing until its restart challenge is confirmed by a certificate
+ranked above every proposal that its last process saw. A grant therefore names its proposal's rank, and counts only for
+certificates up to it. Pauses do not matter, because no step uses a clock: the 500 ms after which a silent holder gets no more
+grants only bound the wait.
+
+What remains, and what it costs:
+
+- A lying leader can finalize attested blocks with the validators alone, and hand out receipts. To honest holders that looks like a
+  proving backlog, so only the first two options cover it.
+- Step 3 tolerates f liars up to 7 holders, but 2 of 16; `signer_count_min = 11` makes it 5. Grants of the old epoch cannot
+  replace it: removed holders have no links, and a new holder may start long after. A signer that restarts before the block is
+  proposed forgets the height until it attests again.
+- Receipts need 11 of 16 holders, where custody needs 8. Releasing with 8 would need 14 reports, or tolerate 3 liars with 12.
+- Two survivors of four refuse reads: they cannot tell a crash of the others from a partition.
+- If a holder goes silent with a proposal open and finality halts too, reads are refused until either ends. The same holds for a
+  halt with an attested membership change. Readiness uses final heights only, so submissions are still admitted.
 
 ## Permanence
 

@@ -36,6 +36,10 @@ void CustodyTracker::attest_durable_blocks() {
   AttestationList list;
   while (++height <= std::min(tree_.get_durable_height(), attested_height_max_)) {
     const BlockKey& key = tree_.get_key(height);
+    const OrderedBlockPtr& data = tree_.find_entry(key)->data;
+    if (!data || count_membership_changes(data->block->transactions) > 0) {
+      change_height_ = std::max(change_height_, height);
+    }
     list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key).bytes)});
     add_attestation(context_.self_index, list.entries.back());
   }

@@ -38,6 +38,8 @@ class CustodyTracker {
   const CustodyCertificate* find_certificate(const BlockKey& key) const;
   /// Returns the height of the highest block of the chain that is certified or final.
   Height get_available_height() const;
+  /// Returns the height of the highest block that this process has attested, on any fork, and that may end an epoch.
+  Height get_change_height() const { return change_height_; }
   /// Returns the certified blocks of all forks, by descending height.
   std::vector<BlockKey> list_certified_blocks() const;
   /// Returns true if the live holders are enough to form a certificate.
@@ -68,6 +70,7 @@ class CustodyTracker {
   const HolderContext& context_;
   const BlockTree& tree_;
   Height attested_height_max_ = UINT64_MAX;
+  Height change_height_ = 0;
   bool is_attesting_ = false;
   /// For each holder, this one included, the unfinalized blocks of the chain that it attested last.
   std::vector<AttestedChain> attested_chains_;

@@ -1,5 +1,9 @@
 #include "availability/freshness_monitor.hpp"
 
+#include <algorithm>
+
+#include "availability/answer_quorums.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -8,7 +12,9 @@ constexpr Duration probe_interval_min = 2ms;
 
 }  // namespace
 
-FreshnessMonitor::FreshnessMonitor(const HolderContext& context) : context_(context) {
+FreshnessMonitor::FreshnessMonitor(const HolderContext& context, const CustodyTracker& custody,
+                                   const ReleaseTracker& releases)
+    : context_(context), custody_(custody), releases_(releases) {
   context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_probe(); });
 }
 
@@ -25,7 +31,7 @@ void FreshnessMonitor::send_probe() {
   last_send_time_ = context_.get_time();
   OpenProbe& probe = probes_.emplace_back(
       OpenProbe{.id = next_probe_id_++, .send_time = last_send_time_, .handlers = std::exchange(next_handlers_, {})});
-  probe.final_heights[context_.self_index] = heights_.known_final.value_or(UINT64_MAX);
+  probe.reports[context_.self_index] = make_report(probe.id);
   context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(HeightProbe{probe.id}));
   while (probes_.front().send_time + freshness_timeout <= last_send_time_) close_oldest_probe(/*is_confirmed=*/false);
 }
@@ -33,54 +39,95 @@ void FreshnessMonitor::send_probe() {
 void FreshnessMonitor::set_heights(const Heights& heights) {
   if (std::exchange(heights_, heights).finalized == heights.finalized) return;
   for (size_t count = probes_.size(); count > 0; --count) {
-    if (is_confirmed(probes_[count - 1])) return confirm_through(count - 1);
+    if (evaluate_probe(count - 1)) return;
   }
+}
+
+void FreshnessMonitor::start_epoch(std::span<const uint32_t> replaced_indexes) {
+  for (OpenProbe& probe : probes_) {
+    for (const uint32_t index : replaced_indexes) probe.reports.erase(index);
+  }
+}
+
+HeightReport FreshnessMonitor::make_report(uint64_t probe_id) const {
+  const std::span<const Height> granted_heights = releases_.get_granted_heights();
+  return {.probe_id = probe_id,
+          .final_height = heights_.known_final.value_or(UINT64_MAX),
+          .change_height = custody_.get_change_height(),
+          .granted_heights = {granted_heights.begin(), granted_heights.end()}};
 }
 
 void FreshnessMonitor::handle_probe(uint32_t sender_index, const HeightProbe& probe) const {
   if (!heights_.known_final) return;
-  context_.peers.send(sender_index, Channel::ordering,
-                      encode_shared<OrderingMessage>(HeightReport{probe.id, *heights_.known_final}));
+  context_.peers.send(sender_index, Channel::ordering, encode_shared<OrderingMessage>(make_report(probe.id)));
 }
 
-void FreshnessMonitor::handle_report(uint32_t sender_index, const HeightReport& report) {
-  if (probes_.empty() || report.probe_id < probes_.front().id || report.probe_id >= next_probe_id_) return;
-  const size_t probe_index = report.probe_id - probes_.front().id;
-  OpenProbe& probe = probes_[probe_index];
-  if (probe.final_heights.emplace(sender_index, report.final_height).second && is_confirmed(probe)) {
-    confirm_through(probe_index);
+Status FreshnessMonitor::handle_report(uint32_t sender_index, HeightReport report) {
+  if (report.granted_heights.size() > producer_count_max) {
+    return make_error("height_report_invalid", "report has {} granted_heights, expected at most {}",
+                      report.granted_heights.size(), producer_count_max);
   }
+  if (probes_.empty() || report.probe_id < probes_.front().id || report.probe_id >= next_probe_id_) return {};
+  const size_t probe_index = report.probe_id - probes_.front().id;
+  if (probes_[probe_index].reports.emplace(sender_index, std::move(report)).second) evaluate_probe(probe_index);
+  return {};
 }
 
 // A holder that reports a higher height counts like a silent one, so a false report cannot block a confirmation.
-bool FreshnessMonitor::is_confirmed(const OpenProbe& probe) const {
-  if (probe.final_heights.at(context_.self_index) > heights_.finalized) return false;
-  const Membership& membership = context_.chain->membership;
-  size_t reached_count = 0;
-  bool has_later_epoch = false;
-  std::vector<CustodyAttestation> passed_holders;
-  std::vector<CustodyAttestation> other_holders;
-  for (uint32_t index = 0; index < membership.producers.size(); ++index) {
-    if (membership.producers[index].is_vacant()) continue;
-    has_later_epoch |= context_.peers.get_status(index).epoch > membership.epoch;
-    const auto report = probe.final_heights.find(index);
-    if (report == probe.final_heights.end() || report->second > heights_.finalized) {
-      other_holders.push_back({.producer_index = index});
-      continue;
+std::vector<uint32_t> FreshnessMonitor::list_reached_holders(const OpenProbe& probe) const {
+  if (heights_.finalized < context_.chain->base_header.height) return {};
+  const std::vector<ProducerMember>& holders = context_.chain->membership.producers;
+  std::vector<uint32_t> indexes;
+  for (const auto& [index, report] : probe.reports) {
+    if (index < holders.size() && !holders[index].is_vacant() && report.final_height <= heights_.finalized) {
+      indexes.push_back(index);
     }
-    ++reached_count;
-    if (report->second < heights_.finalized) passed_holders.push_back({.producer_index = index});
   }
-  // A later epoch may have more holders, so exactly half of this epoch's holders no longer suffice.
-  const size_t reached_count_min = other_holders.size() + (has_later_epoch ? 1 : 0);
-  // Either the others cannot have custody of a block without these holders, or these still finalize blocks themselves.
-  return (reached_count >= reached_count_min && !check_custody_policy(membership, other_holders)) ||
-         check_custody_policy(membership, passed_holders);
+  if (!std::ranges::binary_search(indexes, context_.self_index)) return {};
+  return indexes;
 }
 
-void FreshnessMonitor::confirm_through(size_t probe_index) {
-  freshness_end_time_ = probes_[probe_index].send_time + freshness_timeout;
+bool FreshnessMonitor::is_keeping_up(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const {
+  const Membership& membership = context_.chain->membership;
+  if (2 * reached_indexes.size() > compute_answer_quorums(membership).holder_count) return true;
+  // A custody policy can let half of the holders or fewer finalize blocks. They keep admitting transactions.
+  std::vector<CustodyAttestation> passed_holders;
+  for (const uint32_t index : reached_indexes) {
+    if (probe.reports.at(index).final_height < heights_.finalized) passed_holders.push_back({.producer_index = index});
+  }
+  return passed_holders.size() >= membership.custody_policy.signer_count_min;
+}
+
+bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const {
+  const Membership& membership = context_.chain->membership;
+  const size_t read_count = compute_answer_quorums(membership).read_count;
+  // A read quorum intersects the custody certificate of the epoch's last block, so these rule out a later epoch.
+  std::vector<const HeightReport*> reports;
+  for (const uint32_t index : reached_indexes) {
+    const HeightReport& report = probe.reports.at(index);
+    if (report.change_height <= heights_.finalized) reports.push_back(&report);
+  }
+  if (reports.size() < read_count) return false;
+  // A reached holder has released no higher block. Any other may have, unless a read quorum has not granted it one.
+  for (uint32_t index = 0; index < membership.producers.size(); ++index) {
+    if (membership.producers[index].is_vacant() || std::ranges::binary_search(reached_indexes, index)) continue;
+    const auto excludes_release = [&](const HeightReport* report) {
+      return index >= report->granted_heights.size() || report->granted_heights[index] <= heights_.finalized;
+    };
+    if (std::cmp_less(std::ranges::count_if(reports, excludes_release), read_count)) return false;
+  }
+  return true;
+}
+
+bool FreshnessMonitor::evaluate_probe(size_t probe_index) {
+  const OpenProbe& probe = probes_[probe_index];
+  const std::vector<uint32_t> reached_indexes = list_reached_holders(probe);
+  if (is_keeping_up(probe, reached_indexes)) {
+    freshness_end_time_ = std::max(freshness_end_time_, probe.send_time + freshness_timeout);
+  }
+  if (!is_confirmed(probe, reached_indexes)) return false;
   for (size_t index = 0; index <= probe_index; ++index) close_oldest_probe(/*is_confirmed=*/true);
+  return true;
 }
 
 void FreshnessMonitor::close_oldest_probe(bool is_confirmed) {

@@ -3,16 +3,17 @@
 #include <deque>
 #include <map>
 
-#include "availability/peer_table.hpp"
+#include "availability/custody_tracker.hpp"
+#include "availability/release_tracker.hpp"
 
 namespace proofledger {
 
-/// How long a probe awaits its confirmation, and how long a confirmed one keeps the holder fresh.
+/// How long a probe awaits its confirmation, and how long its reports keep the holder fresh.
 inline constexpr Duration freshness_timeout = 2s;
 
-/// Tells whether this holder's final state is the current one. It asks the other holders for their final heights. A
-/// probe is confirmed once enough of them have answered it with a height that this holder has reached. An answer names
-/// its probe, so messages that waited in a socket during a pause confirm nothing. See journal/current-answers.md.
+/// Tells whether this holder's final state includes every height that an honest holder has released. It probes the
+/// other holders for their final heights and their grants. A report names its probe, so messages that waited in a
+/// socket during a pause confirm nothing. journal/current-answers.md has the quorum-intersection argument.
 class FreshnessMonitor {
  public:
   struct Heights {
@@ -23,33 +24,43 @@ class FreshnessMonitor {
   };
   using ConfirmationHandler = std::function<void(bool is_confirmed)>;
 
-  explicit FreshnessMonitor(const HolderContext& context);
+  FreshnessMonitor(const HolderContext& context, const CustodyTracker& custody, const ReleaseTracker& releases);
 
-  /// Returns true if a probe of the last freshness_timeout is confirmed.
+  /// Returns true if this holder kept up with the others during the last freshness_timeout. That is a health signal;
+  /// a read needs request_confirmation().
   bool is_fresh() const { return context_.get_time() < freshness_end_time_; }
   /// Reports whether a probe that is sent after this call gets confirmed. Never calls `on_done` from inside this call.
   void request_confirmation(ConfirmationHandler on_done);
 
   void set_heights(const Heights& heights);
+  /// `replaced_indexes` are the slots whose holder has changed.
+  void start_epoch(std::span<const uint32_t> replaced_indexes);
   void handle_probe(uint32_t sender_index, const HeightProbe& probe) const;
-  void handle_report(uint32_t sender_index, const HeightReport& report);
+  Status handle_report(uint32_t sender_index, HeightReport report);
 
  private:
   struct OpenProbe {
     uint64_t id = 0;
     TimePoint send_time;
     /// By holder index. Includes this holder's own.
-    std::map<uint32_t, Height> final_heights;
+    std::map<uint32_t, HeightReport> reports;
     std::vector<ConfirmationHandler> handlers;
   };
 
   void send_probe();
-  bool is_confirmed(const OpenProbe& probe) const;
-  /// Confirms the earlier probes too.
-  void confirm_through(size_t probe_index);
+  HeightReport make_report(uint64_t probe_id) const;
+  /// Returns the holders, in ascending order, whose reported final height this one has reached. Returns none unless
+  /// it has reached its own, and the base of its epoch.
+  std::vector<uint32_t> list_reached_holders(const OpenProbe& probe) const;
+  bool is_keeping_up(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
+  bool is_confirmed(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
+  /// Returns true if the probe is confirmed. It is then closed, with all earlier ones.
+  bool evaluate_probe(size_t probe_index);
   void close_oldest_probe(bool is_confirmed);
 
   const HolderContext& context_;
+  const CustodyTracker& custody_;
+  const ReleaseTracker& releases_;
   Heights heights_;
   /// With consecutive ids.
   std::deque<OpenProbe> probes_;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "chain/certificate.hpp"
 #include "chain/custody.hpp"
 #include "ordering/manifest.hpp"
 
@@ -114,11 +115,29 @@ struct HeightProbe {
 struct HeightReport {
   uint64_t probe_id = 0;
   Height final_height = 0;
+  /// The highest block that the sender has attested and that may end an epoch.
+  Height change_height = 0;
+  /// By holder index: the highest proposed height in the sender's ReleaseGrants.
+  std::vector<Height> granted_heights;
+};
+
+/// The height of a vote's commit tip.
+struct RankedHeight {
+  Epoch epoch = 0;
+  Rank rank;
+  Height height = 0;
+};
+
+/// A promise that the sender's later HeightReports include these heights.
+struct ReleaseGrant {
+  Height final_height = 0;
+  RankedHeight proposal;
 };
 
 /// A CustodyCertificate is sent on connect, for each certified fork.
-using OrderingMessage = std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest,
-                                     BlockMissing, AttestationList, CustodyCertificate, HeightProbe, HeightReport>;
+using OrderingMessage =
+    std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest, BlockMissing,
+                 AttestationList, CustodyCertificate, HeightProbe, HeightReport, ReleaseGrant>;
 
 /// An unordered batch.
 struct LaneBatch {

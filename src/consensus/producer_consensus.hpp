@@ -38,6 +38,8 @@ class ConsensusHost {
   virtual void on_view_started(const ActiveView& view) = 0;
   /// Reports each verified quorum certificate that is ranked above all earlier ones.
   virtual void on_block_certified(const Vote& vote) = 0;
+  /// Reports each verified proposal that is ranked above all earlier ones.
+  virtual void on_proposal_verified(const Vote& vote) = 0;
   /// Validators may be locked on any ancestor of `tips`, which descend along one chain, and the view gets no quorum
   /// certificate unless it commits those blocks. A tip may be withheld or unprovable; a locked block is neither. The
   /// list is empty from the view's first certificate on.

@@ -338,6 +338,11 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       reported_rank_ = vote.rank;
       host_.on_block_certified(vote);
     }
+    for (const auto& [round, entry] : follower_.get_proposals()) {
+      if (entry->stage != ProposalPool::Stage::verified || entry->vote.rank <= reported_proposal_rank_) continue;
+      reported_proposal_rank_ = entry->vote.rank;
+      host_.on_proposal_verified(entry->vote);
+    }
     if (std::vector<BlockKey> tips = list_inherited_tips(); tips != inherited_tips_) {
       inherited_tips_ = tips;
       host_.set_inherited_tips(std::move(tips));
@@ -402,6 +407,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   Hash join_digest_;
   View reported_view_ = 0;
   Rank reported_rank_;
+  Rank reported_proposal_rank_;
   std::vector<BlockKey> inherited_tips_;
   bool has_reported_join_ = false;
   bool has_reported_recovery_ = false;

@@ -14,6 +14,14 @@ std::optional<BlockKey> find_highest_block(const BlockStore& store, Height final
   return keys.empty() ? std::nullopt : std::optional(keys.back());
 }
 
+std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Membership& next) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < std::min(previous.producers.size(), next.producers.size()); ++index) {
+    if (previous.producers[index].identity_key != next.producers[index].identity_key) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 }  // namespace
 
 OrderingService::OrderingService(const Dependencies& dependencies)
@@ -42,6 +50,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                      },
                  .on_probe = std::bind_front(&DelayMeter::handle_probe, &delay_meter_)}),
       custody_(holder_, tree_),
+      releases_(holder_, dependencies.final_height),
       lane_(holder_.runtime, {.chain_id = holder_.chain->chain_id,
                               .producer_index = holder_.self_index,
                               .key = holder_.key,
@@ -66,6 +75,9 @@ void OrderingService::start_epoch(const ChainContext& previous) {
   pool_.set_producer_count(holder_.peers.get_count());
   exchange_.start_epoch(previous);
   custody_.start_epoch();
+  const std::vector<uint32_t> replaced_indexes = list_replaced_holders(previous.membership, holder_.chain->membership);
+  releases_.start_epoch(replaced_indexes);
+  freshness_.start_epoch(replaced_indexes);
 }
 
 void OrderingService::start_view(const ActiveView& view) {
@@ -236,7 +248,8 @@ Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan 
                  [&](ManifestResponse& response) { status = fetcher_.handle_manifests(std::move(response)); },
                  [&](BlockRequest& request) { server_.handle_block_request(sender_index, std::move(request)); },
                  [&](HeightProbe& probe) { freshness_.handle_probe(sender_index, probe); },
-                 [&](HeightReport& report) { freshness_.handle_report(sender_index, report); },
+                 [&](HeightReport& report) { status = freshness_.handle_report(sender_index, std::move(report)); },
+                 [&](ReleaseGrant& grant) { releases_.handle_grant(sender_index, grant); },
                  [&](BlockMissing& missing) { fetcher_.handle_missing(sender_index, missing.block); },
                  [&](CustodyCertificate& certificate) {
                    if (is_same_epoch) status = custody_.handle_certificate(certificate);

@@ -85,6 +85,8 @@ class OrderingService {
   const ProducerContext& get_context() const { return context_; }
   BlockTree& get_tree() { return tree_; }
   const BlockTree& get_tree() const { return tree_; }
+  ReleaseTracker& get_releases() { return releases_; }
+  const ReleaseTracker& get_releases() const { return releases_; }
   FreshnessMonitor& get_freshness() { return freshness_; }
   const FreshnessMonitor& get_freshness() const { return freshness_; }
   DelayMeter& get_delay_meter() { return delay_meter_; }
@@ -119,7 +121,8 @@ class OrderingService {
   BlockServer server_;
   BatchExchange exchange_;
   CustodyTracker custody_;
-  FreshnessMonitor freshness_{holder_};
+  ReleaseTracker releases_;
+  FreshnessMonitor freshness_{holder_, custody_, releases_};
   DelayMeter delay_meter_{holder_};
   Lane lane_;
   BlockClock clock_;

@@ -224,6 +224,7 @@ void ProducerNode::on_challenge_joined() {
 
 void ProducerNode::on_finalized(const FinalityProof& proof) {
   final_headers_.handle_finalized(proof);
+  ordering_.get_releases().handle_finalized(proof);
   finality_time_ = holder_.get_time();
   request_update();
 }
@@ -250,6 +251,8 @@ void ProducerNode::cut_block() {
 }
 
 bool ProducerNode::has_caught_up() const {
+  // A snapshot, or the replay after a start, can lead above the released height.
+  if (pipeline_.get_finalized_height() > ordering_.get_releases().get_released_height()) return false;
   return !is_draining_ && has_current_state() && !is_replaying();
 }
 
@@ -472,6 +475,7 @@ void ProducerNode::finalize_blocks() {
   const uint64_t initial_count = finalized_transaction_count_;
   while (const BlockHeader* next = final_headers_.peek_header()) {
     if (next->height > last_height || clients_->get_index_backlog() > index_backlog_max) return;
+    if (catch_up_height_ && next->height > ordering_.get_releases().get_released_height()) return;
     if (finalized_transaction_count_ - initial_count >= update_transaction_count_max) return request_update();
     // Until the hand-over is stored, a restart must execute this block again to find its delta.
     if (ordering_.get_context().awaits_next_epoch(*pipeline_.get_block(next->height).executed)) return;

@@ -50,6 +50,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
                                                const std::optional<BlockKey>& order_tip) override;
   std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height height_min) const override;
   void cut_block() override;
+  void on_proposal_verified(const Vote& vote) override { ordering_.get_releases().handle_proposal(vote); }
   void on_proposal_sent(const Vote& vote) override;
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
   bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }

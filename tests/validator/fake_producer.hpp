@@ -71,6 +71,7 @@ class FakeProducer final : public Node, private ConsensusHost {
     return ledger_.list_descriptors(parent.height, epoch_);
   }
   void cut_block() override {}
+  void on_proposal_verified(const Vote&) override {}
   void on_proposal_sent(const Vote&) override {}
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;

@@ -68,7 +68,8 @@ class CurrentReadTest : public LoadedClusterTest {
       return true;
     };
     cluster.schedule_after_message(finalizes_block, [&] { cluster.get_network().partition(side, others); });
-    cluster.wait_until("the leader releases the block", [&] { return leader.get_number("finalized_height") >= height; });
+    cluster.wait_until("the leader releases the block",
+                       [&] { return leader.get_number("finalized_height") >= height; });
     return height;
   }
 
@@ -115,14 +116,16 @@ TEST_F(CurrentReadTest, AllHoldersOfAnEndedEpochDoNotConfirmEachOther) {
   const ClusterMember& liar = install_faulty_leader("understate-heights");
   cluster.wait_until_ready();
   const std::array slow_producers{&get_successor(1), &get_successor(2), &get_successor(3)};
-  MembershipDelta delta;
-  for (const uint32_t index : {4U, 5U, 6U}) delta.producers.push_back({index, cluster.get_plan().create_producer(index)});
+  MembershipDelta delta{.custody_policy = CustodyPolicy{.signer_count_min = 4, .failure_domain_count_min = 3}};
+  for (const uint32_t index : {4U, 5U, 6U})
+    delta.producers.push_back({index, cluster.get_plan().create_producer(index)});
   cluster.change_membership(delta);
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return liar.get_number("epoch") == 1; }, 10s));
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {60s, 60s};
   const ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
   const Height height = cluster.get_finalized_height();
-  cluster.wait_until("a new holder finalizes a block", [&] { return new_holder.get_number("finalized_height") > height; });
+  cluster.wait_until("a new holder finalizes a block",
+                     [&] { return new_holder.get_number("finalized_height") > height; });
   for (const ClusterMember* producer : slow_producers) {
     ASSERT_EQ(producer->get_number("epoch"), 0);
     expect_no_read_below(*producer, new_holder.get_number("finalized_height"));

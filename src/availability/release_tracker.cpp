@@ -1,0 +1,74 @@
+#include "availability/release_tracker.hpp"
+
+#include <algorithm>
+
+#include "availability/answer_quorums.hpp"
+#include "chain/vote_tips.hpp"
+
+namespace proofledger {
+
+ReleaseTracker::ReleaseTracker(const HolderContext& context, Height final_height)
+    : context_(context),
+      finality_{.height = final_height},
+      granted_heights_(producer_count_max),
+      grantors_(producer_count_max) {
+  context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_grants(); });
+}
+
+void ReleaseTracker::handle_proposal(const Vote& vote) {
+  proposal_ = {vote.epoch, vote.rank, get_commit_tip(vote).height};
+  if (proposal_.height > finality_.height) send_grants();
+}
+
+void ReleaseTracker::handle_finalized(const FinalityProof& proof) {
+  finality_ = {proof.certificate.vote.epoch, proof.certificate.vote.rank, proof.headers.back().height};
+  send_grants();
+  update_released_height();
+}
+
+void ReleaseTracker::handle_grant(uint32_t sender_index, const ReleaseGrant& grant) {
+  grantors_[sender_index].last_grant = grant;
+  if (released_height_ < finality_.height) update_released_height();
+}
+
+void ReleaseTracker::start_epoch(std::span<const uint32_t> replaced_indexes) {
+  for (const uint32_t index : replaced_indexes) grantors_[index] = {};
+  update_released_height();
+}
+
+void ReleaseTracker::send_grants() {
+  const SharedBytes full_grant = encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, proposal_});
+  const SharedBytes final_grant = encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, {}});
+  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
+    if (index == context_.self_index || !context_.peers.is_connected(index)) continue;
+    // Reads wait for the finality of whatever a silent holder was granted.
+    const bool is_live = context_.peers.is_live(index);
+    if (is_live) granted_heights_[index] = std::max(granted_heights_[index], proposal_.height);
+    context_.peers.send(index, Channel::ordering, is_live ? full_grant : final_grant);
+  }
+}
+
+void ReleaseTracker::update_released_height() {
+  const Membership& membership = context_.chain->membership;
+  grantors_[context_.self_index].height = finality_.height;
+  std::vector<Height> heights;
+  for (uint32_t index = 0; index < membership.producers.size(); ++index) {
+    if (membership.producers[index].is_vacant()) continue;
+    auto& [grant, height] = grantors_[index];
+    height = std::max(height, grant.final_height);
+    // A restarted grantor has forgotten its grants. Its catch-up covers the certificates up to the rank of any proposal
+    // that it had seen, but not a later certificate for the same height.
+    if (finality_.rank != Rank() &&
+        std::tie(grant.proposal.epoch, grant.proposal.rank) >= std::tie(finality_.epoch, finality_.rank)) {
+      height = std::max(height, std::min(grant.proposal.height, finality_.height));
+    }
+    heights.push_back(height);
+  }
+  std::ranges::sort(heights, std::greater());
+  const Height height = std::min(heights[compute_answer_quorums(membership).release_count - 1], finality_.height);
+  if (height <= released_height_) return;
+  released_height_ = height;
+  context_.request_update();
+}
+
+}  // namespace proofledger
