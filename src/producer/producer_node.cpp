@@ -456,9 +456,8 @@ void ProducerNode::execute_blocks() {
 // Clients resend what they had submitted to the previous process. Before the tail is executed, those nonces look
 // unused, and the transactions would be ordered and proven again.
 void ProducerNode::track_initial_tail() {
-  const std::optional<BlockKey> head = ordering_.find_head();
-  if (has_executed_initial_tail_ || !head) return;
-  initial_tail_height_ = std::min(initial_tail_height_, head->height);
+  if (has_executed_initial_tail_) return;
+  if (const auto head = ordering_.find_head()) initial_tail_height_ = std::min(initial_tail_height_, head->height);
   has_executed_initial_tail_ = pipeline_.get_executed_height() >= initial_tail_height_;
 }
 
