@@ -71,6 +71,11 @@ ranked above every proposal that its last process saw. A grant therefore names i
 certificates up to it. Pauses do not matter, because no step uses a clock: the 500 ms after which a silent holder gets no more
 grants only bound the wait.
 
+Under the first rule, four cases of `CurrentReadTest` served a stale height: the half split, the isolated leader, the liar and the
+ended epoch. With the simulator's floor raised from the majority's height to any honest holder's, 3 of 40 seeds failed; with the new
+rule, 0 of 160. In the simulator, with links of 9 to 11 ms and 200 transfers a second, the median of 100 receipts was 144 ms with
+4 holders and 148 ms with 16. Removing the wait for grants changed neither these nor the maxima.
+
 What remains, and what it costs:
 
 - A lying leader can finalize attested blocks with the validators alone, and hand out receipts. To honest holders that looks like a

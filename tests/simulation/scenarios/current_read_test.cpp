@@ -101,6 +101,18 @@ TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader)
   EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
 }
 
+TEST_F(CurrentReadTest, ProducerReleasesNoBlockWithoutAQuorumOfGrants) {
+  const ClusterMember& producer = get_successor(1);
+  cluster.get_network().partition_one_way({&get_successor(2).host, &get_successor(3).host}, {&producer.host});
+  cluster.run_for(500ms);
+  const Height height = producer.get_number("finalized_height");
+  cluster.wait_until("the producer stores later final headers",
+                     [&] { return producer.get_header_store()->get_last_header().height > height + 10; });
+  EXPECT_EQ(producer.get_number("finalized_height"), height);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
 TEST_F(CurrentReadTest, LiarDoesNotConfirmALaggingProducer) {
   get_successor(3).restart("understate-heights");
   cluster.wait_until_ready();
