@@ -5,7 +5,7 @@
 #include "availability/messages.hpp"
 #include "consensus/messages.hpp"
 #include "faults/faults.hpp"
-#include "faults/forwarding_transport.hpp"
+#include "faults/recovery_answers.hpp"
 #include "prover/messages.hpp"
 
 namespace proofledger {
@@ -37,7 +37,7 @@ class DataWithholder final : public ForwardingTransport {
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
     // It answers probes, or it would count as slow and never lead.
     const bool is_data = channel == Channel::bulk && !has_alternative_tag<BulkMessage, DelayProbe>(*message);
-    if ((is_data || channel == Channel::snapshot) && !colluders_.contains(peer)) return true;
+    if ((is_data || is_recovery_answer(channel, *message)) && !colluders_.contains(peer)) return true;
     if (channel == Channel::consensus && !observe_consensus_message(*message)) return true;
     return ForwardingTransport::send(peer, channel, std::move(message));
   }

@@ -105,10 +105,12 @@ class AggregateInflater final : public ForwardingTransport {
       : ForwardingTransport(context.runtime.transport),
         scheduler_(context.runtime.scheduler),
         topology_(context.make_topology()),
-        is_relay_(topology_.is_relay(context.self)),
+        self_(context.self),
         voting_key_(context.key_seed) {}
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    // With direct_fan_out, the layout's relays have no links to validators.
+    is_relay_ |= peer.role == NodeRole::validator && topology_.is_relay(self_);
     // Exceeds the interval at which a node repeats an unanswered request.
     constexpr Duration catch_up_timeout = 2500ms;
     if (!is_relay_ && (has_alternative_tag<ConsensusMessage, HeaderRequest>(*message) ||
@@ -130,7 +132,8 @@ class AggregateInflater final : public ForwardingTransport {
  private:
   Scheduler& scheduler_;
   Topology topology_;
-  bool is_relay_;
+  NodeId self_;
+  bool is_relay_ = false;
   BlsSigningKey voting_key_;
   TimePoint catch_up_deadline_ = TimePoint::min();
 };

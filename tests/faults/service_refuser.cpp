@@ -1,6 +1,6 @@
 #include "availability/messages.hpp"
 #include "faults/faults.hpp"
-#include "faults/forwarding_transport.hpp"
+#include "faults/recovery_answers.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,7 +18,7 @@ class ServiceRefuser final : public ForwardingTransport {
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    return channel == Channel::snapshot || ForwardingTransport::send(peer, channel, std::move(message));
+    return is_recovery_answer(channel, *message) || ForwardingTransport::send(peer, channel, std::move(message));
   }
 };
 

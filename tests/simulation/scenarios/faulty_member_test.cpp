@@ -63,6 +63,21 @@ TEST_F(FaultyMemberTest, LeasesOfAFormerLeaderDoNotBlockTheNext) {
   cluster.finish();
 }
 
+class UnservingHolderTest : public FaultyMemberTest, public testing::WithParamInterface<const char*> {};
+
+// The holder must fetch the results of old blocks, because a pruned one could not recompute them.
+TEST_P(UnservingHolderTest, RestoresItsIndexFromOtherHolders) {
+  ClusterMember& holder = cluster.get_member(make_producer_id(3));
+  holder.restart(GetParam());
+  cluster.wait_until_ready();
+  holder.discard_outcome_index();
+  cluster.wait_until("the holder backfills", [&] { return holder.get_number("backfilled_blocks_total") > 0; });
+  cluster.finish();
+  EXPECT_EQ(holder.get_number("recomputed_blocks_total"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, UnservingHolderTest, testing::Values("withhold-data", "refuse-to-serve"));
+
 class PrivateForkTest : public FaultyMemberTest {
  protected:
   PrivateForkTest() : FaultyMemberTest({.producer_count = 7}) {}
