@@ -43,10 +43,7 @@ Status AnswerChecker::on_message(NodeId peer, Channel, ByteSpan message) {
   PROOFLEDGER_RETURN_IF_ERROR(response);
   if (const auto* answer = std::get_if<QueryResponse>(&*response)) check_answer(peer, *answer);
   if (const auto* notice = std::get_if<RefusalNotice>(&*response)) {
-    // By then the replayed ledger has every block that the producer knew as final.
-    runtime_.scheduler.schedule(ClusterChecker::check_interval, [this, peer, refusals = notice->refusals] {
-      for (const Refusal& refusal : refusals) check_refusal(peer, refusal);
-    });
+    for (const Refusal& refusal : notice->refusals) check_refusal(peer, refusal);
   }
   return {};
 }

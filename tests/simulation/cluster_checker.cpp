@@ -94,6 +94,7 @@ void ClusterChecker::check_message(const SentMessage& message) {
   }
   observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
+  if (sender.role == NodeRole::producer && message.channel == Channel::client) check_new_headers(message.sender);
   if (sender.role != NodeRole::validator && receiver.role != NodeRole::validator) return;
   PROOFLEDGER_CHECK(message.channel == Channel::consensus, "a validator's link carries a message {}", format_message());
   const ClusterMember* honest_sender = is_honest(message.sender) ? find_member(message.sender) : nullptr;
@@ -111,6 +112,12 @@ void ClusterChecker::observe_finality_proof(const SentMessage& message) {
       std::max(store->get_pruned_height(), skippable_heights_[message.sender.get_index()]);
   Height& height = skippable_heights_[message.receiver.get_index()];
   height = std::max(height, std::min(unavailable_height, proof->headers.front().height - 1));
+}
+
+void ClusterChecker::check_new_headers(const SimulatedHost& host) {
+  const ClusterMember* member = find_member(host);
+  const HeaderStore* store = member == nullptr ? nullptr : member->get_header_store();
+  if (store != nullptr && store->get_last_header().height > ledger_.get_height()) check_headers(*member, *store);
 }
 
 void ClusterChecker::check_membership_message(const SentMessage& message) const {

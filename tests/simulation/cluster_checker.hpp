@@ -41,6 +41,8 @@ class ClusterChecker {
   void check_message(const SentMessage& message);
   void observe_finality_proof(const SentMessage& message);
   void check_producer_has_caught_up(const SentMessage& message) const;
+  /// Keeps the ledger at or above the height of every answer, although its sender may end before the periodic check.
+  void check_new_headers(const SimulatedHost& host);
   void check_membership_message(const SentMessage& message) const;
   void check_vote(Epoch epoch, NodeId validator, std::span<const Proposal> variants);
   /// Admission control may close such a link, but never one to a home upstream.
