@@ -133,9 +133,14 @@ std::optional<TimePoint> Leader::propose() {
   Follower& follower = dependencies_.follower;
   const Join join = follower.get_view_certificate()->join;
   const bool has_view_justify = follower.get_highest_certificate().vote.rank.view == view_;
-  const uint64_t justify_round = has_view_justify ? follower.get_highest_certificate().vote.rank.round : 0;
+  const QuorumCertificate& justify = has_view_justify ? follower.get_highest_certificate() : bases_.at(join.base_rank);
+  const uint64_t justify_round = has_view_justify ? justify.vote.rank.round : 0;
   const uint64_t round = last_vote_ ? last_vote_->rank.round + 1 : 1;
-  const uint64_t open_count_max = std::clamp<uint64_t>(context.settings.open_proposal_count_max, 1, pipeline_depth);
+  // Locks on the base's ordered blocks can deny the first round a quorum, so the second must not wait for it.
+  const bool may_be_locked = !has_view_justify && justify.vote.tip.height > join.base_tip.height;
+  const uint64_t open_count_max =
+      may_be_locked ? pipeline_depth
+                    : std::clamp<uint64_t>(context.settings.open_proposal_count_max, 1, pipeline_depth);
   if (round > justify_round + open_count_max) return std::nullopt;
   const TimePoint now = context.get_time();
   const TimePoint due_time = proposal_time_ + get_proposal_interval(round > justify_round + 1);
@@ -143,9 +148,8 @@ std::optional<TimePoint> Leader::propose() {
 
   ChallengeRouter& challenges = follower.get_challenge_router();
   if (!last_vote_) challenges.restart_routing();
-  Proposal proposal{.rank = {view_, round},
-                    .commit_tip = last_vote_ ? last_vote_->justify_tip : join.base_tip,
-                    .justify = has_view_justify ? follower.get_highest_certificate() : bases_.at(join.base_rank)};
+  Proposal proposal{
+      .rank = {view_, round}, .commit_tip = last_vote_ ? last_vote_->justify_tip : join.base_tip, .justify = justify};
   if (!select_commit_tip(proposal)) return std::nullopt;
   const bool covers_challenges = now >= challenge_time_ + challenge_interval_min && challenges.has_due_challenges();
   if (!proposal.extension && !covers_challenges && !needs_empty_proposal() &&

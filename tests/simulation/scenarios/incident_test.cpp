@@ -278,15 +278,17 @@ TEST_F(IncidentTest, LockedBlockWithAFutureTimestampIsCommittedAfterTheClocksAre
   cluster.finish();
 }
 
-/// The parameter is merged_child_cpu_us.
-class LongLockedRangeTest : public testing::WithParamInterface<uint64_t>, public LoadedClusterTest {
+/// The parameters are merged_child_cpu_us and open_proposal_count_max.
+class LongLockedRangeTest : public testing::WithParamInterface<std::tuple<uint64_t, uint32_t>>,
+                            public LoadedClusterTest {
  protected:
   LongLockedRangeTest() : LoadedClusterTest(make_options()) {}
 
   static ClusterOptions make_options() {
     ClusterOptions options;
     options.settings.consensus.progress_timeout = 5s;
-    options.chain.proof_profile.merged_child_cpu_us = GetParam();
+    std::tie(options.chain.proof_profile.merged_child_cpu_us, options.settings.consensus.open_proposal_count_max) =
+        GetParam();
     return options;
   }
 };
@@ -316,7 +318,8 @@ TEST_P(LongLockedRangeTest, NextViewCommitsIt) {
   cluster.finish();
 }
 
-INSTANTIATE_TEST_SUITE_P(MergeCosts, LongLockedRangeTest, testing::Values(200, 25'000));
+INSTANTIATE_TEST_SUITE_P(MergeCosts, LongLockedRangeTest,
+                         testing::Combine(testing::Values(200, 25'000), testing::Values(1, 2)));
 
 // The successor's Join reaches the validators before any certificate that is as high as their locks reaches it.
 TEST_F(IncidentTest, LaggingLeaderCannotStartBelowTheValidatorsLocks) {
