@@ -4,9 +4,14 @@
 #include "simulation/copy_checks.hpp"
 #include "simulation/disk_loss_phases.hpp"
 #include "simulation/fault_injector.hpp"
+#include "simulation/reactive_adversary.hpp"
 
 namespace proofledger {
 namespace {
+
+/// The share of clusters that are large enough for vote hubs. Each costs as much CPU time as several others.
+constexpr unsigned hub_percent = 4;
+constexpr size_t adversary_ballot_count = 100;
 
 uint32_t draw_choice(SeededRandom& random, std::initializer_list<uint32_t> choices) {
   return choices.begin()[random.draw_index(choices.size())];
@@ -18,7 +23,12 @@ TestChainOptions draw_chain_options(SeededRandom& random) {
                            .prover_count = draw_choice(random, {1, 2, 4, 5}),
                            .validator_count = draw_choice(random, {4, 4, 4, 5, 7, 7, 10, 22})};
   const bool has_equal_stakes = random.draw_chance(50);
-  const unsigned relay_percent = draw_choice(random, {0, 30, 60});
+  unsigned relay_percent = draw_choice(random, {0, 30, 60});
+  if (random.draw_chance(hub_percent)) {
+    // 61 validators form the four groups that a hub needs, so a removal can end its role. 81 form two supergroups.
+    options.validator_count = draw_choice(random, {61, 61, 64, 81});
+    relay_percent = 25;
+  }
   for (uint32_t index = 0; index < options.validator_count; ++index) {
     options.stakes.push_back(has_equal_stakes ? 1 : random.draw_between(1, 10));
     if (random.draw_chance(relay_percent)) options.relay_indexes.push_back(index);
@@ -42,6 +52,14 @@ void enable_retention(ClusterOptions& options) {
   consensus.header_skip_lag_min = 48;
 }
 
+void draw_overlay_settings(ConsensusSettings& settings, SeededRandom& random) {
+  if (random.draw_chance(30)) settings.provisional_vote_interval = {};
+  if (random.draw_chance(30)) settings.open_proposal_count_max = 1;
+  if (random.draw_chance(30)) settings.redundant_push = 1;
+  if (random.draw_chance(15)) settings.direct_fan_out = 1;
+  if (random.draw_chance(30)) settings.direct_validator_count_max = draw_choice(random, {0, 1});
+}
+
 ClusterOptions draw_cluster_options(SeededRandom& random) {
   ClusterOptions options{.seed = random.draw_uint64(), .chain = draw_chain_options(random)};
   options.account_count = draw_choice(random, {3, 64, 100});
@@ -57,16 +75,34 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   const Duration latency = 1us * draw_choice(random, {100, 1000, 10'000, 30'000});
   options.links.latency = {latency, latency * draw_choice(random, {1, 2, 3})};
   options.links.bytes_per_second = draw_choice(random, {0, 1'250'000});
+  if (random.draw_chance(20)) draw_overlay_settings(options.settings.consensus, random);
   return options;
+}
+
+/// Gives each validator its own latency, so that the choice of hubs and direct links depends on measurements.
+void draw_validator_latencies(SimulatedCluster& cluster, SeededRandom& random) {
+  std::vector<std::pair<const SimulatedHost*, Duration>> latencies;
+  for (const ClusterMember& member : cluster.get_members()) {
+    const Duration latency = member.get_id().role == NodeRole::validator ? random.draw_duration({0s, 40ms}) : 0s;
+    for (const auto& [peer, peer_latency] : latencies) {
+      LinkSettings link = cluster.get_network().default_link_settings;
+      link.latency.minimum += std::max(latency, peer_latency);
+      link.latency.maximum += std::max(latency, peer_latency);
+      cluster.get_network().set_link_settings(member.host, *peer, link);
+    }
+    latencies.emplace_back(&member.host, latency);
+  }
 }
 
 }  // namespace
 
 ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
+  ReactiveAdversary(seed).run_ballots(adversary_ballot_count);
   SeededRandom random(seed);
   ClusterOptions options = draw_cluster_options(random);
   if (seed % 8 == 7) enable_retention(options);
   SimulatedCluster cluster(options);
+  if (random.draw_chance(30)) draw_validator_latencies(cluster, random);
   if (parts.has_answer_checker) AnswerChecker::start(cluster);
   FaultInjector injector(cluster, random.draw_uint64());
   cluster.start_load({.transactions_per_second = draw_choice(random, {2, 20, 50, 150}),
@@ -100,7 +136,8 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
           .outcome_count = cluster.get_checker().get_ledger().get_outcome_count(),
           .finalized_height = cluster.get_finalized_height(),
           .epoch = cluster.get_final_epoch(),
-          .view = cluster.get_view()};
+          .view = cluster.get_view(),
+          .hub_count = injector.list_hubs().size()};
 }
 
 }  // namespace proofledger

@@ -12,6 +12,7 @@ struct ScenarioReport {
   Height finalized_height = 0;
   Epoch epoch = 0;
   View view = 0;
+  size_t hub_count = 0;
 };
 
 /// The parts of a scenario that can be left out.
@@ -21,7 +22,7 @@ struct ScenarioParts {
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and
-/// requires recovery. Throws CheckFailure.
+/// requires recovery. The reactive adversary also runs with `seed`, against its own validators. Throws CheckFailure.
 ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts = {});
 
 }  // namespace proofledger
