@@ -146,6 +146,7 @@ void OrderingService::update_tip() {
   if (!head) head = recovered_tip_;
   // One holder cannot replace the leader, so it also stops storing the forks. It still fetches the final blocks.
   if (!head || is_fork_limit_exceeded()) {
+    followed_head_ = {};
     missing_manifest_.reset();
   } else if (followed_head_ != std::pair(*head, tree_.get_revision())) {
     const Linkage linkage = tree_.select_tip(*head);

@@ -1,0 +1,52 @@
+// View changes that interrupt the work on the tail.
+
+#include "availability/messages.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+
+namespace proofledger {
+namespace {
+
+// The leaders order nothing above the head, as while the tail is full or ends an epoch. It needs the holder for
+// custody.
+TEST(ViewChangeTest, HolderResumesFetchingAHeadThatTheNextLeaderKeeps) {
+  SimulatedCluster cluster;
+  cluster.wait_until_ready();
+  ClusterMember& holder = cluster.get_member(make_producer_id(3));
+  holder.host.crash();
+  cluster.get_member(make_producer_id(2)).host.crash();
+  cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(300ms);
+  const Height head_height = cluster.get_leader().get_number("executed_height");
+  ASSERT_GT(head_height, cluster.get_finalized_height());
+
+  cluster.get_network().set_delay_rule([&](const SentMessage& message) {
+    const bool is_request = &message.sender == &holder.host && message.channel == Channel::ordering &&
+                            (has_alternative_tag<OrderingMessage, ManifestRequest>(*message.bytes) ||
+                             has_alternative_tag<OrderingMessage, BlockRequest>(*message.bytes));
+    return is_request ? 10s : 0s;
+  });
+  // A resubmission would add a block.
+  for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
+    if (host->get_id().role == NodeRole::client) cluster.get_network().isolate({host});
+  }
+  holder.restart();
+  cluster.run_for(300ms);
+  cluster.get_leader().restart();
+  cluster.wait_until("the next view starts", [&] { return holder.get_number("views_started_total") > 1; });
+  cluster.run_for(300ms);
+  ASSERT_LT(holder.get_number("executed_height"), head_height);
+
+  // The delayed requests are lost.
+  cluster.get_network().set_delay_rule(nullptr);
+  for (const ClusterMember& peer : cluster.get_members()) cluster.get_network().break_link(holder.host, peer.host);
+  cluster.wait_until("the holder has the head", [&] { return holder.get_number("executed_height") >= head_height; });
+  // A view of its own would also make it fetch the head, but an archive never has one.
+  EXPECT_EQ(cluster.get_view(), 2);
+
+  cluster.get_network().heal();
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace proofledger
