@@ -74,4 +74,6 @@ signed change. A holder therefore gives way after f + 2 views with refusals at o
 another reason for that long, a faulty leader gets the change through. The removed holder still has its files then.
 
 Random schedules remove initial archives again. If a removal stays refused once blocks are pruned, the schedule cancels its nonce.
-Every seed then counts three copies of each final block on the members' disks.
+Every seed then counts three copies of each final block on the members' disks. Of 472 seeds with retention, 78 tried such a removal,
+and 25 ended with a cancelled one. They are a weak test of the guard: 246 such seeds also pass with the old one, which six of the
+directed tests in `holder_removal_test.cpp` catch.
