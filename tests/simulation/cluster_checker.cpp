@@ -205,13 +205,17 @@ void ClusterChecker::check_headers(const ClusterMember& member, const HeaderStor
                     format_node_id(member.get_id()), progress.height, last_height);
   check_pruned_blocks(member, store.get_pruned_height());
   progress.height = std::max(progress.height, store.get_pruned_height());
+  // A pruned producer that becomes an archive restores the headers that it has pruned.
+  Height& skippable_height = skippable_heights_[member.host.get_index()];
+  if (member.get_id().role == NodeRole::producer)
+    skippable_height = std::max(skippable_height, store.get_pruned_height());
   // A producer that skips headers restores them later. It also skips those that its source has pruned.
   const bool may_have_gap = member.has_lost_data() || std::max(last_height, ledger_.get_height()) >
                                                           deployment_.settings.consensus.header_skip_lag_min;
   for (; progress.height < last_height; ++progress.height) {
     const auto header = store.read_header(progress.height + 1);
-    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < skippable_heights_[member.host.get_index()],
-                      "{} cannot read a final header: {}", format_node_id(member.get_id()), header.error().message);
+    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < skippable_height, "{} cannot read a final header: {}",
+                      format_node_id(member.get_id()), header.error().message);
     if (header) check_final_header(member.get_id(), *header);
   }
 }

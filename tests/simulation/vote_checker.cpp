@@ -161,8 +161,10 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
   PROOFLEDGER_CHECK(may_drop_blocks || (proposal.commit_tip.height <= justify.tip.height &&
                                         !are_conflicting(justify.tip, entry->second.tip, &BlockReference::ordering_id)),
                     "{} although its justify's order tip is not between its two tips", format_vote());
+  // A vote that locks a block has released the locks up to its own justify, even if a later view has a lower base.
+  Rank released_rank = justify_rank;
   for (auto earlier = std::make_reverse_iterator(entry);
-       earlier != history.votes.rend() && earlier->first > justify_rank; ++earlier) {
+       earlier != history.votes.rend() && earlier->first > released_rank; ++earlier) {
     const Vote& vote = earlier->second;
     PROOFLEDGER_CHECK(
         vote.rank.view != rank.view || !are_conflicting(vote.tip, entry->second.tip, &BlockReference::ordering_id),
@@ -173,6 +175,7 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
     PROOFLEDGER_CHECK(!are_conflicting(vote.justify_tip, proposal.commit_tip, &BlockReference::header_hash),
                       "{} for a commit tip that does not extend the block that it locked at {}", format_vote(),
                       format_rank(vote.rank));
+    released_rank = std::max(released_rank, vote.justify_rank);
   }
   for (auto base = history.bases.upper_bound(rank.view); base != history.bases.end(); ++base) {
     PROOFLEDGER_CHECK(base->second >= justify_rank, "{} with the justify {}, but joined view {} on the base {}",
