@@ -96,4 +96,36 @@ batch reversed, they made 3,904 to 4,472.
 | A lease on the ledger, with transactions that expire with it | Exact, but an idle wallet pays a round of finality, and a new store waits for the expiry |
 | Fencing: a store claims a nonce region by cancelling the rest of its predecessor's | Should be exact, and free in the steady state. It changes the nonces that programs see, needs a claim before the first payment, and `transfer` would have to avoid the regions. The design to build if two live stores must be supported. |
 
-None is built. The README states the limit.
+## Fencing
+
+2027-01-08. Built, in `window-owner.ts`. The invariant: a store signs a request only in a window that it has claimed, and claims one
+only after every lower window of another store is fully used and indexed. Safety needs no fresh read and no honest producer, because a
+fenced store's nonces are cancelled. A reservation outside the store's windows is resolved by submitting a cancellation of its nonce.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| A claim is its own `cancel_nonces`, on a high nonce that stands for the window | The fence as the claim | The first store has nobody to fence. This way a wallet with one store keeps the nonces 0, 1, 2 and so on. |
+| The store's 62-bit id is the claim's expiry height | A transfer to itself with the id as its reference | Statements would show an amount. A claim that executes late is only another takeover. |
+| Windows of 2^16 nonces; only claimed ones are cancelled | Regions of 2^32, or cancelling all lower nonces | Those would consume the nonces of programs that count from a million, or use timestamps. The price is one round of finality for each 65,536 payments. |
+| A fenced store takes over again, after a random backoff if it lost a race | A permanent error | Alternating stores worked before, and one run from a wrong directory would disable the right store. |
+| `FileStore` mixes its inode number into the id | The stored seed alone | A copied directory would share its original's windows. A false alarm costs one takeover. |
+
+Two errors in the first version, found by rereading. The owned range included windows that a claim had skipped, which nobody fences.
+And a batch can reserve past its window's end, where another store may then pay with an equal operation and an equal 16-bit tag; so
+a tagged receipt counts only in a window that this store claimed. The tag now matters only against senders without a store.
+An untagged reservation of version 0.1.0 still accepts any equal operation under its nonce, since it may have been sent without a claim.
+
+The reversed race of 3,000 made exactly 3,000 payments in ten of ten runs, in 1.8 to 3.2 s. Three stores with two workers each, paying
+300 keys in random order, made 300 in three of three runs, in 26 to 28 s. One takeover took 0.52 s.
+
+CPU time for each payment, in ms, with the three versions in one process and their calls interleaved; three runs at a load average
+near 40. Separate processes varied by up to 65% with the load, which hid every difference.
+
+| Version | One at a time (45 calls a run) | Batches of 5,000 (6 a run) |
+|---|---|---|
+| One status request for each batch | 21.2, 19.1, 19.9 | 0.269, 0.277, 0.278 |
+| With the account request | 22.0, 20.2, 21.5 | 0.272, 0.274, 0.262 |
+| Fencing | 21.7, 20.2, 19.5 | 0.269, 0.282, 0.277 |
+
+The account request cost about 1 ms for each batch. A fence uses the store's next nonce, so the status request detects it, and the
+wallet now omits the account request inside its own window. A new store's first payment takes 274 to 302 ms instead of 119 to 143.

@@ -3,8 +3,8 @@ import { encodeOperation, getLastNonce, type Operation } from "../format/ledger.
 import { type Session, statusRowCountMax } from "../session.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import type { Intent } from "./intent.js";
-import { fetchUsedRanges, hasUsedNonceFrom, type UsedRange } from "./nonce-gaps.js";
-import type { PaymentStore } from "./store.js";
+import { fetchUsedRanges, getMaximum, hasUsedNonceFrom, subtractRanges, type UsedRange } from "./nonce-gaps.js";
+import type { PaymentStore, StoreWithNextNonce } from "./store.js";
 import type { Submitter } from "./submitter.js";
 
 /** A final transaction of the wallet whose nonce the store did not reserve for it. */
@@ -14,10 +14,10 @@ export interface ExternalTransaction {
   operation: string;
 }
 
-interface Dependencies {
+export interface WalletDependencies {
   session: Session;
   submitter: Submitter;
-  store: Required<PaymentStore>;
+  store: StoreWithNextNonce;
   /** The same store, of which the index needs no next nonce. */
   indexStore: PaymentStore;
   accountId: number;
@@ -39,16 +39,21 @@ export class ExternalHistory {
   readonly #indexId: string;
   #cache: { account: FinalAccount; usedRanges: UsedRange[] } | undefined;
   #importingRange: { first: bigint; end: bigint } | undefined;
+  /** What `synchronizeStore` last imported, which `importRange` need not read again. */
+  #importedRanges: UsedRange[] = [];
 
-  constructor(private readonly dependencies: Dependencies) {
+  constructor(private readonly dependencies: WalletDependencies) {
     this.#indexId = `${dependencies.walletId}/external`;
   }
 
-  /** Indexes the used nonces from the store's next one on. Returns the nonce above all used ones. */
-  async synchronizeStore(): Promise<bigint> {
+  /**
+   * Indexes the used nonces from the store's next one on. Returns the nonce above all used ones. Another store pays only
+   * after every nonce of this store up to `lastOwnedNonce` is used, so below it one status request detects that.
+   */
+  async synchronizeStore(lastOwnedNonce = -1n): Promise<bigint> {
     const { firstNonce } = this.dependencies;
     for (let count = 0; count < refreshCountMax; count++) {
-      if (!(await this.#refreshAfterExternalTransaction())) break;
+      if (!(await this.#refreshAfterExternalTransaction(lastOwnedNonce))) break;
     }
 
     const usedRanges = await this.#getUsedRanges();
@@ -56,13 +61,17 @@ export class ExternalHistory {
     // Read after the ranges, so that no used nonce from here on is that of another worker of this store.
     const first = getMaximum(await this.#readNextNonce(), firstNonce);
     if (first >= end) return end;
-    this.#importingRange = { first, end };
-    try {
-      await this.#importRanges(usedRanges, first);
-    } finally {
-      this.#importingRange = undefined;
-    }
+    const { store, walletId } = this.dependencies;
+    const ranges = usedRanges.flatMap((range) => subtractRanges(range, [{ first: 0n, last: first - 1n }]));
+    await this.#importRanges(ranges, (nextNonce) => store.reserveNonces(walletId, [], nextNonce));
+    this.#importedRanges = ranges;
     return end;
+  }
+
+  /** Indexes a range whose nonces are all used, even below the store's next nonce. */
+  async importRange({ first, last }: UsedRange): Promise<void> {
+    const range = { first: getMaximum(first, this.dependencies.firstNonce), last };
+    await this.#importRanges(subtractRanges(range, this.#importedRanges));
   }
 
   async addOutcomes(outcomes: readonly FinalOutcome[]): Promise<void> {
@@ -103,7 +112,7 @@ export class ExternalHistory {
   }
 
   /** Returns true, once that is final, if a nonce above those of the store and of the cached account is used. */
-  async #refreshAfterExternalTransaction(): Promise<boolean> {
+  async #refreshAfterExternalTransaction(lastOwnedNonce: bigint): Promise<boolean> {
     const { session, submitter, accountId } = this.dependencies;
     const cachedAccount = submitter.getAccount();
     const knownEnd = getRangesEnd(await this.#getUsedRanges());
@@ -113,13 +122,13 @@ export class ExternalHistory {
       // Neither costs a pairing. The report shows nonces above a gap, but its pending state omits some in a large tree.
       const [[row], report] = await Promise.all([
         session.fetchStatuses(producer, [{ sender: accountId, nonce: String(firstNonce) }]),
-        session.fetchAccountReport(producer, accountId, firstNonce),
+        firstNonce > lastOwnedNonce ? session.fetchAccountReport(producer, accountId, firstNonce) : undefined,
       ]);
       // Another worker of this store may have reserved and sent nonces during the requests.
       const nonce = await readFirstUnknownNonce();
       const status = nonce === firstNonce ? row?.status : "unknown";
-      if (status === "final" || hasUsedNonceFrom(report.account_proof.proof.account, nonce)) return true;
-      if (status === "unknown" && !hasUsedNonceFrom(report.pending, nonce)) return false;
+      if (status === "final" || (report && hasUsedNonceFrom(report.account_proof.proof.account, nonce))) return true;
+      if (status === "unknown" && !(report && hasUsedNonceFrom(report.pending, nonce))) return false;
       const message = `account ${accountId} has a pending nonce of ${nonce} or above without this store`;
       throw new LedgerError("store_outdated", message);
     });
@@ -152,21 +161,29 @@ export class ExternalHistory {
     );
   }
 
-  async #importRanges(usedRanges: UsedRange[], firstNonce: bigint): Promise<void> {
-    let nextNonce = firstNonce;
+  async #importRanges(ranges: UsedRange[], saveProgress?: (nextNonce: bigint) => Promise<unknown>): Promise<void> {
+    let nextNonce = ranges[0]?.first ?? 0n;
     const page: bigint[] = [];
-    for (const { first, last } of usedRanges) {
-      for (nextNonce = getMaximum(nextNonce, first); nextNonce <= last;) {
-        page.push(nextNonce++);
-        if (page.length === statusRowCountMax) nextNonce = await this.#importPage(page.splice(0));
+    const flushPage = async () => {
+      nextNonce = await this.#importPage(page.splice(0));
+      await saveProgress?.(nextNonce);
+    };
+    this.#importingRange = { first: nextNonce, end: getRangesEnd(ranges) };
+    try {
+      for (const { first, last } of ranges) {
+        for (nextNonce = getMaximum(nextNonce, first); nextNonce <= last;) {
+          if (page.push(nextNonce++) === statusRowCountMax) await flushPage();
+        }
       }
+      if (page.length > 0) await flushPage();
+    } finally {
+      this.#importingRange = undefined;
     }
-    if (page.length > 0) await this.#importPage(page);
   }
 
   /** Returns the nonce after the page's last transaction, which may have cancelled a wide range. */
   async #importPage(nonces: bigint[]): Promise<bigint> {
-    const { session, store, accountId, walletId } = this.dependencies;
+    const { session, accountId } = this.dependencies;
     const keys = nonces.map((nonce) => ({ sender: accountId, nonce: String(nonce) }));
     const outcomes = await session.runQuery(async (producer) => {
       const statuses = await session.fetchStatuses(producer, keys);
@@ -177,9 +194,7 @@ export class ExternalHistory {
       );
     });
     await this.addOutcomes(outcomes);
-    const nextNonce = BigInt(getLastNonce((outcomes.at(-1) as FinalOutcome).transaction)) + 1n;
-    await store.reserveNonces(walletId, [], nextNonce);
-    return nextNonce;
+    return BigInt(getLastNonce((outcomes.at(-1) as FinalOutcome).transaction)) + 1n;
   }
 }
 
@@ -190,8 +205,4 @@ function getReferenceKey(operation: Operation): string | undefined {
 
 function getRangesEnd(ranges: UsedRange[]): bigint {
   return (ranges.at(-1)?.last ?? -1n) + 1n;
-}
-
-function getMaximum(left: bigint, right: bigint): bigint {
-  return left > right ? left : right;
 }

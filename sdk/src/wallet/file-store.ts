@@ -1,4 +1,4 @@
-import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync } from "node:fs";
+import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync, statSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
 import { open, type RootDatabase } from "lmdb";
@@ -14,6 +14,8 @@ const formatVersion = "1";
  * database: a commit is synced, and a process that dies inside a transaction releases the write lock.
  */
 export class FileStore implements PaymentStore {
+  /** The inode number of the data file. */
+  readonly instanceId: string;
   /** `format_version`; `WALLET`: the next nonce; `WALLET/"KEY"`: the nonce, a space and the operation. */
   readonly #database: RootDatabase<string, string>;
 
@@ -25,8 +27,10 @@ export class FileStore implements PaymentStore {
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
     this.#database = open({ path, noSubdir: false, encoding: "string", overlappingSync: false });
+    const dataPath = join(path, "data.mdb");
     // The directory may have existed, with any mode.
-    chmodSync(join(path, "data.mdb"), 0o600);
+    chmodSync(dataPath, 0o600);
+    this.instanceId = String(statSync(dataPath, { bigint: true }).ino);
     syncDirectories(path, dirname(firstCreatedPath ?? path));
     const storedVersion = this.#database.get("format_version") ?? formatVersion;
     if (storedVersion !== formatVersion) {

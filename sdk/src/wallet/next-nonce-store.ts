@@ -1,14 +1,12 @@
-import { LedgerError } from "../errors.js";
-import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
-
-const counterKey = "next-nonce";
+import type { PaymentStore, Reservation, ReservationRequest, StoreWithNextNonce } from "./store.js";
+import { StoredCounter } from "./stored-counter.js";
 
 /**
  * Adds `getNextNonce` to a store that lacks it, at the cost of a second commit for each batch. The counter is the nonce of
  * one reservation under another `walletId`. It is above a reserved nonce before `reserveNonces` returns that nonce, and
  * so before it is sent.
  */
-class NextNonceStore implements Required<PaymentStore> {
+class NextNonceStore implements StoreWithNextNonce {
   constructor(private readonly store: PaymentStore) {}
 
   async reserveNonces(
@@ -21,7 +19,7 @@ class NextNonceStore implements Required<PaymentStore> {
     let nextNonce = storedNextNonce > nonceMin ? storedNextNonce : nonceMin;
     const reservations = requests.length === 0 ? [] : await this.store.reserveNonces(walletId, requests, nextNonce);
     for (const { nonce } of reservations) if (nonce >= nextNonce) nextNonce = nonce + 1n;
-    await this.#raiseCounter(walletId, storedNextNonce, nextNonce);
+    await this.#getCounter(walletId).raiseValue(storedNextNonce, nextNonce);
     return reservations;
   }
 
@@ -29,27 +27,15 @@ class NextNonceStore implements Required<PaymentStore> {
     return this.store.findReservations(walletId, idempotencyKeys);
   }
 
-  async getNextNonce(walletId: string): Promise<bigint> {
-    return (await this.store.findReservations(getCounterId(walletId), [counterKey]))[0]?.nonce ?? 0n;
+  getNextNonce(walletId: string): Promise<bigint> {
+    return this.#getCounter(walletId).readValue();
   }
 
-  /** A reservation with `consumedNonce` is a compare-and-swap. */
-  async #raiseCounter(walletId: string, expectedValue: bigint, newValue: bigint): Promise<void> {
-    for (let value = expectedValue; value < newValue;) {
-      const request = { idempotencyKey: counterKey, operation: "00", consumedNonce: value };
-      const [counter] = await this.store.reserveNonces(getCounterId(walletId), [request], newValue);
-      if (counter === undefined || counter.nonce <= value) {
-        throw new LedgerError("store_invalid", `store.reserveNonces returned no nonce above consumedNonce ${value}`);
-      }
-      value = counter.nonce;
-    }
+  #getCounter(walletId: string): StoredCounter {
+    return new StoredCounter(this.store, `${walletId}/counter`);
   }
 }
 
-export function ensureNextNonce(store: PaymentStore): Required<PaymentStore> {
-  return store.getNextNonce === undefined ? new NextNonceStore(store) : (store as Required<PaymentStore>);
-}
-
-function getCounterId(walletId: string): string {
-  return `${walletId}/counter`;
+export function ensureNextNonce(store: PaymentStore): StoreWithNextNonce {
+  return store.getNextNonce === undefined ? new NextNonceStore(store) : (store as StoreWithNextNonce);
 }

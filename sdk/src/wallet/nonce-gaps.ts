@@ -2,8 +2,10 @@ import type { Account, NonceRange } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { FinalAccount } from "../verification/proofs.js";
 
-/** Higher nonces belong to other tools: `proofledger payout` uses those from 2^63. */
-const nonceLimit = 2n ** 62n;
+/** Higher nonces carry no request: claims use some, and `proofledger payout` those from 2^63. */
+export const nonceLimit = 2n ** 62n;
+/** A large nonce tree refuses a longer cancellation, unless its length is a power of two that divides its first nonce. */
+const narrowRangeSizeMax = 2048n;
 
 /** Omitted nonces count as used. */
 function listOwnRanges(account: FinalAccount): NonceRange[] {
@@ -22,11 +24,11 @@ export interface UsedRange {
 }
 
 /** Returns exactly the used nonces from `firstNonce` on, ascending. It fetches proofs of those that `account` omits. */
-export async function fetchUsedRanges(session: Session, account: FinalAccount, firstNonce: bigint) {
+export async function fetchUsedRanges(session: Session, account: FinalAccount, firstNonce: bigint, end = nonceLimit) {
   const ranges: UsedRange[] = [];
   for (let [page, start] = [account, firstNonce]; ;) {
-    const [omitted] = clipRanges(page.omittedNonces, start, nonceLimit);
-    ranges.push(...listUsedRanges(page.nextNonce, page.usedNonces, start, omitted?.first ?? nonceLimit));
+    const [omitted] = clipRanges(page.omittedNonces, start, end);
+    ranges.push(...listUsedRanges(page.nextNonce, page.usedNonces, start, omitted?.first ?? end));
     if (omitted === undefined) return ranges;
     start = omitted.first;
     page = await session.fetchAccount(account.accountId, start);
@@ -42,6 +44,35 @@ function clipRanges(ranges: NonceRange[], start: bigint, end: bigint): UsedRange
     .map((range) => [BigInt(range.first), BigInt(range.last)] as const)
     .map(([first, last]) => ({ first: first > start ? first : start, last: last < end ? last : end - 1n }))
     .filter(({ first, last }) => first <= last);
+}
+
+/** Returns the parts of `range` outside `excluded`, which is ascending. */
+export function subtractRanges(range: UsedRange, excluded: readonly UsedRange[]): UsedRange[] {
+  const starts = [range.first, ...excluded.map(({ last }) => getMaximum(last + 1n, range.first))];
+  return starts
+    .map((first, index) => ({ first, last: getMinimum((excluded[index]?.first ?? nonceLimit) - 1n, range.last) }))
+    .filter(({ first, last }) => first <= last);
+}
+
+/** Splits `range` into cancellations that a large nonce tree accepts. */
+export function splitWideRange(range: UsedRange): UsedRange[] {
+  const parts: UsedRange[] = [];
+  for (let { first } = range; first <= range.last;) {
+    let size = narrowRangeSizeMax;
+    while (first % (2n * size) === 0n && first + 2n * size - 1n <= range.last) size *= 2n;
+    const end = first - (first % size) + size;
+    parts.push({ first, last: getMinimum(end - 1n, range.last) });
+    first = end;
+  }
+  return parts;
+}
+
+export function getMaximum(left: bigint, right: bigint): bigint {
+  return left > right ? left : right;
+}
+
+export function getMinimum(left: bigint, right: bigint): bigint {
+  return left < right ? left : right;
 }
 
 function listGaps(account: FinalAccount): NonceRange[] {

@@ -18,6 +18,12 @@ export interface ReservationRequest {
  */
 export interface PaymentStore {
   /**
+   * The same for all workers, and different in a copy of the data, such as a database's system identifier. Without it,
+   * a copy and its original count as one store, and can both pay a key if they are in use at once.
+   */
+  readonly instanceId?: string;
+
+  /**
    * Returns each request's reservation. It handles the requests in order, in one serializable transaction that is
    * durable before the promise resolves:
    *
@@ -38,3 +44,5 @@ export interface PaymentStore {
    */
   getNextNonce?(walletId: string): Promise<bigint>;
 }
+
+export type StoreWithNextNonce = PaymentStore & Required<Pick<PaymentStore, "getNextNonce">>;

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError, toError } from "../errors.js";
-import { getSigningMessage, type Operation, type Transaction, type UnsignedTransaction } from "../format/ledger.js";
+import { getSigningMessage, type Transaction, type UnsignedTransaction } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { Signer } from "../signer.js";
 import { Hedger } from "../transport/hedger.js";
@@ -10,12 +10,21 @@ import { limitTime, type RetryState } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import { type Intent, keyTagModulus } from "./intent.js";
-import { listUnchangedGaps } from "./nonce-gaps.js";
+import { fetchUsedRanges, listUnchangedGaps, splitWideRange, subtractRanges, type UsedRange } from "./nonce-gaps.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;
 /** A full nonce tree has more ranges. With fewer, a `nonce_ranges_full` refusal is transient or false. */
 const gapClosingRangeCountMin = 512;
+/** So few used ranges have too few leaves for the ledger to refuse a wide cancellation. */
+const smallTreeRangeCountMax = 8;
+
+/** Without `expiryHeight`, a transaction is valid for at least `validityBlockCount` blocks. */
+type TransactionContent = Pick<Intent, "operation" | "keyTag"> & { expiryHeight?: bigint };
+
+export function createCancellation(lastNonce: bigint): TransactionContent {
+  return { operation: { kind: "cancel_nonces", last_nonce: String(lastNonce) } };
+}
 
 interface Attempt {
   producer: Producer;
@@ -61,14 +70,14 @@ export class Submitter {
   }
 
   /** Fetches the account again, unless a call since `stale` was returned has done so. */
-  async refreshAccount(stale: Promise<FinalAccount>): Promise<void> {
+  async refreshAccount(stale: Promise<FinalAccount> | undefined): Promise<void> {
     if (this.#account === stale) this.#account = undefined;
     await this.getAccount();
   }
 
   /** Returns the outcome of whichever transaction consumes `nonce`, which may have another operation. */
-  async consumeNonce(nonce: bigint, { operation, keyTag }: Intent, retryState: RetryState): Promise<FinalOutcome> {
-    let transaction = await this.#signTransaction(String(nonce), operation, keyTag);
+  async consumeNonce(nonce: bigint, content: TransactionContent, retryState: RetryState): Promise<FinalOutcome> {
+    let transaction = await this.#signTransaction(String(nonce), content);
     for (;;) {
       retryState.checkDeadline();
       const account = this.getAccount();
@@ -79,9 +88,35 @@ export class Submitter {
       if (code === "nonce_ranges_full") await this.#closeGapsOnce();
       if (code === "expired") {
         await this.refreshAccount(account);
-        transaction = await this.#signTransaction(transaction.nonce, operation, keyTag);
+        transaction = await this.#signTransaction(transaction.nonce, content);
       }
     }
+  }
+
+  /** Returns once the verified account of `getAccount` has used every nonce of `range`. */
+  async cancelUnusedNonces(range: UsedRange): Promise<void> {
+    const { session } = this;
+    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
+    for (;;) {
+      await this.refreshAccount(this.#account);
+      const account = await this.getAccount();
+      const gaps = subtractRanges(range, await fetchUsedRanges(session, account, range.first, range.last + 1n));
+      if (gaps.length === 0) return;
+      retryState.checkDeadline();
+      const parts = account.usedNonces.length > smallTreeRangeCountMax ? gaps.flatMap(splitWideRange) : gaps;
+      const attempts = await Promise.all(parts.map(({ first, last }) => this.#submitCancellation(first, last)));
+      const { producer, result } = attempts.find(({ result }) => result instanceof Error) ?? (attempts[0] as Attempt);
+      if (!(result instanceof Error)) continue;
+      const code = result instanceof LedgerError ? result.code : undefined;
+      // With `invalid_fields`, a transaction in flight took one of the nonces, so the next attempt has other gaps.
+      await retryState.waitAfterFailure(producer, code === "invalid_fields" ? new Error(result.message) : result);
+      if (code === "nonce_ranges_full") await this.#closeGapsOnce();
+    }
+  }
+
+  async #submitCancellation(firstNonce: bigint, lastNonce: bigint): Promise<Attempt> {
+    const cancellation = await this.#signTransaction(String(firstNonce), createCancellation(lastNonce));
+    return this.#submissionBatcher.processItem(cancellation);
   }
 
   #closeGapsOnce(): Promise<void> {
@@ -98,21 +133,17 @@ export class Submitter {
     if (earlier.usedNonces.length < gapClosingRangeCountMin) return;
     await sleep(this.session.timeouts.attemptTimeoutMs / 2);
     const gaps = listUnchangedGaps(earlier, await this.session.fetchAccount(this.accountId));
-    await Promise.all(
-      gaps.map(async ({ first, last }) => {
-        const cancellation = await this.#signTransaction(first, { kind: "cancel_nonces", last_nonce: last });
-        await this.#submissionBatcher.processItem(cancellation);
-      }),
-    );
+    await Promise.all(gaps.map(({ first, last }) => this.#submitCancellation(BigInt(first), BigInt(last))));
   }
 
-  async #signTransaction(nonce: string, operation: Operation, keyTag?: number): Promise<Transaction> {
+  async #signTransaction(nonce: string, content: TransactionContent): Promise<Transaction> {
+    const { operation, keyTag } = content;
     let expiryHeight = this.session.verifiedHeight + validityBlockCount;
     if (keyTag !== undefined) expiryHeight += (keyTag + keyTagModulus - (expiryHeight % keyTagModulus)) % keyTagModulus;
     const result = await this.#signingBatcher.processItem({
       sender: this.accountId,
       nonce,
-      expiry_height: String(expiryHeight),
+      expiry_height: String(content.expiryHeight ?? expiryHeight),
       operation,
       public_key: this.#publicKey,
     });

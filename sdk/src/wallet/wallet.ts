@@ -1,5 +1,6 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, parseAccountName } from "../format/text.js";
 import type { AccountState, Session, TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
@@ -9,6 +10,7 @@ import { Batcher } from "./batcher.js";
 import { ExternalHistory, type ExternalTransaction } from "./external-history.js";
 import { encodeTaggedOperation, type Intent, isReservedTransaction, matchesStoredOperation } from "./intent.js";
 import { ensureNextNonce } from "./next-nonce-store.js";
+import { getMaximum } from "./nonce-gaps.js";
 import {
   createOpening,
   createRotation,
@@ -21,8 +23,9 @@ import {
   validatePaymentFields,
   type WalletCurrency,
 } from "./requests.js";
-import type { PaymentStore, Reservation } from "./store.js";
-import { Submitter } from "./submitter.js";
+import type { PaymentStore, Reservation, StoreWithNextNonce } from "./store.js";
+import { createCancellation, Submitter } from "./submitter.js";
+import { WindowOwner } from "./window-owner.js";
 
 export interface WalletOptions {
   account: AccountName;
@@ -56,7 +59,7 @@ interface ReservationAttempt {
 }
 
 /** Nothing is reserved for an intent that an external transaction matches. */
-type ReservationResult = Reservation | { external: ExternalTransaction };
+type ReservationResult = (Reservation & { isOwned: boolean }) | { external: ExternalTransaction };
 
 /** Bounds the memory of a batch beyond its requests and results. */
 const activeRowCountMax = 16_384;
@@ -68,10 +71,11 @@ const activeRowCountMax = 16_384;
 export class Wallet {
   readonly accountId: number;
   readonly #session: Session;
-  readonly #store: PaymentStore;
+  readonly #store: StoreWithNextNonce;
   readonly #walletId: string;
   readonly #submitter: Submitter;
   readonly #externalHistory: ExternalHistory;
+  readonly #windowOwner: WindowOwner;
   readonly #reservationBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     (attempts: ReservationAttempt[]) => this.#reserveNonces(attempts),
@@ -87,15 +91,9 @@ export class Wallet {
     const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
     this.#store = store;
-    this.#externalHistory = new ExternalHistory({
-      session,
-      submitter,
-      store,
-      indexStore,
-      accountId,
-      walletId,
-      firstNonce,
-    });
+    const dependencies = { session, submitter, store, indexStore, accountId, walletId, firstNonce };
+    this.#externalHistory = new ExternalHistory(dependencies);
+    this.#windowOwner = new WindowOwner(dependencies, this.#externalHistory);
   }
 
   async pay(request: PaymentRequest): Promise<FinalOutcome> {
@@ -162,9 +160,15 @@ export class Wallet {
   async #fetchReservedStatus(reservation?: Reservation): Promise<TransactionStatus | undefined> {
     if (reservation === undefined) return undefined;
     const status = await this.#session.fetchStatus(this.accountId, reservation.nonce);
-    if (status.status !== "final" || isReservedTransaction(reservation.operation, status.transaction)) return status;
+    if (status.status !== "final" || (await this.#isOwnTransaction(reservation, status.transaction))) return status;
     await this.#externalHistory.addOutcomes([status]);
     return { status: "unknown" };
+  }
+
+  /** Another store's key can have the same tag, but this store signs tagged requests only in windows that it claimed. */
+  async #isOwnTransaction({ operation, nonce }: Reservation, transaction: Transaction, isOwned = false) {
+    if (!isReservedTransaction(operation, transaction)) return false;
+    return isOwned || operation === encodeOperation(transaction.operation) || this.#windowOwner.hasClaimedNonce(nonce);
   }
 
   async #getCurrency(): Promise<WalletCurrency> {
@@ -202,7 +206,10 @@ export class Wallet {
     const execution = limitTime(
       this.#findOutcome(intent, retryState),
       timeoutMs,
-      () => this.#externalHistory.createImportError() ?? retryState.createTimeoutError(),
+      () =>
+        this.#windowOwner.createContentionError() ??
+        this.#externalHistory.createImportError() ??
+        retryState.createTimeoutError(),
     );
     const outcome = await execution.catch((error: unknown) => {
       throw new UnresolvedError(intent.idempotencyKey, toError(error));
@@ -219,12 +226,14 @@ export class Wallet {
       await account;
       const result = await this.#reservationBatcher.processItem(attempt);
       if ("external" in result) return this.#resolveExternalMatch(intent, result.external, retryState);
-      const { operation, nonce } = result;
+      const { operation, nonce, isOwned } = result;
       if (!matchesStoredOperation(operation, intent.operation, intent.keyTag)) {
         return createConflictError(intent.idempotencyKey);
       }
-      const outcome = await this.#submitter.consumeNonce(nonce, intent, retryState);
-      if (isReservedTransaction(operation, outcome.transaction)) return outcome;
+      // Outside the store's windows, a cancellation returns the key's earlier receipt or frees the key for a new nonce.
+      const content = isOwned ? intent : createCancellation(nonce);
+      const outcome = await this.#submitter.consumeNonce(nonce, content, retryState);
+      if (await this.#isOwnTransaction(result, outcome.transaction, isOwned)) return outcome;
       // Only this verified receipt of another transaction makes a second nonce safe.
       attempt.conflict = { nonce, outcome };
       await this.#submitter.refreshAccount(account);
@@ -234,17 +243,32 @@ export class Wallet {
 
   async #reserveNonces(attempts: ReservationAttempt[]): Promise<ReservationResult[]> {
     await this.#externalHistory.addOutcomes(attempts.flatMap(({ conflict }) => conflict?.outcome ?? []));
-    const nonceMin = await this.#externalHistory.synchronizeStore();
-    const matches = await this.#externalHistory.findTransactions(attempts.map(({ intent }) => intent));
-    const requests = attempts
-      .filter((_, index) => matches[index] === undefined)
-      .map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
-        idempotencyKey,
-        operation: encodeTaggedOperation(operation, keyTag),
-        consumedNonce: conflict?.nonce,
-      }));
-    const reservations = (await this.#store.reserveNonces(this.#walletId, requests, nonceMin)).values();
-    return matches.map((external) => (external ? { external } : (reservations.next().value as Reservation)));
+    for (;;) {
+      const owned = this.#windowOwner.getOwnedRange();
+      const nonceMin = await this.#externalHistory.synchronizeStore(owned.last);
+      const matches = await this.#externalHistory.findTransactions(attempts.map(({ intent }) => intent));
+      const requests = attempts
+        .filter((_, index) => matches[index] === undefined)
+        .map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
+          idempotencyKey,
+          operation: encodeTaggedOperation(operation, keyTag),
+          consumedNonce: conflict?.nonce,
+        }));
+      // Acquiring a window may index more transactions, so the matches are then read again.
+      if (requests.length > 0 && nonceMin > owned.last) {
+        await this.#windowOwner.acquireWindow(getMaximum(nonceMin, await this.#store.getNextNonce(this.#walletId)));
+        continue;
+      }
+      const reservations = await this.#store.reserveNonces(this.#walletId, requests, nonceMin);
+      const highestNonce = reservations.map(({ nonce }) => nonce).reduce(getMaximum, -1n);
+      if (highestNonce <= owned.last) {
+        const results = reservations
+          .map(({ operation, nonce }) => ({ operation, nonce, isOwned: nonce >= owned.first }))
+          .values();
+        return matches.map((external) => (external ? { external } : (results.next().value as ReservationResult)));
+      }
+      await this.#windowOwner.acquireWindow(highestNonce);
+    }
   }
 
   async #resolveExternalMatch(intent: Intent, external: ExternalTransaction, retryState: RetryState) {

@@ -75,9 +75,10 @@ void describe("crashes", () => {
   });
 
   test("a new store waits for the pending payments of a lost one", async () => {
-    const createWallet = (timeoutMs?: number) =>
+    const createWallet = (timeoutMs?: number, options: { signer?: Signer } = {}) =>
       cluster.createWallet(20, cluster.createClient(timeoutMs === undefined ? {} : { timeoutMs }), {
         store: new FileStore(mkdtempSync(join(cluster.rootDirectory, "store-"))),
+        ...options,
       });
     const signalProvers = (signal: string) => {
       for (const { pid } of cluster.listNodes("prover")) process.kill(pid, signal);
@@ -85,8 +86,19 @@ void describe("crashes", () => {
     const payments = createPayments(2, 21);
     const isPending = async (url: string) =>
       (await cluster.createClient({ urls: [url] }).getStatus({ sender: 20, nonce: 0n })).status === "pending";
-    signalProvers("SIGSTOP");
-    const firstRun = (await createWallet()).payBatch(payments.slice(0, 1));
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 20);
+    // The provers stop after the store's claim is final, and before its transfer is sent.
+    let areProversStopped = false;
+    const sign: Signer["sign"] = (message, transaction) => {
+      if (transaction.operation.kind === "transfer" && !areProversStopped) {
+        areProversStopped = true;
+        signalProvers("SIGSTOP");
+      }
+      return key.sign(message, transaction);
+    };
+    const firstRun = (await createWallet(undefined, { signer: { publicKey: key.publicKey, sign } })).payBatch(
+      payments.slice(0, 1),
+    );
     try {
       await waitUntil(async () => (await Promise.all(cluster.listUrls().map(isPending))).every(Boolean));
       await (await createWallet(2000)).payBatch([...payments].reverse()).catch(() => undefined);

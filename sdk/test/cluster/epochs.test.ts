@@ -7,6 +7,7 @@ import { encodeValue, parseFile } from "../../src/format/codec.js";
 import { hashForSigning } from "../../src/format/hash.js";
 import { membershipDeltaCodec } from "../../src/format/membership.js";
 import {
+  FileStore,
   getSigningMessage,
   readDevelopmentKey,
   readKeyFile,
@@ -64,5 +65,13 @@ void describe("a membership change", () => {
     await assert.rejects(new Verifier({ genesis, checkpoint }).verifyReceipt(earlier.receipt), {
       code: "before_checkpoint",
     });
+
+    // The first store's claim precedes the checkpoint.
+    const options = { store: new FileStore(join(cluster.rootDirectory, "new-store")), firstNonce: 2n };
+    const successor = await cluster.createWallet(1, cluster.createClient({ checkpoint }), options);
+    assert.equal(
+      (await successor.pay({ idempotencyKey: "new", recipient: 2, amount: "1" })).transaction.nonce,
+      "65536",
+    );
   });
 });

@@ -90,12 +90,12 @@ void describe("the explorer", () => {
       (await wallet.pay({ idempotencyKey: "a", recipient: 8, amount: "1", reference: "last" })).height,
     );
     const page = await openPage(context, `${cluster.listUrls()[0]}/#/account/20`);
-    await waitForResult(page, /after this page999,974\.00 USD.*before this page999,994\.00 USD/);
+    await waitForResult(page, /after this page999,974\.00 USD.*before this page999,993\.00 USD/);
     assert.equal((await readColumn(page, "Reference"))[0], "last");
     const date =
       /^(\d{4}-\d\d-\d\d) [\d:]{8} UTC$/.exec((await readColumn(page, "Time"))[0] ?? "")?.[1] ?? assert.fail();
     await page.getByRole("link", { name: "Older entries" }).click();
-    await waitForResult(page, /after this page999,994\.00 USD.*before this page1,000,000\.00 USD/);
+    await waitForResult(page, /after this page999,993\.00 USD.*before this page1,000,000\.00 USD/);
     await saveScreenshot(page, "statement");
 
     const phonePage = await openPage(context, page.url(), phone);
@@ -209,8 +209,17 @@ void describe("the explorer", () => {
     const { url } = producers.find(({ name }) => name !== leader) ?? assert.fail();
     const account = await openUnusedAccount("USD");
     const validators = cluster.listNodes("validator").slice(2);
-    for (const { pid } of validators) process.kill(pid, "SIGKILL");
-    const wallet = cluster.createClient().createWallet({ account, signer, store: cluster.store });
+    const runningValidators = [...validators];
+    // The stall begins after the store's claim is final, and before the rotation is sent.
+    const sign: typeof signer.sign = (message, transaction) => {
+      if (transaction.operation.kind === "rotate_key") {
+        for (const { pid } of runningValidators.splice(0)) process.kill(pid, "SIGKILL");
+      }
+      return signer.sign(message, transaction);
+    };
+    const wallet = cluster
+      .createClient()
+      .createWallet({ account, signer: { publicKey: signer.publicKey, sign }, store: cluster.store });
     const rotation = wallet.rotateKey({ idempotencyKey: "a", newKey: createSigner(Buffer.alloc(32, 2)).publicKey });
     const page = await openPage(context, `${url}/#/transfer/${account}/0`);
     await waitForResult(page, "Pending");

@@ -78,7 +78,7 @@ void describe("a lying producer", { concurrency: true }, () => {
       // Whichever of the two gets the second payment first is the liar.
       const respond = async (request: MockRequest) => {
         const [transaction] = request.transactions;
-        if (transaction === undefined) return request.forward(realUrl);
+        if (transaction?.operation.kind !== "transfer") return request.forward(realUrl);
         submittedNonces.push(transaction.nonce);
         const execute = async (): Promise<BatchResponse> => {
           const response = await request.forward<BatchResponse>(realUrl);
@@ -103,7 +103,7 @@ void describe("a lying producer", { concurrency: true }, () => {
     const [realUrl] = cluster.listUrls();
     const url = await startMockProducer(context, async (request) => {
       const response = await request.forward(realUrl);
-      return request.transactions.length === 0
+      return request.transactions[0]?.operation.kind !== "transfer"
         ? response
         : createClaims(request, { status: "refused", resubmit: false, code: "invalid_fields" });
     });
@@ -123,7 +123,7 @@ void describe("a lying producer", { concurrency: true }, () => {
     const [realUrl] = cluster.listUrls();
     let firstExpiryHeight: string | undefined;
     const url = await startMockProducer(context, (request) => {
-      const expiryHeight = request.transactions[0]?.expiry_height;
+      const expiryHeight = request.transactions.find(({ operation }) => operation.kind === "transfer")?.expiry_height;
       firstExpiryHeight ??= expiryHeight;
       const isExpired = expiryHeight !== undefined && expiryHeight === firstExpiryHeight;
       return isExpired ? createClaims(request, { status: "expired", resubmit: true }) : request.forward(realUrl);

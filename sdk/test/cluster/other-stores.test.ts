@@ -50,16 +50,18 @@ void describe("a wallet that has paid without its store", { concurrency: true },
   test("a new store finds payments among more gaps than one account proof shows", async () => {
     const key = await readDevelopmentKey(cluster.walletSeedPath, 70);
     const sign: typeof key.sign = (message, transaction) =>
-      Number(transaction.nonce) % 2 === 0 ? assert.fail("crash") : key.sign(message, transaction);
+      transaction.operation.kind === "transfer" && Number(transaction.nonce) % 2 === 0
+        ? assert.fail("crash")
+        : key.sign(message, transaction);
     const payments = createPayments(3400, 71);
     const store = createStore();
     await (await createWallet(70, { store, signer: { publicKey: key.publicKey, sign } })).payBatch(payments);
     const wallet = await createWallet(70);
     await waitUntil(async () => (await wallet.getAccount()).balanceMinorUnits === openingBalance - 1700n);
+    assert.ok((await wallet.getAccount()).omittedNonces.length > 0);
     const results = await wallet.payBatch(payments.slice(-10));
     assert.ok(results.every(({ status }) => status === "final"));
-    const { balanceMinorUnits, omittedNonces } = await wallet.getAccount();
-    assert.deepEqual([balanceMinorUnits, omittedNonces.length > 0], [openingBalance - 1705n, true]);
+    assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 1705n);
     const repeats = await (await createWallet(70, { store })).payBatch(payments.slice(-10));
     const listNonces = (rows: typeof results) => rows.map((row) => row.status === "final" && row.transaction.nonce);
     assert.deepEqual(listNonces(repeats), listNonces(results));
@@ -79,7 +81,7 @@ void describe("a wallet that has paid without its store", { concurrency: true },
     await wallet.payBatch(createPayments(1, 81, "first"));
     const key = await readDevelopmentKey(cluster.walletSeedPath, 80);
     const sign: typeof key.sign = (message, transaction) =>
-      transaction.nonce === "1" ? assert.fail("crash") : key.sign(message, transaction);
+      transaction.nonce === "65536" ? assert.fail("crash") : key.sign(message, transaction);
     const payments = createPayments(2, 81);
     await (await createWallet(80, { signer: { publicKey: key.publicKey, sign } })).payBatch(payments);
     await waitUntil(async () => (await wallet.getAccount()).balanceMinorUnits === openingBalance - 2n);
@@ -119,11 +121,14 @@ void describe("a wallet that has paid without its store", { concurrency: true },
     const wallet = await createWallet(30);
     await assert.rejects(wallet.pay(request), { name: "LedgerError", code: "possible_duplicate" });
     for (const allowDuplicate of [true, true, false]) {
-      assert.equal((await wallet.pay({ ...request, idempotencyKey: "march", allowDuplicate })).transaction.nonce, "2");
+      assert.equal(
+        (await wallet.pay({ ...request, idempotencyKey: "march", allowDuplicate })).transaction.nonce,
+        "65536",
+      );
     }
     assert.deepEqual((await firstWallet.pay(request)).transaction, original.transaction);
-    const laterWallet = await createWallet(30, { firstNonce: 3n });
-    assert.equal((await laterWallet.pay({ ...request, idempotencyKey: "april" })).transaction.nonce, "3");
+    const laterWallet = await createWallet(30, { firstNonce: 65_537n });
+    assert.equal((await laterWallet.pay({ ...request, idempotencyKey: "april" })).transaction.nonce, "131072");
   });
 
   test("of concurrent equal payments with one nonce, only the one that moved money reports success", async () => {

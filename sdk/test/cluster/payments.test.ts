@@ -151,6 +151,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
     const signer: Signer = {
       publicKey: key.publicKey,
       async sign(message, transaction) {
+        if (transaction.operation.kind === "cancel_nonces") return key.sign(message, transaction);
         const [reservation] = await cluster.store.findReservations(`${client.chainId}/50`, ["a"]);
         assert.equal(String(reservation?.nonce), transaction.nonce);
         assert.deepEqual(message, getSigningMessage(client.chainId, transaction));
@@ -175,7 +176,7 @@ void describe("payments on a real cluster", { concurrency: true }, () => {
       await cluster.createWallet(60, undefined, { store: new FileStore(directory) })
     ).payBatch(createPayments(3, 61));
     const payment = await wallet.pay({ idempotencyKey: "b", recipient: 61, minorUnits: 1n });
-    assert.equal(payment.transaction.nonce, "4");
+    assert.equal(payment.transaction.nonce, "131072");
     assert.equal((await wallet.getAccount()).balanceMinorUnits, openingBalance - 104n);
   });
 
