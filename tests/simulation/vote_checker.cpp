@@ -146,6 +146,7 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
     return entry.second.send_time >= validator.host.get_start_time() && entry.second.join.view <= rank.view;
   });
   PROOFLEDGER_CHECK((challenge_rank && (may_have_joined || may_have_recovered(validator, rank))) ||
+                        is_named_by_recovery(validator, rank.view) ||
                         may_be_covered_earlier(validator.host.get_start_time()),
                     "{} before its restart challenge was confirmed", format_vote());
 

@@ -70,7 +70,7 @@ class VoteChecker {
     View view_floor = UINT64_MAX;
   };
 
-  /// Returns true if a halt recovery lets the running process of `validator` join `view` without a challenge.
+  /// Returns true if a halt recovery lets the running process of `validator` sign in `view` without a challenge.
   bool is_named_by_recovery(const ClusterMember& validator, View view) const;
   /// Returns true if a proposal of an earlier epoch, for a block that does not end it, can have covered the challenge
   /// of a process that started at `time`.
