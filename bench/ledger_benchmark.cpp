@@ -99,6 +99,7 @@ struct LoadedLedger {
       committer->append_accounts(accounts);
       accounts.clear();
     }
+    committer->set_registry(executor->get_finalized_registry());
     BlockHeader header = chain.get_context().genesis_header;
     const double root_unit_seconds = 1 / static_cast<double>(state.max_iterations);
     measure_phase(state, "initial_root_s", root_unit_seconds,

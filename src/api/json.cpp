@@ -17,6 +17,16 @@ BOOST_DESCRIBE_STRUCT(RotateKey, (), (new_key))
 BOOST_DESCRIBE_STRUCT(CancelNonces, (), (last_nonce))
 BOOST_DESCRIBE_STRUCT(ChangeMembership, (), (change))
 BOOST_DESCRIBE_STRUCT(SaltAccounts, (), (first_account, last_account))
+BOOST_DESCRIBE_STRUCT(Cosignature, (), (account_id, public_key, signature))
+BOOST_DESCRIBE_STRUCT(Leg, (), (sender, recipient, amount))
+BOOST_DESCRIBE_STRUCT(AtomicTransfer, (), (legs, reference, cosignatures))
+BOOST_DESCRIBE_STRUCT(Issue, (), (recipient, amount, reference))
+BOOST_DESCRIBE_STRUCT(Redeem, (), (account_id, amount, reference, cosignatures))
+BOOST_DESCRIBE_STRUCT(SetFrozen, (), (account_id, is_frozen, reference))
+BOOST_DESCRIBE_STRUCT(NewCurrency, (), (code, decimal_count))
+BOOST_DESCRIBE_STRUCT(RoleAssignment, (), (role, account_id, currency))
+BOOST_DESCRIBE_STRUCT(RegistryDelta, (), (epoch, sequence, currencies, grants, revocations))
+BOOST_DESCRIBE_STRUCT(ChangeRegistry, (), (delta, signatures))
 BOOST_DESCRIBE_STRUCT(Transaction, (), (sender, nonce, expiry_height, operation, public_key, signature))
 
 BOOST_DESCRIBE_STRUCT(BlockHeader, (),
@@ -36,7 +46,7 @@ BOOST_DESCRIBE_STRUCT(OutcomeProof, (), (indexes, records, siblings, finality))
 BOOST_DESCRIBE_STRUCT(Receipt, (), (transaction, proof))
 
 BOOST_DESCRIBE_STRUCT(NonceRange, (), (first, last))
-BOOST_DESCRIBE_STRUCT(AccountProof, (), (account_id, account, account_count, siblings))
+BOOST_DESCRIBE_STRUCT(AccountProof, (), (account_id, account, account_count, siblings, registry_hash))
 BOOST_DESCRIBE_STRUCT(AccountProofAnswer, (), (proof, finality))
 
 /// An Account whose unset fields are absent, as in the proofs of version 1.
@@ -50,9 +60,11 @@ struct AccountJson {
   std::optional<uint64_t> salt;
   std::optional<std::vector<NonceRange>> omitted_nonces;
   std::optional<Bytes> nonce_tree;
+  std::optional<bool> is_frozen;
 };
 BOOST_DESCRIBE_STRUCT(AccountJson, (),
-                      (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree))
+                      (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree,
+                       is_frozen))
 
 template <>
 struct JsonCodec<Account> {
@@ -64,7 +76,8 @@ struct JsonCodec<Account> {
   static json::value write(const Account& account) {
     return write_json(AccountJson{account.key, account.balance, account.currency, account.is_registrar,
                                   account.next_nonce, account.used_nonces, omit_if_unset(account.salt),
-                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree)});
+                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
+                                  omit_if_unset(account.is_frozen)});
   }
 
   static Status read(const json::value& value, const std::string& path, Account& account) {
@@ -77,21 +90,41 @@ struct JsonCodec<Account> {
                  fields.used_nonces,
                  fields.salt.value_or(0),
                  fields.omitted_nonces.value_or(std::vector<NonceRange>()),
-                 fields.nonce_tree.value_or(Bytes())};
+                 fields.nonce_tree.value_or(Bytes()),
+                 fields.is_frozen.value_or(false)};
     });
   }
 };
 
-template <>
-struct JsonCodec<Outcome> {
-  static json::value write(Outcome outcome) { return get_outcome_name(outcome); }
+/// An enumeration as the name that `GetName` returns.
+template <typename Enum, const char* (*GetName)(Enum)>
+struct NamedEnumCodec {
+  static json::value write(Enum enumerator) { return GetName(enumerator); }
 
-  static Status read(const json::value& value, const std::string& path, Outcome& outcome) {
-    for (int number = 0; number <= static_cast<int>(get_last_enumerator(outcome)); ++number) {
-      outcome = static_cast<Outcome>(number);
-      if (value == write(outcome)) return {};
+  static Status read(const json::value& value, const std::string& path, Enum& enumerator) {
+    for (int number = 0; number <= static_cast<int>(get_last_enumerator(enumerator)); ++number) {
+      enumerator = static_cast<Enum>(number);
+      if (value == write(enumerator)) return {};
     }
-    return make_json_error(path, value, "the name of an outcome");
+    return make_json_error(path, value, fmt::format("a name such as {}", GetName(Enum{})));
+  }
+};
+
+template <>
+struct JsonCodec<Outcome> : NamedEnumCodec<Outcome, get_outcome_name> {};
+template <>
+struct JsonCodec<Role> : NamedEnumCodec<Role, get_role_name> {};
+
+template <typename Value>
+struct JsonCodec<Boxed<Value>> {
+  static json::value write(const Boxed<Value>& boxed) { return write_json(*boxed); }
+
+  static Status read(const json::value& value, const std::string& path, Boxed<Value>& boxed) {
+    PROOFLEDGER_RETURN_IF_ERROR(read_json<Value>(value, path).map([&](Value parsed) { boxed = std::move(parsed); }));
+    if (const Status status = check_size_limits(*boxed); !status) {
+      return make_error("json_invalid", "{}.{}", path, status.error().message);
+    }
+    return {};
   }
 };
 
@@ -115,8 +148,7 @@ struct JsonCodec<std::shared_ptr<const MembershipChange>> {
 /// The fields of the alternative, and its name in the field "kind".
 template <>
 struct JsonCodec<Operation> {
-  static constexpr std::array<std::string_view, std::variant_size_v<Operation>> kinds{
-      "transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership", "salt_accounts"};
+  static constexpr auto kinds = operation_kind_names;
 
   static json::value write(const Operation& operation) {
     json::value value = std::visit([](const auto& alternative) { return write_json(alternative); }, operation);

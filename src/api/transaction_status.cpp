@@ -38,7 +38,8 @@ void set_final_state(const StatusRequest& request, const BulkLookupAnswer& answe
 }  // namespace
 
 bool is_requested_operation(const StatusRequest& request, const Transaction& consumer) {
-  return !request.operation || (consumer.nonce == request.key.nonce && consumer.operation == *request.operation);
+  return !request.operation ||
+         (consumer.nonce == request.key.nonce && is_same_operation(consumer.operation, *request.operation));
 }
 
 std::vector<TransactionStatus> classify_transactions(std::span<const StatusRequest> requests,

@@ -54,7 +54,9 @@ Replay::Replay(const ChainContext& chain)
       committer_(Committer::create()),
       header_(chain.genesis_header),
       checkpoint_(make_pinned_checkpoint(chain)),
-      validator_count_(count_validators(chain.membership)) {}
+      validator_count_(count_validators(chain.membership)) {
+  committer_->set_registry(get_registry());
+}
 
 Result<Replay> Replay::create(const ChainContext& chain, FileSystem& file_system,
                               const std::filesystem::path& genesis_accounts_file) {
@@ -137,7 +139,7 @@ Status Replay::verify_supply() {
   // 2^32 balances below 2^64 cannot overflow 128 bits.
   std::map<CurrencyCode, __uint128_t> totals;
   std::map<CurrencyCode, uint64_t> supplies;
-  for (const Currency& currency : chain_->genesis.currencies) {
+  for (const Currency& currency : get_registry().currencies) {
     supplies[currency.code] = currency.supply;
     totals[currency.code] = 0;
   }

@@ -31,6 +31,7 @@ class Replay {
 
   /// Passes the replayed accounts to `visit` by ascending id.
   void scan_accounts(const std::function<void(AccountId, const Account&)>& visit);
+  const Registry& get_registry() const { return executor_->get_finalized_registry(); }
   /// Checks, by a full scan, that the balances in each currency sum to its supply.
   Status verify_supply();
 

@@ -157,7 +157,7 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     return [this, sender_index, checked, is_forwarded = lane_batch.is_forwarded] {
       // The forwarder has not seen the batch in any block, and will suspect this leader unless it is ordered again.
       if (!is_forwarded && pool_.is_recently_finalized(checked.batch->hash)) return;
-      if (checked.batch->membership_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)
+      if (checked.batch->governance_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)
         return;
       if (pool_.get_transaction_count(sender_index) < pooled_transaction_count_max_) admit_batch(sender_index, checked);
     };

@@ -10,8 +10,8 @@ uint64_t estimate_stored_size(const OrderedBlock& block) {
   constexpr uint64_t header_size = 256;
   constexpr uint64_t transaction_size = 160;
   const std::vector<Transaction>& transactions = block.block->transactions;
-  return header_size * (1 + block.batches.size()) + transaction_size * transactions.size() +
-         membership_change_size_max * count_membership_changes(transactions);
+  return header_size * (1 + block.batches.size()) + transaction_size * sum_weights(transactions) +
+         membership_change_size_max * count_governance_changes(transactions);
 }
 
 }  // namespace

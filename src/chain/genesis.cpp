@@ -7,27 +7,29 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "genesis_invalid";
+constexpr std::string_view genesis_error_code = "genesis_invalid";
 /// 10^18 is the largest power of ten below the supply limit.
 constexpr uint8_t decimal_count_max = 18;
 constexpr uint64_t supply_max = std::numeric_limits<int64_t>::max();
 
 Status validate_proof_profile(const ProofProfile& profile) {
   if (profile.proof_size < proof_size_min || profile.proof_size > proof_size_max) {
-    return make_error(error_code, "proof_profile.proof_size is {}, expected {} to {}", profile.proof_size,
+    return make_error(genesis_error_code, "proof_profile.proof_size is {}, expected {} to {}", profile.proof_size,
                       proof_size_min, proof_size_max);
   }
   for (const auto& [name, cpu_us] : {std::pair{"transfer_cpu_us", profile.transfer_cpu_us},
                                      {"merged_child_cpu_us", profile.merged_child_cpu_us},
                                      {"verify_cpu_us", profile.verify_cpu_us}}) {
     if (cpu_us > cpu_us_max) {
-      return make_error(error_code, "proof_profile.{} is {}, expected at most {}", name, cpu_us, cpu_us_max);
+      return make_error(genesis_error_code, "proof_profile.{} is {}, expected at most {}", name, cpu_us, cpu_us_max);
     }
   }
   return {};
 }
 
-Status validate_currencies(const std::vector<Currency>& currencies) {
+}  // namespace
+
+Status validate_currencies(const std::vector<Currency>& currencies, std::string_view error_code) {
   if (currencies.empty()) return make_error(error_code, "currencies is empty, expected at least one entry");
   std::set<CurrencyCode> codes;
   for (size_t index = 0; index < currencies.size(); ++index) {
@@ -50,8 +52,6 @@ Status validate_currencies(const std::vector<Currency>& currencies) {
   return {};
 }
 
-}  // namespace
-
 Result<ProofProfile> find_proof_profile(std::string_view name) {
   const std::array<ProofProfile, 3> profiles{{
       {.name = "dev", .transfer_cpu_us = 100, .merged_child_cpu_us = 200, .proof_size = 1024},
@@ -71,9 +71,9 @@ Result<ProofProfile> find_proof_profile(std::string_view name) {
 
 Status validate_genesis(const Genesis& genesis) {
   PROOFLEDGER_RETURN_IF_ERROR(validate_proof_profile(genesis.proof_profile));
-  PROOFLEDGER_RETURN_IF_ERROR(validate_currencies(genesis.currencies));
+  PROOFLEDGER_RETURN_IF_ERROR(validate_currencies(genesis.currencies, genesis_error_code));
   if (genesis.membership.epoch != 0) {
-    return make_error(error_code, "membership.epoch is {}, expected 0", genesis.membership.epoch);
+    return make_error(genesis_error_code, "membership.epoch is {}, expected 0", genesis.membership.epoch);
   }
   return validate_membership(genesis.membership);
 }

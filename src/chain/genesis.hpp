@@ -13,9 +13,14 @@ using CurrencyCode = std::array<char, 3>;
 struct Currency {
   CurrencyCode code{};
   uint8_t decimal_count = 0;
-  /// Sum of all balances in minor units, at most 2^63 - 1. It never changes.
+  /// Sum of all balances in minor units, at most 2^63 - 1. A genesis has the initial value.
   uint64_t supply = 0;
+
+  bool operator==(const Currency&) const = default;
 };
+
+/// Checks the codes, their uniqueness, the decimal counts and the supplies.
+Status validate_currencies(const std::vector<Currency>& currencies, std::string_view error_code);
 
 /// The lower bound leaves room for the statement and a signature.
 inline constexpr uint32_t proof_size_min = 640;

@@ -18,8 +18,21 @@ MerkleMultiproof make_multiproof(const OutcomeProof& proof, std::span<const Hash
 }  // namespace
 
 const char* get_outcome_name(Outcome outcome) {
-  constexpr std::array names{"applied",       "insufficient_funds", "unknown_recipient",    "currency_mismatch",
-                             "not_registrar", "unknown_currency",   "account_limit_reached"};
+  constexpr std::array names{"applied",
+                             "insufficient_funds",
+                             "unknown_recipient",
+                             "currency_mismatch",
+                             "not_registrar",
+                             "unknown_currency",
+                             "account_limit_reached",
+                             "sender_frozen",
+                             "recipient_frozen",
+                             "unknown_account",
+                             "wrong_cosigner_key",
+                             "not_issuer",
+                             "supply_limit_reached",
+                             "not_compliance_authority",
+                             "unchanged"};
   static_assert(names.size() == static_cast<size_t>(get_last_enumerator(Outcome{})) + 1);
   return names.at(static_cast<size_t>(outcome));
 }

@@ -18,9 +18,17 @@ enum class Outcome : uint8_t {
   not_registrar,
   unknown_currency,
   account_limit_reached,
+  sender_frozen,
+  recipient_frozen,
+  unknown_account,
+  wrong_cosigner_key,
+  not_issuer,
+  supply_limit_reached,
+  not_compliance_authority,
+  unchanged,
 };
 constexpr Outcome get_last_enumerator(Outcome) {
-  return Outcome::account_limit_reached;
+  return Outcome::unchanged;
 }
 
 /// Returns the enumerator's name.

@@ -114,7 +114,7 @@ Result<CommandOutput> run_audit(const AuditOptions& options) {
   return replay_chain(options, true).map([&](const ReplayedChain& replayed) {
     const Replay& replay = replayed.replay;
     boost::json::object supply;
-    for (const Currency& currency : replayed.chain->genesis.currencies) {
+    for (const Currency& currency : replay.get_registry().currencies) {
       supply[std::string_view(currency.code.data(), currency.code.size())] = std::to_string(currency.supply);
     }
     return CommandOutput{.json = {{"ok", true},

@@ -53,8 +53,6 @@ std::string format_time(uint64_t time_ms) {
 }
 
 StatementRow format_entry(const StatementEntry& statement_entry, const WalletSession& session) {
-  constexpr std::array kind_names{"transfer",      "open_account",      "rotate_key",
-                                  "cancel_nonces", "change_membership", "salt_accounts"};
   const OutcomeEntry& entry = statement_entry.entry;
   const OutcomeRecord& record = entry.record;
   const bool is_sender = record.sender == session.wallet.get_id();
@@ -62,18 +60,20 @@ StatementRow format_entry(const StatementEntry& statement_entry, const WalletSes
   auto& [time, height, kind, outcome, counterparty, amount, debit, credit, balance, reference, nonce] = row;
   time = format_time(entry.ledger_time_ms);
   height = std::to_string(entry.position.height);
-  kind = kind_names.at(entry.operation.index());
+  kind = operation_kind_names.at(entry.operation.index());
   outcome = get_outcome_name(record.outcome);
   balance = session.format_amount(statement_entry.balance);
   nonce = std::to_string(record.first_nonce);
   if (!is_sender) counterparty = std::to_string(record.sender);
+  if (const int64_t change = statement_entry.change; change != 0) {
+    (change < 0 ? debit : credit) = session.format_amount(std::abs(change));
+  }
   if (is_log_entry(record.first_nonce, entry.operation)) {
     kind = "payout_log_entry";
     outcome = "recorded";
   } else if (const auto* transfer = std::get_if<Transfer>(&entry.operation)) {
     if (is_sender) counterparty = std::to_string(transfer->recipient);
     amount = session.format_amount(transfer->amount);
-    if (statement_entry.change != 0) (is_sender ? debit : credit) = amount;
     reference = format_reference(transfer->reference);
   }
   return row;

@@ -8,7 +8,7 @@ const char* get_submission_status_name(SubmissionStatus status) {
 }
 
 bool is_same_payment(const Transaction& left, const Transaction& right) {
-  return left.sender == right.sender && left.nonce == right.nonce && left.operation == right.operation;
+  return left.sender == right.sender && left.nonce == right.nonce && is_same_operation(left.operation, right.operation);
 }
 
 }  // namespace proofledger

@@ -34,7 +34,7 @@ std::vector<BatchPosting> merge_postings(std::span<const BlockSummaryPtr> blocks
   std::vector<BatchPosting> postings;
   postings.reserve(count);
   for (uint64_t offset = 0; offset < blocks.size(); ++offset) {
-    for (const Posting& posting : blocks[offset]->postings) {
+    for (const ChunkPosting& posting : blocks[offset]->postings) {
       postings.push_back({posting.get_key() | (offset << chunk_index_bit_count), posting.change});
     }
   }

@@ -33,9 +33,9 @@ std::vector<NonceRun> list_runs(const CommittedBlock& block) {
   return runs;
 }
 
-std::vector<Posting> list_postings(const CommittedBlock& block) {
+std::vector<ChunkPosting> list_postings(const CommittedBlock& block) {
   const BlockOutcomes& outcomes = block.outcomes;
-  std::vector<Posting> partial_postings;
+  std::vector<ChunkPosting> partial_postings;
   partial_postings.reserve(2 * outcomes.records.size());
   for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
     const Transaction& transaction = block.executed->block->transactions[outcomes.transaction_indexes[index]];
@@ -43,11 +43,11 @@ std::vector<Posting> list_postings(const CommittedBlock& block) {
       partial_postings.push_back({account_id, index / chunk_record_count, change});
     });
   }
-  sort_by_integer_key(std::span(partial_postings), [](const Posting& posting) { return posting.account_id; });
+  sort_by_integer_key(std::span(partial_postings), [](const ChunkPosting& posting) { return posting.account_id; });
 
-  std::vector<Posting> postings;
+  std::vector<ChunkPosting> postings;
   postings.reserve(partial_postings.size());
-  for (const Posting& posting : partial_postings) {
+  for (const ChunkPosting& posting : partial_postings) {
     if (!postings.empty() && postings.back().get_key() == posting.get_key()) {
       postings.back().change += posting.change;
     } else {
@@ -89,13 +89,14 @@ std::optional<ChunkLocation> BlockSummary::find_chunk(AccountId sender, Nonce no
   return ChunkLocation{height, run->chunk_index};
 }
 
-std::span<const Posting> BlockSummary::find_postings(AccountId account_id, const ChunkLocation& first,
-                                                     Height last_height) const {
+std::span<const ChunkPosting> BlockSummary::find_postings(AccountId account_id, const ChunkLocation& first,
+                                                          Height last_height) const {
   if (height < first.height || height > last_height) return {};
-  const Posting first_posting{.account_id = account_id, .chunk_index = height == first.height ? first.chunk_index : 0};
-  const auto begin = std::ranges::lower_bound(postings, first_posting.get_key(), {}, &Posting::get_key);
+  const ChunkPosting first_posting{.account_id = account_id,
+                                   .chunk_index = height == first.height ? first.chunk_index : 0};
+  const auto begin = std::ranges::lower_bound(postings, first_posting.get_key(), {}, &ChunkPosting::get_key);
   return {begin, std::find_if(begin, postings.end(),
-                              [account_id](const Posting& posting) { return posting.account_id != account_id; })};
+                              [account_id](const ChunkPosting& posting) { return posting.account_id != account_id; })};
 }
 
 size_t BlockSummary::get_memory_size() const {
@@ -124,7 +125,7 @@ std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks,
 void collect_chunks(std::span<const BlockSummaryPtr> blocks, const PostingRange& range, size_t count_max,
                     std::vector<ChunkLocation>& chunks) {
   for (const BlockSummaryPtr& block : blocks) {
-    for (const Posting& posting : block->find_postings(range.account_id, range.first, range.last_height)) {
+    for (const ChunkPosting& posting : block->find_postings(range.account_id, range.first, range.last_height)) {
       if (chunks.size() >= count_max) return;
       chunks.push_back({block->height, posting.chunk_index});
     }
@@ -134,7 +135,7 @@ void collect_chunks(std::span<const BlockSummaryPtr> blocks, const PostingRange&
 BalanceChange sum_changes(std::span<const BlockSummaryPtr> blocks, const PostingRange& range) {
   BalanceChange sum = 0;
   for (const BlockSummaryPtr& block : blocks) {
-    for (const Posting& posting : block->find_postings(range.account_id, range.first, range.last_height)) {
+    for (const ChunkPosting& posting : block->find_postings(range.account_id, range.first, range.last_height)) {
       sum += posting.change;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/committer.hpp"
+#include "ledger/effects.hpp"
 
 namespace proofledger {
 
@@ -32,24 +33,8 @@ struct NonceRun {
 
 void sort_runs(std::span<NonceRun> runs);
 
-/// A difference of balances modulo 2^64, so that sums in any order cannot overflow.
-using BalanceChange = uint64_t;
-
-/// Calls `visit(account_id, change)` once for each account whose statement has the outcome.
-template <typename Visitor>
-void visit_statement_accounts(const OutcomeRecord& record, const Transaction& transaction, const Visitor& visit) {
-  const auto* transfer = std::get_if<Transfer>(&transaction.operation);
-  if (transfer != nullptr && record.outcome == Outcome::applied && transfer->recipient != record.sender) {
-    visit(record.sender, BalanceChange{0} - transfer->amount);
-    visit(transfer->recipient, transfer->amount);
-    return;
-  }
-  visit(record.sender, BalanceChange{0});
-  if (opens_account(transaction, record.outcome)) visit(record.opened_account, BalanceChange{0});
-}
-
 /// States that a chunk has outcomes for the statement of an account, and their net effect.
-struct Posting {
+struct ChunkPosting {
   AccountId account_id = 0;
   uint32_t chunk_index = 0;
   BalanceChange change = 0;
@@ -80,14 +65,15 @@ struct BlockSummary {
   /// Maximal runs, by ascending key.
   std::vector<NonceRun> runs;
   /// By strictly ascending key.
-  std::vector<Posting> postings;
+  std::vector<ChunkPosting> postings;
   BlockOutline outline;
   /// True for the placeholder of a block whose outcomes are lost.
   bool is_skipped = false;
 
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
   /// Returns the postings of an account that are at or after `first`, and not above `last_height`.
-  std::span<const Posting> find_postings(AccountId account_id, const ChunkLocation& first, Height last_height) const;
+  std::span<const ChunkPosting> find_postings(AccountId account_id, const ChunkLocation& first,
+                                              Height last_height) const;
   size_t get_memory_size() const;
 };
 using BlockSummaryPtr = std::shared_ptr<const BlockSummary>;

@@ -23,12 +23,29 @@ std::filesystem::path get_temporary_path(std::filesystem::path path) {
   return path += temporary_extension;
 }
 
-/// The first record is the SnapshotInfo. Each later one is a chunk: the encodings of one or more accounts.
+/// A SnapshotInfo in which an absent registry takes no bytes, as in format 1.
+struct InfoRecord {
+  SnapshotInfo info;
+
+  void encode_to(Writer& writer) const {
+    writer.write(info.height);
+    writer.write(info.account_count);
+    writer.write(info.tree_root);
+    if (info.registry) writer.write(*info.registry);
+  }
+
+  void decode_from(Reader& reader) {
+    info = {reader.read<Height>(), reader.read<uint32_t>(), reader.read<Hash>()};
+    if (reader.get_remaining_size() != 0) reader.read(info.registry.emplace());
+  }
+};
+
+/// The first record is the InfoRecord. Each later one is a chunk: the encodings of one or more accounts.
 class ChunkedSnapshotWriter final : public SnapshotWriter {
  public:
   ChunkedSnapshotWriter(FileSystem& file_system, std::filesystem::path path, RecordLog log, const SnapshotInfo& info)
       : file_system_(file_system), path_(std::move(path)), log_(std::move(log)), missing_count_(info.account_count) {
-    log_.append_record(encode(info));
+    log_.append_record(encode(InfoRecord{info}));
   }
 
   void append_accounts(std::span<const Account> accounts) override {
@@ -91,15 +108,15 @@ Result<SnapshotReader> SnapshotReader::open(FileSystem& file_system, const std::
   if (!file_system.exists(path)) return make_error("not_found", "snapshot {} does not exist", path.string());
   auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
   PROOFLEDGER_RETURN_IF_ERROR(log);
-  const auto info = read_value<SnapshotInfo>(*log, RecordLog::first_record_offset);
-  PROOFLEDGER_RETURN_IF_ERROR(info);
-  return SnapshotReader(std::move(*log), *info);
+  const auto record = read_value<InfoRecord>(*log, RecordLog::first_record_offset);
+  PROOFLEDGER_RETURN_IF_ERROR(record);
+  return SnapshotReader(std::move(*log), record->info);
 }
 
 SnapshotReader::SnapshotReader(RecordLog log, const SnapshotInfo& info)
     : log_(std::move(log)),
       info_(info),
-      offset_(RecordLog::first_record_offset + RecordLog::compute_record_size(encode(info).size())) {}
+      offset_(RecordLog::first_record_offset + RecordLog::compute_record_size(encode(InfoRecord{info}).size())) {}
 
 Result<Bytes> SnapshotReader::read_chunk() {
   auto record = log_.read_record(offset_);

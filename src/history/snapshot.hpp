@@ -16,6 +16,10 @@ struct SnapshotInfo {
   /// The root of the account tree. It ties account_count to a state root before any account is transferred. The genesis
   /// accounts are never transferred, and leave it zero.
   Hash tree_root;
+  /// Absent while it is that of the genesis.
+  std::optional<Registry> registry;
+
+  Registry get_registry(const Genesis& genesis) const { return registry.value_or(make_genesis_registry(genesis)); }
 };
 
 /// Returns the cost of replaying a block, in transactions. The fixed part is that of an empty block.

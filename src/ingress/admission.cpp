@@ -17,7 +17,7 @@ constexpr size_t duplicate_batch_size = 64;
 constexpr size_t threads_per_duplicate_batch = 4;
 /// Transactions whose refusal awaits a confirmation of the state. One client's share holds an HTTP batch.
 constexpr size_t unconfirmed_count_max = 32768;
-/// A membership change is large, so it counts as this many of them.
+/// A governance change is large, so it counts as this many of them.
 constexpr size_t unconfirmed_change_cost = 1024;
 
 /// The last transactions that the lane accepts are reserved for clients with few unanswered transactions.
@@ -30,9 +30,11 @@ constexpr uint64_t failing_usage_key = UINT64_MAX;
 /// A key that can never verify would lock its account. Only the signer is harmed, and the check costs as much as a
 /// signature, so it is made here and not by every executor.
 bool assigns_unusable_key(const Operation& operation) {
-  if (const auto* opening = std::get_if<OpenAccount>(&operation)) return !is_valid_public_key(opening->owner_key);
-  if (const auto* rotation = std::get_if<RotateKey>(&operation)) return !is_valid_public_key(rotation->new_key);
-  return false;
+  return visit_operation(
+      operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
+      [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
+      [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
+                     ChangeRegistry> auto&) { return false; });
 }
 
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
@@ -97,7 +99,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
     const Transaction& transaction = request.transactions[index];
     const Candidate candidate{transaction, hashes[index], request.reports_pending, is_state_confirmed, now};
     // The queues count items, so only the governance keys may fill them with large ones.
-    const bool is_large = find_membership_change(transaction) != nullptr;
+    const bool is_large = is_governance_change(transaction.operation);
     bool is_accepted = true;
     if (verified_hashes_.contains_hash(candidate.hash)) {
       verified.candidates.push_back(candidate);
@@ -121,11 +123,22 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
 
 uint64_t Admission::get_usage_key(const Transaction& transaction) const {
   const Executor& executor = dependencies_.host.get_executor();
-  const Amount balance = executor.get_executed_balance(transaction.sender);
-  const auto* transfer = std::get_if<Transfer>(&transaction.operation);
-  const bool is_paying = transfer != nullptr ? transfer->amount > 0 && transfer->amount <= balance &&
-                                                   transfer->recipient < executor.get_account_count()
-                                             : balance > 0 || find_membership_change(transaction) != nullptr;
+  const auto can_pay = [&](const Leg& leg) {
+    return leg.amount > 0 && leg.amount <= executor.get_executed_balance(leg.sender) &&
+           leg.recipient < executor.get_account_count();
+  };
+  const bool is_paying = visit_operation(
+      transaction.operation,
+      [&](const Transfer& transfer) { return can_pay({transaction.sender, transfer.recipient, transfer.amount}); },
+      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && can_pay(transfer.legs.front()); },
+      [&](const OneOf<Issue, Redeem, SetFrozen> auto&) {
+        return std::ranges::count(executor.get_executed_registry().roles, transaction.sender,
+                                  &RoleAssignment::account_id) != 0;
+      },
+      [&](const OneOf<OpenAccount, RotateKey, CancelNonces, SaltAccounts> auto&) {
+        return executor.get_executed_balance(transaction.sender) > 0;
+      },
+      [](const OneOf<ChangeMembership, ChangeRegistry> auto&) { return true; });
   return is_paying ? transaction.sender : failing_usage_key;
 }
 
@@ -203,7 +216,9 @@ void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candida
     if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
     enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);
   };
-  const size_t cost = find_membership_change(candidate.transaction) != nullptr ? unconfirmed_change_cost : 1;
+  const size_t cost = is_governance_change(candidate.transaction.operation)
+                          ? unconfirmed_change_cost
+                          : get_weight(candidate.transaction.operation);
   if (!confirmations_.push_request(client, cost, check_again)) {
     sessions_.send_refusal(client, submitted, RefusalReason::overloaded);
   }

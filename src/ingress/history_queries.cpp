@@ -33,10 +33,10 @@ struct Page {
   std::optional<OutcomePosition> next_position;
   /// The account's changes in the first chunk before the first position.
   BalanceChange skipped_change = 0;
-  size_t membership_change_size = 0;
+  size_t large_transaction_size = 0;
 
   bool is_full(const PageRange& range) const {
-    return entries.size() == range.entry_count_max || membership_change_size >= page_change_size_max;
+    return entries.size() == range.entry_count_max || large_transaction_size >= page_change_size_max;
   }
 };
 
@@ -84,7 +84,9 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
     } else if (page.is_full(range)) {
       page.next_position = position;
     } else {
-      if (find_membership_change(transaction) != nullptr) page.membership_change_size += encode(transaction).size();
+      if (is_governance_change(transaction.operation) || get_weight(transaction.operation) > 1) {
+        page.large_transaction_size += encode(transaction).size();
+      }
       page.entries.push_back({.entry = {position, range.times->get_time_ms((*block)->get_header()), record,
                                         transaction.operation, time_range},
                               .change = static_cast<int64_t>(*change)});
@@ -129,7 +131,7 @@ Result<Page> read_descending_page(HistoryReader& reader, const PageRange& range,
         page.entries.push_back(std::move(entry));
       }
     }
-    page.membership_change_size += chunk_page.membership_change_size;
+    page.large_transaction_size += chunk_page.large_transaction_size;
   }
   return page;
 }

@@ -25,11 +25,19 @@ RefusalReason select_state_refusal(const ClientService::Dependencies& dependenci
                                    SkipReason reason) {
   const Executor& executor = dependencies.host.get_executor();
   if (transaction.expiry_height <= executor.get_finalized_height()) return RefusalReason::expired;
-  if (const MembershipChange* change = find_membership_change(transaction)) {
-    // A change of a later epoch may be valid, and this producer merely behind.
-    if (change->delta.epoch > executor.get_next_epoch()) return RefusalReason::not_ready;
+  const MembershipChange* membership_change = find_membership_change(transaction);
+  const auto* registry_change = find_kind<ChangeRegistry>(transaction.operation);
+  if (membership_change != nullptr || registry_change != nullptr) {
+    // A change of a later epoch or sequence may be valid, and this producer merely behind.
+    const Epoch epoch = membership_change != nullptr ? membership_change->delta.epoch : registry_change->delta.epoch;
+    if (epoch > executor.get_next_epoch()) return RefusalReason::not_ready;
     const bool is_epoch_final = executor.get_next_epoch() <= dependencies.header_store.get_last_header().epoch;
     if (!is_epoch_final) return RefusalReason::awaiting_finality;
+  }
+  if (registry_change != nullptr) {
+    const uint64_t sequence = executor.get_executed_registry().sequence;
+    if (registry_change->delta.sequence > sequence) return RefusalReason::not_ready;
+    if (sequence != executor.get_finalized_registry().sequence) return RefusalReason::awaiting_finality;
   }
   return is_caused_by_tail(executor, transaction, reason) ? RefusalReason::awaiting_finality
                                                           : get_refusal_reason(reason);

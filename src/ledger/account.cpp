@@ -10,11 +10,12 @@ namespace {
 constexpr uint8_t registrar_flag = 1;
 constexpr uint8_t salt_flag = 2;
 constexpr uint8_t nonce_tree_flag = 4;
+constexpr uint8_t frozen_flag = 8;
 
 uint8_t get_flags(const Account& account) {
   const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
   return static_cast<uint8_t>((account.is_registrar ? registrar_flag : 0) | (account.salt != 0 ? salt_flag : 0) |
-                              (has_tree_fields ? nonce_tree_flag : 0));
+                              (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0));
 }
 
 Status validate_nonce_list(const Account& account) {
@@ -87,6 +88,7 @@ void Account::decode_from(Reader& reader) {
   reader.read(currency);
   const auto flags = reader.read<uint8_t>();
   is_registrar = (flags & registrar_flag) != 0;
+  is_frozen = (flags & frozen_flag) != 0;
   reader.read(next_nonce);
   reader.read(used_nonces);
   if ((flags & salt_flag) != 0) reader.read(salt);
@@ -118,14 +120,18 @@ Status list_tree_nonces(Account& account) {
   return {};
 }
 
+std::optional<Hash> compute_tree_root(const AccountProof& proof) {
+  const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
+  return compute_multiproof_root({.leaf_count = proof.account_count,
+                                  .indexes = {&proof.account_id, 1},
+                                  .leaves = leaves,
+                                  .siblings = proof.siblings});
+}
+
 Status verify_account_proof(const AccountProof& proof, const Hash& state_root) {
   PROOFLEDGER_RETURN_IF_ERROR(validate_proven_account(proof.account));
-  const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
-  const std::optional<Hash> tree_root = compute_multiproof_root({.leaf_count = proof.account_count,
-                                                                 .indexes = {&proof.account_id, 1},
-                                                                 .leaves = leaves,
-                                                                 .siblings = proof.siblings});
-  if (!tree_root || hash_state_root(proof.account_count, *tree_root) != state_root) {
+  const std::optional<Hash> tree_root = compute_tree_root(proof);
+  if (!tree_root || hash_state_root(proof.account_count, *tree_root, proof.registry_hash) != state_root) {
     return make_error("account_proof_invalid", "the proof of account {} does not lead to the state root",
                       proof.account_id);
   }

@@ -14,6 +14,10 @@ struct NonceRange {
   bool operator==(const NonceRange&) const = default;
 };
 
+inline NonceRange get_nonce_range(const Transaction& transaction) {
+  return {transaction.nonce, get_last_nonce(transaction)};
+}
+
 inline constexpr NonceRange all_nonces{0, UINT64_MAX};
 /// An account with at most this many ranges is described without omitted_nonces. Version 1 allows no more.
 inline constexpr size_t nonce_range_count_max = 1024;
@@ -35,13 +39,14 @@ struct Account {
   std::vector<NonceRange> omitted_nonces;
   /// The encoded NonceTree of an account that has had many gaps. Only proofs, snapshots and witnesses carry it.
   Bytes nonce_tree;
+  bool is_frozen = false;
 
   // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
   bool is_nonce_omitted(Nonce nonce) const;
   bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
 
-  /// The last three fields take no bytes if they are unset, which gives the encoding of version 1.
+  /// The last four fields take no bytes if they are unset, which gives the encoding of version 1.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;
@@ -62,7 +67,12 @@ struct AccountProof {
   /// Number of accounts in that state.
   uint32_t account_count = 0;
   std::vector<Hash> siblings;
+  /// hash_registry() of that state.
+  std::optional<Hash> registry_hash;
 };
+
+/// Returns nothing if the siblings are not a path of the account.
+std::optional<Hash> compute_tree_root(const AccountProof& proof);
 
 Status verify_account_proof(const AccountProof& proof, const Hash& state_root);
 

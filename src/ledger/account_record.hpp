@@ -12,7 +12,10 @@ struct alignas(64) AccountRecord {
   /// nonces, which have no gap.
   uint64_t nonce_value = 0;
   CurrencyCode currency{};
-  bool is_registrar = false;
+  /// Bits 0 and 1 of one byte of the leaf.
+  uint8_t is_registrar : 1 = 0;
+  uint8_t is_frozen : 1 = 0;
+  uint8_t unused_flags : 6 = 0;
   uint32_t has_nonce_set : 1 = 0;
   /// Belongs to AccountStore. In a current record, the index of its finalized version, or 0 if it is unmodified. In
   /// that version, the number of unfinalized modifications.
@@ -20,5 +23,10 @@ struct alignas(64) AccountRecord {
   uint64_t salt = 0;
 };
 static_assert(sizeof(AccountRecord) == 64);
+
+/// The array's operator== calls memcmp(), whose 32-byte load reaches into the next record and misses the cache.
+inline bool have_same_currency(const AccountRecord& left, const AccountRecord& right) {
+  return std::ranges::equal(left.currency, right.currency, [](char first, char second) { return first == second; });
+}
 
 }  // namespace proofledger

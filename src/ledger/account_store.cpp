@@ -1,6 +1,7 @@
 #include "ledger/account_store.hpp"
 
 #include "base/assert.hpp"
+#include "ledger/application.hpp"
 
 namespace proofledger {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 /// Records are prefetched for this many transactions at once. A prefetch that misses the TLB blocks retirement, so only
 /// prefetches in a tight loop overlap their page walks.
 constexpr size_t prefetch_batch_size = 64;
+constexpr size_t prefetched_record_count_max = 8 * prefetch_batch_size;
 /// Number of allocations by which the prefetch of a free finalized record precedes its use.
 constexpr size_t prefetch_distance = 12;
 /// This many finalized records are faulted in while the state loads, and not during the first second of a high load.
@@ -24,18 +26,6 @@ auto* find_record(Records& records, AccountId account_id) {
   return account_id < records.size() ? &records[account_id] : nullptr;
 }
 
-/// Calls `visit` with the record of every existing sender and recipient of `transactions`.
-template <typename Visitor>
-void visit_named_records(const FlatArray<AccountRecord>& records, std::span<const Transaction> transactions,
-                         const Visitor& visit) {
-  for (const Transaction& transaction : transactions) {
-    const auto [sender, recipient] =
-        find_participants(transaction, [&](AccountId account_id) { return find_record(records, account_id); });
-    if (sender != nullptr) visit(*sender);
-    if (recipient != nullptr) visit(*recipient);
-  }
-}
-
 }  // namespace
 
 void AccountStore::append_accounts(std::span<const Account> accounts) {
@@ -50,20 +40,29 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
   }
 }
 
-ExecutionResult AccountStore::evaluate(const Transaction& transaction, TransitionContext& context) const {
+StateReader AccountStore::make_reader() const {
+  return {[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_, registry_};
+}
+
+auto AccountStore::make_writer() {
+  return StateWriter{[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_,
+                     registry_};
+}
+
+std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& transaction,
+                                                         TransitionContext& context) const {
   context.account_count = get_account_count();
-  return evaluate_transaction(transaction, context, find_record(records_, transaction.sender), nullptr, nonce_table_);
+  return proofledger::find_skip_reason(transaction, context, make_reader());
 }
 
 std::vector<ExecutionResult> AccountStore::execute(const Block& block, TransitionContext& context) {
   const std::span<const Transaction> transactions = block.transactions;
   std::vector<ExecutionResult> results(transactions.size());
+  const StateReader reader = make_reader();
   for (size_t index = 0; index < transactions.size(); ++index) {
     prefetch_ahead(transactions, index);
-    const auto [sender, recipient] = find_participants(
-        transactions[index], [this](AccountId account_id) { return find_record(records_, account_id); });
     context.account_count = get_account_count();
-    results[index] = evaluate_transaction(transactions[index], context, sender, recipient, nonce_table_);
+    results[index] = evaluate_transaction(transactions[index], context, reader);
     if (const auto* outcome = std::get_if<Outcome>(&results[index])) {
       apply_transaction(transactions[index], *outcome, block.descriptor);
     }
@@ -90,36 +89,33 @@ void AccountStore::revert(ExecutedSpan executed) {
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
     if (opens_account(transaction, *outcome)) records_.resize(records_.size() - 1);
-    revert_outcome(
-        transaction, *outcome, executed.descriptor,
-        [this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_);
+    revert_outcome(transaction, *outcome, executed.descriptor, make_writer());
     visit_modified_accounts(transaction, *outcome, [this](AccountId account_id) { remove_modification(account_id); });
   }
 }
 
-void AccountStore::finalize(ExecutedSpan executed) {
+[[gnu::flatten]] void AccountStore::finalize(ExecutedSpan executed) {
   const auto find_finalized_record = [this](AccountId account_id) -> AccountRecord* {
     const AccountRecord* record = find_record(records_, account_id);
     const bool is_modified = record != nullptr && record->store_value != 0;
     return is_modified ? &finalized_records_[record->store_value] : nullptr;
   };
+  const StateWriter writer{find_finalized_record, nonce_table_, finalized_registry_};
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
     prefetch_ahead(executed.transactions, index);
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
     if (outcome == nullptr) continue;
     const Transaction& transaction = executed.transactions[index];
-    apply_outcome(transaction, *outcome, executed.descriptor, find_finalized_record, nonce_table_);
+    apply_outcome(transaction, *outcome, executed.descriptor, writer);
     if (opens_account(transaction, *outcome)) ++finalized_account_count_;
     visit_modified_accounts(transaction, *outcome, [this](AccountId account_id) { remove_modification(account_id); });
   }
 }
 
-void AccountStore::apply_transaction(const Transaction& transaction, Outcome outcome,
-                                     const BlockDescriptor& descriptor) {
+[[gnu::flatten]] void AccountStore::apply_transaction(const Transaction& transaction, Outcome outcome,
+                                                      const BlockDescriptor& descriptor) {
   visit_modified_accounts(transaction, outcome, [this](AccountId account_id) { add_modification(account_id); });
-  apply_outcome(
-      transaction, outcome, descriptor, [this](AccountId account_id) { return find_record(records_, account_id); },
-      nonce_table_);
+  apply_outcome(transaction, outcome, descriptor, make_writer());
   if (opens_account(transaction, outcome)) {
     records_.push_back(make_opened_record(transaction, descriptor, get_account_count()));
   }
@@ -172,15 +168,15 @@ void AccountStore::prefetch_ahead(std::span<const Transaction> transactions, siz
   prefetch_address(&later.public_key.bytes.back());
 }
 
-void AccountStore::prefetch_records(std::span<const Transaction> transactions) const {
-  visit_named_records(records_, transactions, [](const AccountRecord& record) { prefetch_address(&record); });
-}
-
-void AccountStore::prefetch_both_versions(std::span<const Transaction> transactions) const {
-  prefetch_records(transactions);
-  visit_named_records(records_, transactions, [this](const AccountRecord& record) {
-    prefetch_address(finalized_records_.data() + record.store_value);
-  });
+[[gnu::flatten]] void AccountStore::prefetch_both_versions(std::span<const Transaction> transactions) const {
+  boost::container::static_vector<const AccountRecord*, prefetched_record_count_max> records;
+  for (const Transaction& transaction : transactions) {
+    visit_named_accounts(transaction, [&](AccountId account_id) {
+      if (account_id < records_.size() && records.size() < records.capacity()) records.push_back(&records_[account_id]);
+    });
+  }
+  for (const AccountRecord* record : records) prefetch_address(record);
+  for (const AccountRecord* record : records) prefetch_address(finalized_records_.data() + record->store_value);
 }
 
 }  // namespace proofledger

@@ -29,19 +29,20 @@ inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
   return {executed.block->descriptor, executed.block->transactions, executed.results.results};
 }
 
-/// All accounts in two versions: current and finalized. Only an account with unfinalized modifications has a second
-/// record. There is no undo log: a transaction and its result determine the inverse change.
+/// All accounts and the registry in two versions: current and finalized. Only an account with unfinalized modifications
+/// has a second record. There is no undo log: a transaction and its result determine the inverse change.
 class AccountStore {
  public:
   AccountStore() { finalized_records_.resize(1); }
 
   /// Appends finalized accounts. There must be no unfinalized transaction.
   void append_accounts(std::span<const Account> accounts);
+  /// Sets both versions. There must be no unfinalized transaction.
+  void set_registry(const Registry& registry) { registry_ = finalized_registry_ = registry; }
 
   // The next two take context.account_count from the store.
-  /// Returns the result that `transaction` would have in the current state if its recipient did not exist. No skip
-  /// depends on the recipient, and reading it would miss the cache.
-  ExecutionResult evaluate(const Transaction& transaction, TransitionContext& context) const;
+  /// Returns why `transaction` would be skipped in the current state.
+  std::optional<SkipReason> find_skip_reason(const Transaction& transaction, TransitionContext& context) const;
   /// Evaluates and applies the transactions of `block`. Resets context.membership if they change it.
   std::vector<ExecutionResult> execute(const Block& block, TransitionContext& context);
   /// Applies transactions that were executed on an equal current state.
@@ -59,10 +60,14 @@ class AccountStore {
     const AccountRecord& record = records_[account_id];
     return record.store_value == 0 ? record : finalized_records_[record.store_value];
   }
+  const Registry& get_registry() const { return registry_; }
+  const Registry& get_finalized_registry() const { return finalized_registry_; }
   const NonceTable& get_nonce_table() const { return nonce_table_; }
   void prefetch_both_versions(std::span<const Transaction> transactions) const;
 
  private:
+  StateReader make_reader() const;
+  auto make_writer();
   void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
   /// Counts a modification that is about to happen. The first one saves the finalized version.
   void add_modification(AccountId account_id);
@@ -70,13 +75,14 @@ class AccountStore {
   void remove_modification(AccountId account_id);
   /// Is called for each `index` of a forward pass.
   void prefetch_ahead(std::span<const Transaction> transactions, size_t index) const;
-  void prefetch_records(std::span<const Transaction> transactions) const;
 
   FlatArray<AccountRecord> records_;
   /// Index 0 is unused.
   FlatArray<AccountRecord> finalized_records_;
   std::vector<uint32_t> free_finalized_indexes_;
   NonceTable nonce_table_;
+  Registry registry_;
+  Registry finalized_registry_;
   uint32_t finalized_account_count_ = 0;
 };
 

@@ -8,6 +8,7 @@
 
 namespace proofledger {
 
+/// Also the limit of the sum of their weights.
 inline constexpr uint32_t block_transaction_count_max = 65536;
 
 /// The input of execution.

@@ -36,6 +36,11 @@ class CursorCommitter final : public Committer {
     initial_root_.reset();
   }
 
+  void set_registry(const Registry& registry) override {
+    store_.set_registry(registry);
+    initial_root_.reset();
+  }
+
   Hash compute_initial_root() override {
     if (!initial_root_) {
       tree_.invalidate_all_accounts();
@@ -47,6 +52,7 @@ class CursorCommitter final : public Committer {
   void start_at(const BlockHeader& header) override {
     PROOFLEDGER_ASSERT(tail_.empty() && compute_initial_root() == header.state_root,
                        "the loaded accounts are not the state of height {}", header.height);
+    PROOFLEDGER_ASSERT(!store_.get_registry().currencies.empty(), "the committer has no registry");
     finalized_tree_.reset_roots(tree_);
     finalized_header_ = header;
     committed_height_ = header.height;
@@ -106,6 +112,7 @@ class CursorCommitter final : public Committer {
     witness.accounts = export_witness_accounts(
         witness, store_.get_nonce_table(),
         [this](AccountId account_id) -> const AccountRecord& { return store_.get_record(account_id); });
+    export_witness_registry(store_.get_registry(), hash_registry(store_.get_registry()), witness);
     return witness;
   }
 
@@ -124,7 +131,8 @@ class CursorCommitter final : public Committer {
                        account_count);
     return {account_id,
             store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce),
-            account_count, finalized_tree_.create_proof(store_, account_id)};
+            account_count, finalized_tree_.create_proof(store_, account_id),
+            hash_registry(store_.get_finalized_registry())};
   }
 
  private:

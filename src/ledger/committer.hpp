@@ -30,6 +30,8 @@ class Committer {
 
   /// Loads the next accounts of the initial state.
   virtual void append_accounts(std::span<const Account> accounts) = 0;
+  /// Sets the registry of the initial state. Only the root of a genesis state can be computed without it.
+  virtual void set_registry(const Registry& registry) = 0;
   /// Builds the tree of the loaded accounts and returns its root.
   virtual Hash compute_initial_root() = 0;
   /// Declares the loaded state to be that of the finalized `header`, whose state root must be the initial root.

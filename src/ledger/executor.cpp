@@ -23,10 +23,16 @@ class SequentialExecutor final : public Executor {
  public:
   SequentialExecutor(const ChainContext& chain, Height height)
       : chain_id_(chain.chain_id),
-        currencies_(chain.genesis.currencies),
         finalized_membership_(
             std::make_shared<HashedMembership>(HashedMembership{chain.membership, chain.membership_hash})),
-        finalized_height_(height) {}
+        finalized_height_(height) {
+    SequentialExecutor::set_registry(make_genesis_registry(chain.genesis));
+  }
+
+  void set_registry(const Registry& registry) override {
+    store_.set_registry(registry);
+    initial_registry_ = registry;
+  }
 
   void append_accounts(std::span<const Account> accounts) override {
     store_.append_accounts(accounts);
@@ -73,13 +79,14 @@ class SequentialExecutor final : public Executor {
   Height get_finalized_height() const override { return finalized_height_; }
   uint32_t get_account_count() const override { return store_.get_account_count(); }
 
+  const Registry& get_executed_registry() const override { return store_.get_registry(); }
+  const Registry& get_finalized_registry() const override { return store_.get_finalized_registry(); }
+
   Epoch get_next_epoch() const override { return get_next_membership()->membership.epoch; }
 
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const override {
     TransitionContext context = make_next_context();
-    const ExecutionResult result = store_.evaluate(transaction, context);
-    const auto* reason = std::get_if<SkipReason>(&result);
-    return reason != nullptr ? std::optional(*reason) : std::nullopt;
+    return store_.find_skip_reason(transaction, context);
   }
 
   NonceState get_nonce_state(AccountId account_id, Nonce nonce) const override {
@@ -135,7 +142,9 @@ class SequentialExecutor final : public Executor {
   }
 
   uint32_t begin_snapshot() override {
-    snapshot_.emplace(store_, initial_totals_);
+    CurrencyTotals expected_totals = initial_totals_;
+    expected_totals.add_supply_changes(initial_registry_, store_.get_finalized_registry());
+    snapshot_.emplace(store_, expected_totals);
     return store_.get_finalized_account_count();
   }
 
@@ -152,18 +161,16 @@ class SequentialExecutor final : public Executor {
   }
 
   TransitionContext make_next_context() const {
-    return {.currencies = currencies_,
-            .height = get_executed_height() + 1,
-            .chain_id = chain_id_,
-            .membership = &get_next_membership()->membership};
+    return {
+        .height = get_executed_height() + 1, .chain_id = chain_id_, .membership = &get_next_membership()->membership};
   }
 
   Hash chain_id_;
-  std::vector<Currency> currencies_;
   /// The membership of the block after the finalized one.
   HashedMembershipPtr finalized_membership_;
   AccountStore store_;
   CurrencyTotals initial_totals_;
+  Registry initial_registry_;
   Height finalized_height_;
   /// The executed blocks above finalized_height_.
   std::deque<ExecutedBlockPtr> tail_;

@@ -33,7 +33,7 @@ using AccountChunkReader = std::function<std::vector<Account>()>;
 enum class NonceState : uint8_t { unused, pending, finalized };
 
 /// The accounts after the last executed block and after the finalized block. It keeps the blocks in between, to undo
-/// them. Except for a membership change, it hashes nothing and checks no signature, so it is fast enough for the
+/// them. Except for a governance change, it hashes nothing and checks no signature, so it is fast enough for the
 /// protocol thread. Not thread-safe.
 class Executor {
  public:
@@ -44,6 +44,8 @@ class Executor {
 
   /// Loads the next accounts of the initial state. Only before the first execute_block().
   virtual void append_accounts(std::span<const Account> accounts) = 0;
+  /// Replaces the genesis registry in the initial state. Only before the first execute_block().
+  virtual void set_registry(const Registry& registry) = 0;
 
   /// `block` must have the height after get_executed_height().
   ExecutedBlockPtr execute_block(BlockPtr block) { return replay_block(std::move(block), std::nullopt); }
@@ -58,6 +60,8 @@ class Executor {
   virtual Height get_executed_height() const = 0;
   virtual Height get_finalized_height() const = 0;
   virtual uint32_t get_account_count() const = 0;
+  virtual const Registry& get_executed_registry() const = 0;
+  virtual const Registry& get_finalized_registry() const = 0;
   /// Returns the epoch of the block after the last executed one.
   virtual Epoch get_next_epoch() const = 0;
   /// Returns why the next block would skip `transaction`, or nothing if it would consume its nonce.

@@ -25,10 +25,11 @@ Account export_fields(const AccountRecord& record, const UsedNonces* set) {
   return {.key = record.key,
           .balance = record.balance,
           .currency = record.currency,
-          .is_registrar = record.is_registrar,
+          .is_registrar = record.is_registrar != 0,
           .next_nonce = set != nullptr ? set->next_nonce : record.nonce_value,
           .used_nonces = set != nullptr ? set->ranges : std::vector<NonceRange>(),
-          .salt = record.salt};
+          .salt = record.salt,
+          .is_frozen = record.is_frozen != 0};
 }
 
 }  // namespace
@@ -105,6 +106,7 @@ AccountRecord NonceTable::create_record(const Account& account) {
                        .nonce_value = account.next_nonce,
                        .currency = account.currency,
                        .is_registrar = account.is_registrar,
+                       .is_frozen = account.is_frozen,
                        .salt = account.salt};
   if (!account.nonce_tree.empty()) {
     acquire_set(record) = {.tree = NonceTree::decode_nodes(account.nonce_tree).value()};

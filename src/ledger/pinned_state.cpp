@@ -28,21 +28,22 @@ void PinnedState::save_overwritten_accounts(ExecutedSpan executed) {
       });
     });
     batch.visit_outcomes([this](const Transaction& transaction, Outcome outcome) {
-      const bool is_transfer = std::holds_alternative<Transfer>(transaction.operation);
+      bool changes_only_counters = true;
+      visit_attribute_changes(transaction, [&](AccountId, Attribute) { changes_only_counters = false; });
       visit_modified_accounts(transaction, outcome,
-                              [&](AccountId account_id) { save_account(account_id, is_transfer); });
+                              [&](AccountId account_id) { save_account(account_id, changes_only_counters); });
     });
   }
 }
 
-void PinnedState::save_account(AccountId account_id, bool is_transfer) {
+void PinnedState::save_account(AccountId account_id, bool changes_only_counters) {
   if (account_id < next_account_id_ || account_id >= account_count_) return;
   uint64_t& word = saved_bits_[account_id / 64];
   const uint64_t bit = uint64_t{1} << (account_id % 64);
-  if (is_transfer && (word & bit) != 0) return;
+  if (changes_only_counters && (word & bit) != 0) return;
   word |= bit;
   const AccountRecord& record = store_.get_finalized_record(account_id);
-  if (is_transfer && !record.has_nonce_set) {
+  if (changes_only_counters && !record.has_nonce_set) {
     buckets_[account_id / bucket_account_count].push_back({account_id, record.balance, record.nonce_value});
   } else if (!saved_accounts_.contains(account_id)) {
     saved_accounts_.emplace(account_id, export_account(account_id));
@@ -79,7 +80,7 @@ AccountChunkReader PinnedState::copy_accounts(uint32_t count_max) {
     std::vector<Account> accounts = expand_chunk(std::move(chunk));
     for (const Account& account : accounts) totals->read.add_balance(account.currency, account.balance);
     PROOFLEDGER_ASSERT(!is_last || totals->read == totals->expected,
-                       "the balances of a snapshot do not sum to the initial supply");
+                       "the balances of a snapshot do not sum to the supply");
     return accounts;
   };
 }

@@ -44,7 +44,7 @@ class PinnedState {
   };
 
   static std::vector<Account> expand_chunk(Chunk chunk);
-  void save_account(AccountId account_id, bool is_transfer);
+  void save_account(AccountId account_id, bool changes_only_counters);
   Account export_account(AccountId account_id) const;
 
   const AccountStore& store_;
@@ -54,7 +54,7 @@ class PinnedState {
   std::vector<uint64_t> saved_bits_;
   /// Each bucket holds the counters of a fixed range of ids, unsorted. They take precedence over `saved_accounts_`.
   std::vector<std::deque<SavedCounters>> buckets_;
-  /// The accounts that had a nonce set, or that another operation than a transfer changed.
+  /// The accounts that had a nonce set, or of which an Attribute changed.
   std::map<AccountId, Account> saved_accounts_;
   /// Used only by the chunks' readers.
   std::shared_ptr<Totals> totals_;

@@ -5,12 +5,12 @@
 
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
+#include "ledger/application.hpp"
 #include "ledger/block_progress.hpp"
 #include "ledger/currency_totals.hpp"
 #include "ledger/packed_transactions.hpp"
 #include "ledger/partial_tree.hpp"
 #include "ledger/state_hash.hpp"
-#include "ledger/transition.hpp"
 
 namespace proofledger {
 namespace {
@@ -18,9 +18,13 @@ namespace {
 /// The part of the state that a witness contains, and the accounts that its segment opens.
 class PartialState {
  public:
-  /// `witness` must have passed check_accounts(), and must outlive this object.
+  /// `witness` must have passed check_state(), and must outlive this object.
   explicit PartialState(const SegmentWitness& witness)
-      : account_count_(witness.account_count), account_ids_(witness.account_ids), siblings_(witness.state_siblings) {
+      : account_count_(witness.account_count),
+        account_ids_(witness.account_ids),
+        siblings_(witness.state_siblings),
+        registry_(witness.registry.value_or(Registry())),
+        omitted_registry_hash_(witness.registry ? std::nullopt : witness.registry_hash) {
     for (const Account& account : witness.accounts) records_.push_back(nonce_table_.create_record(account));
   }
 
@@ -28,11 +32,9 @@ class PartialState {
                           TransitionContext context) {
     context.account_count = account_count_;
     const auto find = [this](AccountId account_id) { return find_record(account_id); };
-    const auto participants = find_participants(transaction, find);
-    const ExecutionResult result =
-        evaluate_transaction(transaction, context, participants.sender, participants.recipient, nonce_table_);
+    const ExecutionResult result = evaluate_transaction(transaction, context, {find, nonce_table_, registry_});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
-      apply_outcome(transaction, *outcome, descriptor, find, nonce_table_);
+      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_});
       if (opens_account(transaction, *outcome)) {
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
@@ -51,11 +53,11 @@ class PartialState {
 
   /// Appending accounts does not change the siblings, because the old last account is among the known leaves.
   Result<Hash> compute_root() const {
-    if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash());
+    if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash(), compute_registry_hash());
     const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
     const std::optional<Hash> tree_root = compute_multiproof_root({account_count_, account_ids_, leaves, siblings_});
     if (!tree_root) return make_multiproof_error();
-    return hash_state_root(account_count_, *tree_root);
+    return hash_state_root(account_count_, *tree_root, compute_registry_hash());
   }
 
   Result<PartialTree> create_tree() const {
@@ -73,6 +75,7 @@ class PartialState {
     segment.accounts = export_witness_accounts(
         segment, nonce_table_,
         [this](AccountId account_id) -> const AccountRecord& { return *find_record(account_id); });
+    export_witness_registry(registry_, compute_registry_hash(), segment);
   }
 
   /// Brings `tree` up to date after the transactions of `segment` have executed.
@@ -93,7 +96,14 @@ class PartialState {
     return totals;
   }
 
+  /// Is empty if the witness omits it.
+  const Registry& get_registry() const { return registry_; }
+
  private:
+  std::optional<Hash> compute_registry_hash() const {
+    return omitted_registry_hash_ ? omitted_registry_hash_ : hash_registry(registry_);
+  }
+
   tl::unexpected<Error> make_multiproof_error() const {
     return make_error("witness_invalid", "{} siblings are not a multiproof of {} among {} accounts", siblings_.size(),
                       account_ids_.size(), account_count_);
@@ -113,6 +123,8 @@ class PartialState {
   std::vector<AccountRecord> records_;
   NonceTable nonce_table_;
   std::span<const Hash> siblings_;
+  Registry registry_;
+  std::optional<Hash> omitted_registry_hash_;
 };
 
 Status check_parent(const ChainContext& chain, const BlockHeader& parent, const BlockDescriptor& descriptor) {
@@ -163,6 +175,23 @@ Status check_accounts(const SegmentWitness& witness) {
   return {};
 }
 
+bool needs_registry(const SegmentWitness& witness) {
+  return std::ranges::any_of(witness.transactions, reads_registry, &Transaction::operation);
+}
+
+Status check_state(const ChainContext& chain, const SegmentWitness& witness) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
+  if (witness.registry.has_value() != needs_registry(witness)) {
+    return make_error("witness_invalid", "registry must be present exactly if a transaction reads it");
+  }
+  if (!witness.registry) return {};
+  if (!validate_registry(*witness.registry, chain.genesis) ||
+      hash_registry(*witness.registry) != witness.registry_hash) {
+    return make_error("witness_invalid", "registry is malformed, or does not match registry_hash");
+  }
+  return {};
+}
+
 Result<BlockProgress> derive_initial_progress(const SegmentWitness& witness, const PartialState& state) {
   const Result<Hash> state_root = state.compute_root();
   PROOFLEDGER_RETURN_IF_ERROR(state_root);
@@ -198,24 +227,30 @@ Status check_revealed_nonces(const SegmentWitness& witness, PartialState& state)
 Status execute_segment(const ChainContext& chain, const SegmentWitness& witness, PartialState& state,
                        BlockProgress& progress) {
   // Inside a block, the initial root is only a claim, so its balances may be ones that execution never produces.
-  const CurrencyTotals initial_totals = state.compute_totals();
-  if (initial_totals.exceeds_amount_max()) {
+  CurrencyTotals expected_totals = state.compute_totals();
+  if (expected_totals.exceeds_amount_max()) {
     return make_error("witness_invalid", "the balances of a currency sum to more than {}", amount_max);
   }
+  const Registry initial_registry = state.get_registry();
+  const bool exceeds_supply = expected_totals.exceeds_supply(initial_registry);
   BlockResults results{.initial_account_count = witness.account_count};
-  TransitionContext context{.currencies = chain.genesis.currencies,
-                            .height = witness.descriptor.height,
+  TransitionContext context{.height = witness.descriptor.height,
                             .chain_id = chain.chain_id,
                             .rules_version = witness.descriptor.rules_version};
   for (const Transaction& transaction : witness.transactions) {
+    if (exceeds_supply && !state.get_registry().roles.empty()) {
+      return make_error("witness_invalid", "the balances of a currency sum to more than its supply");
+    }
     context.membership = progress.next_membership_hash == chain.membership_hash ? &chain.membership : nullptr;
     results.results.push_back(state.execute(transaction, witness.descriptor, context));
     if (changes_membership(transaction, results.results.back())) {
       progress.next_membership_hash = hash_membership(derive_next_membership(chain.membership, transaction));
     }
   }
-  if (state.compute_totals() != initial_totals) {
-    return make_error("supply_not_conserved", "a segment of block {} changes the supply", witness.descriptor.height);
+  expected_totals.add_supply_changes(initial_registry, state.get_registry());
+  if (state.compute_totals() != expected_totals) {
+    return make_error("supply_not_conserved", "in block {}, the balances and the supply change by different amounts",
+                      witness.descriptor.height);
   }
   const std::vector<Hash> hashes = hash_transactions(witness.transactions);
   progress.data_frontier.append(hashes);
@@ -255,12 +290,9 @@ std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transa
   if (account_count == 0) return {};
   std::vector<AccountId> account_ids;
   for (const Transaction& transaction : transactions) {
-    account_ids.push_back(transaction.sender);
-    if (const auto* transfer = std::get_if<Transfer>(&transaction.operation))
-      account_ids.push_back(transfer->recipient);
+    visit_named_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
     if (std::holds_alternative<OpenAccount>(transaction.operation) || transaction.sender >= account_count)
       account_ids.push_back(account_count - 1);
-    visit_salted_accounts(transaction, [&](AccountId account_id) { account_ids.push_back(account_id); });
   }
   std::erase_if(account_ids, [&](AccountId account_id) { return account_id >= account_count; });
   if (account_ids.empty()) return {account_count - 1};
@@ -288,8 +320,14 @@ std::vector<Account> export_witness_accounts(const SegmentWitness& witness, cons
   return accounts;
 }
 
+void export_witness_registry(const Registry& registry, const std::optional<Hash>& registry_hash,
+                             SegmentWitness& witness) {
+  witness.registry_hash = registry_hash;
+  if (needs_registry(witness)) witness.registry = registry;
+}
+
 size_t estimate_witness_size(const SegmentWitness& witness) {
-  size_t size = witness.transactions.size() * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
+  size_t size = sum_weights(witness.transactions) * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
   for (const Account& account : witness.accounts)
     size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
   return size;
@@ -299,7 +337,7 @@ Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, con
                                                   uint32_t segment_count) {
   PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
   PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
-  PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
+  PROOFLEDGER_RETURN_IF_ERROR(check_state(chain, witness));
   PartialState state(witness);
   PROOFLEDGER_RETURN_IF_ERROR(check_revealed_nonces(witness, state));
   Result<PartialTree> tree = state.create_tree();
@@ -329,7 +367,7 @@ Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, con
 Result<Statement> replay_segment(const ChainContext& chain, const SegmentWitness& witness) {
   PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
   PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
-  PROOFLEDGER_RETURN_IF_ERROR(check_accounts(witness));
+  PROOFLEDGER_RETURN_IF_ERROR(check_state(chain, witness));
   PartialState state(witness);
   Result<BlockProgress> progress = derive_initial_progress(witness, state);
   PROOFLEDGER_RETURN_IF_ERROR(progress);

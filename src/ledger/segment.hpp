@@ -28,20 +28,27 @@ struct SegmentWitness {
   std::vector<AccountId> account_ids;
   std::vector<Account> accounts;
   std::vector<Hash> state_siblings;
+  /// hash_registry() of that state, and the registry itself exactly if a transaction reads it.
+  std::optional<Hash> registry_hash;
+  std::optional<Registry> registry;
 
   /// The transactions are packed.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };
 
-/// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing sender,
-/// recipient and salted account, and the last account if a transaction may open one or has no existing sender, or if
+/// Returns the ascending ids of the accounts that a witness for `transactions` contains: every existing one of
+/// visit_named_accounts(), and the last account if a transaction may open one or has no existing sender, or if
 /// there is no transaction. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
 
 /// Returns the accounts with witness.account_ids, whose nonce trees reveal what witness.transactions read.
 std::vector<Account> export_witness_accounts(const SegmentWitness& witness, const NonceTable& nonce_table,
                                              const std::function<const AccountRecord&(AccountId)>& get_record);
+
+/// Sets the last two fields of `witness`, which has its transactions.
+void export_witness_registry(const Registry& registry, const std::optional<Hash>& registry_hash,
+                             SegmentWitness& witness);
 
 /// Returns about the bytes of memory that `witness` occupies.
 size_t estimate_witness_size(const SegmentWitness& witness);

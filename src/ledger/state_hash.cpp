@@ -13,8 +13,8 @@ constexpr HashDomain state_root_domain("proofledger state root");
 /// A leaf's preimage is this block, followed by the account's used nonce ranges or the root of its nonce tree.
 using LeafBlock = std::array<uint8_t, hash_block_size>;
 
-/// The block is the memory of a record, with zeros in place of its bit fields.
-constexpr size_t bit_field_offset = offsetof(AccountRecord, is_registrar) + sizeof(bool);
+/// The block is the memory of a record, with zeros in place of has_nonce_set and store_value.
+constexpr size_t bit_field_offset = offsetof(AccountRecord, currency) + sizeof(CurrencyCode) + sizeof(uint8_t);
 constexpr size_t bit_field_size = offsetof(AccountRecord, salt) - bit_field_offset;
 static_assert(bit_field_offset == 52 && bit_field_size == 4 && sizeof(NonceRange) == 2 * sizeof(Nonce));
 
@@ -68,7 +68,8 @@ std::vector<Hash> hash_accounts(std::span<const Account> accounts) {
   return hash_account_records(records, nonce_table);
 }
 
-Hash hash_state_root(uint32_t account_count, const Hash& tree_root) {
+Hash hash_state_root(uint32_t account_count, const Hash& tree_root, const std::optional<Hash>& registry_hash) {
+  if (registry_hash) return hash_values(state_root_domain, account_count, tree_root, *registry_hash);
   return hash_values(state_root_domain, account_count, tree_root);
 }
 

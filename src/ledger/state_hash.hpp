@@ -1,7 +1,7 @@
 #pragma once
 
-// The definition of the state root: the hash of the account count and of the Merkle root (crypto/merkle.hpp) of the
-// account leaves in order of id.
+// The definition of the state root: the hash of the account count, of the Merkle root (crypto/merkle.hpp) of the
+// account leaves in order of id, and of hash_registry().
 
 #include "ledger/nonce_table.hpp"
 
@@ -14,6 +14,6 @@ void hash_account_records(std::span<const AccountRecord* const> records, const N
 std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceTable& nonce_table);
 std::vector<Hash> hash_accounts(std::span<const Account> accounts);
 
-Hash hash_state_root(uint32_t account_count, const Hash& tree_root);
+Hash hash_state_root(uint32_t account_count, const Hash& tree_root, const std::optional<Hash>& registry_hash);
 
 }  // namespace proofledger

@@ -98,7 +98,8 @@ Hash StateTree::update_root() {
   } else {
     update_paths_in_parallel(buckets);
   }
-  return hash_state_root(account_count, account_count == 0 ? Hash() : levels_[root_level][0]);
+  return hash_state_root(account_count, account_count == 0 ? Hash() : levels_[root_level][0],
+                         hash_registry(store_.get_registry()));
 }
 
 void StateTree::update_paths_in_parallel(const std::vector<uint32_t>& buckets) {

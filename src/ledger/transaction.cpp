@@ -11,19 +11,21 @@ namespace {
 constexpr HashDomain signature_domain("proofledger transaction signing");
 constexpr HashDomain transaction_domain("proofledger transaction");
 constexpr HashDomain change_domain("proofledger membership change");
+constexpr HashDomain operation_domain("proofledger operation");
+constexpr HashDomain cosignature_domain("proofledger cosigning");
 
 /// Encodings are padded with zeros to this size, so that all kinds of transaction share one multi-buffer pass.
 constexpr size_t padded_transaction_size = 3 * hash_block_size;
 /// Number of transactions that are encoded and hashed together. Their encodings fit in the L1 cache.
 constexpr size_t hash_batch_size = 64;
 
-/// The encoding of a change_membership transaction with the change replaced by its hash.
-struct AbbreviatedChange {
+/// The encoding of a transaction of variable size, with the fields of the operation replaced by their hash.
+struct AbbreviatedTransaction {
   AccountId sender = 0;
   Nonce nonce = 0;
   Height expiry_height = 0;
   uint8_t operation_index = 0;
-  Hash change_hash;
+  Hash operation_hash;
   PublicKey public_key;
   Signature signature;
 };
@@ -33,13 +35,25 @@ Hash compute_signed_digest(const Transaction& transaction, const Hash& chain_id)
                      transaction.operation, transaction.public_key);
 }
 
+/// Returns nothing for a kind that fits in padded_transaction_size.
+std::optional<Hash> hash_large_operation(const Operation& operation) {
+  return visit_operation(
+      operation, [](const ChangeMembership& kind) { return std::optional(hash_values(change_domain, *kind.change)); },
+      [](const OneOf<AtomicTransfer, Redeem, ChangeRegistry> auto& kind) {
+        return std::optional(hash_values(operation_domain, kind));
+      },
+      [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, Issue, SetFrozen> auto&) {
+        return std::optional<Hash>();
+      });
+}
+
 void write_padded_transaction(Writer& writer, const Transaction& transaction) {
   static constexpr std::array<uint8_t, padded_transaction_size> padding{};
   const size_t start_offset = writer.get_bytes().size();
-  if (const MembershipChange* change = find_membership_change(transaction)) {
-    writer.write(AbbreviatedChange{transaction.sender, transaction.nonce, transaction.expiry_height,
-                                   static_cast<uint8_t>(transaction.operation.index()),
-                                   hash_values(change_domain, *change), transaction.public_key, transaction.signature});
+  if (const std::optional<Hash> operation_hash = hash_large_operation(transaction.operation)) {
+    writer.write(AbbreviatedTransaction{transaction.sender, transaction.nonce, transaction.expiry_height,
+                                        static_cast<uint8_t>(transaction.operation.index()), *operation_hash,
+                                        transaction.public_key, transaction.signature});
   } else {
     writer.write(transaction);
   }
@@ -50,12 +64,25 @@ void write_padded_transaction(Writer& writer, const Transaction& transaction) {
 
 }  // namespace
 
-void ChangeMembership::decode_from(Reader& reader) {
-  const size_t initial_size = reader.get_remaining_size();
-  reader.read(change);
-  if (initial_size - reader.get_remaining_size() > membership_change_size_max) {
-    reader.fail("membership change exceeds its size limit");
-  }
+uint64_t sum_weights(std::span<const Transaction> transactions) {
+  uint64_t weight = 0;
+  for (const Transaction& transaction : transactions) weight += get_weight(transaction.operation);
+  return weight;
+}
+
+Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id) {
+  return hash_values(cosignature_domain, chain_id, transaction.sender, transaction.nonce, transaction.expiry_height,
+                     replace_cosignatures(transaction.operation, {}));
+}
+
+void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountId account_id, const SigningKey& key) {
+  const std::span<const Cosignature> existing = get_cosignatures(transaction.operation);
+  std::vector<Cosignature> cosignatures(existing.begin(), existing.end());
+  std::erase_if(cosignatures, [&](const Cosignature& cosignature) { return cosignature.account_id == account_id; });
+  cosignatures.push_back(
+      {account_id, key.get_public_key(), key.sign(compute_cosigned_digest(transaction, chain_id).bytes)});
+  std::ranges::sort(cosignatures, {}, &Cosignature::account_id);
+  transaction.operation = replace_cosignatures(transaction.operation, cosignatures);
 }
 
 void sign_transaction(Transaction& transaction, const Hash& chain_id, const SigningKey& key) {
@@ -83,11 +110,23 @@ void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id
 
 std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> transactions, const Hash& chain_id) {
   std::vector<SignedDigest> digests;
+  std::vector<uint32_t> transaction_indexes;
   digests.reserve(transactions.size());
-  for (const Transaction& transaction : transactions) {
+  transaction_indexes.reserve(transactions.size());
+  for (uint32_t index = 0; index < transactions.size(); ++index) {
+    const Transaction& transaction = transactions[index];
     digests.push_back({transaction.public_key, compute_signed_digest(transaction, chain_id), transaction.signature});
+    if (const std::span<const Cosignature> cosignatures = get_cosignatures(transaction.operation);
+        !cosignatures.empty()) {
+      const Hash digest = compute_cosigned_digest(transaction, chain_id);
+      for (const Cosignature& entry : cosignatures) digests.push_back({entry.public_key, digest, entry.signature});
+    }
+    transaction_indexes.resize(digests.size(), index);
   }
-  return find_invalid_digest_signatures(digests);
+  std::vector<uint32_t> invalid_indexes = find_invalid_digest_signatures(digests);
+  for (uint32_t& index : invalid_indexes) index = transaction_indexes[index];
+  invalid_indexes.erase(std::ranges::unique(invalid_indexes).begin(), invalid_indexes.end());
+  return invalid_indexes;
 }
 
 std::vector<Hash> hash_transactions(std::span<const Transaction> transactions) {

@@ -1,73 +1,8 @@
 #pragma once
 
-#include <variant>
-
-#include "chain/membership_delta.hpp"
-#include "chain/outcome.hpp"
+#include "ledger/operation.hpp"
 
 namespace proofledger {
-
-/// Minor units of a currency.
-using Amount = uint64_t;
-inline constexpr Amount amount_max = (Amount{1} << 63) - 1;
-/// The highest usable nonce. The first is 0.
-inline constexpr Nonce nonce_max = UINT64_MAX - 1;
-using ClientReference = FixedBytes<16, struct ClientReferenceTag>;
-
-struct Transfer {
-  AccountId recipient = 0;
-  Amount amount = 0;
-  ClientReference reference;
-
-  bool operator==(const Transfer&) const = default;
-};
-
-/// Opens an account with a zero balance. The sender must be a registrar.
-struct OpenAccount {
-  PublicKey owner_key;
-  CurrencyCode currency{};
-
-  bool operator==(const OpenAccount&) const = default;
-};
-
-struct RotateKey {
-  PublicKey new_key;
-
-  bool operator==(const RotateKey&) const = default;
-};
-
-/// Consumes the nonces from the transaction's own to `last_nonce` inclusive, if all of them are unused.
-struct CancelNonces {
-  Nonce last_nonce = 0;
-
-  bool operator==(const CancelNonces&) const = default;
-};
-
-/// Ends the epoch. The governance signatures authorize it; the sender, any account, only supplies a nonce.
-struct ChangeMembership {
-  /// Never null. A pointer keeps every Transaction as small as a transfer needs.
-  std::shared_ptr<const MembershipChange> change = std::make_shared<const MembershipChange>();
-
-  /// Rejects a change of over membership_change_size_max bytes.
-  void decode_from(Reader& reader);
-  bool operator==(const ChangeMembership& other) const { return *change == *other.change; }
-};
-
-/// The largest delta, and a list with a signature of every governance key.
-inline constexpr size_t membership_change_size_max =
-    membership_delta_size_max + sizeof(uint32_t) + governance_key_count_max * sizeof(GovernanceSignature);
-
-/// Changes the salts of the accounts from `first_account` to `last_account` inclusive, for accounts that were created
-/// without one. Any account may send it.
-struct SaltAccounts {
-  AccountId first_account = 0;
-  AccountId last_account = 0;
-
-  bool operator==(const SaltAccounts&) const = default;
-};
-inline constexpr uint32_t salted_account_count_max = 32;
-
-using Operation = std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts>;
 
 struct Transaction {
   AccountId sender = 0;
@@ -99,14 +34,22 @@ inline const MembershipChange* find_membership_change(const Transaction& transac
   return operation != nullptr ? operation->change.get() : nullptr;
 }
 
-/// Sets public_key and signature. The signature covers the chain id and all other fields.
+uint64_t sum_weights(std::span<const Transaction> transactions);
+
+/// Returns the message of each cosignature: it covers all fields but the keys and signatures.
+Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id);
+/// Adds or replaces the cosignature of `account_id`. Cosigners sign in any order, and the sender last.
+void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountId account_id, const SigningKey& key);
+
+/// Sets public_key and signature. The signature covers the chain id and all other fields, cosignatures included.
 void sign_transaction(Transaction& transaction, const Hash& chain_id, const SigningKey& key);
 /// The same with SigningKey::sign_randomized(), so the signer can tell its transaction from another with equal fields.
 void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id, const SigningKey& key);
 /// Signs each transaction with the seed of the same index. It is faster than sign_transaction() from two on.
 void sign_transactions(std::span<Transaction> transactions, const Hash& chain_id, std::vector<KeySeed> seeds);
 
-/// Returns the ascending indexes of the transactions whose signatures are invalid. Ingress and provers both use it.
+/// Returns the ascending indexes of the transactions with an invalid signature or cosignature. Ingress and provers both
+/// use it.
 std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> transactions, const Hash& chain_id);
 
 /// Hashes all fields, the signature included. The hashes are the leaves of a block's data tree.

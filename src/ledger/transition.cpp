@@ -3,66 +3,44 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
-#include "base/overloaded.hpp"
 #include "chain/copy_guarantee.hpp"
 
 namespace proofledger {
 namespace {
 
-NonceRange get_nonce_range(const Transaction& transaction) {
-  return {transaction.nonce, get_last_nonce(transaction)};
+bool has_valid_amounts(const Transaction& transaction) {
+  bool is_valid = true;
+  visit_postings(transaction.sender, transaction.operation,
+                 [&](const Posting& posting) { is_valid &= posting.amount != 0 && posting.amount <= amount_max; });
+  return is_valid;
 }
 
-/// The array's operator== calls memcmp(), whose 32-byte load reaches into the next record and misses the cache.
-bool have_same_currency(const AccountRecord& left, const AccountRecord& right) {
-  return std::ranges::equal(left.currency, right.currency, [](char first, char second) { return first == second; });
+bool has_required_cosigners(const Transaction& transaction) {
+  return std::ranges::equal(get_cosignatures(transaction.operation),
+                            list_cosigners(transaction.sender, transaction.operation), {}, &Cosignature::account_id);
 }
 
 bool has_valid_fields(const Transaction& transaction, const TransitionContext& context, const AccountRecord& sender,
                       const NonceTable& nonce_table) {
   const NonceRange range = get_nonce_range(transaction);
-  if (range.last < range.first || range.last > nonce_max) return false;
-  return std::visit(
-      Overloaded{[](const Transfer& transfer) { return transfer.amount != 0 && transfer.amount <= amount_max; },
-                 [](const OpenAccount&) { return true; }, [](const RotateKey&) { return true; },
-                 [](const ChangeMembership&) { return true; },
-                 [&](const CancelNonces&) { return !nonce_table.is_any_nonce_used(sender, range); },
-                 [&](const SaltAccounts& salting) {
-                   return context.rules_version != RulesVersion::version_1 && is_account_range_valid(salting) &&
-                          salting.last_account < context.account_count;
-                 }},
-      transaction.operation);
+  if (range.last < range.first || range.last > nonce_max || !has_valid_amounts(transaction)) return false;
+  return visit_operation(
+      transaction.operation, [&](const CancelNonces&) { return !nonce_table.is_any_nonce_used(sender, range); },
+      [&](const SaltAccounts& salting) {
+        return context.rules_version != RulesVersion::version_1 && is_account_range_valid(salting) &&
+               salting.last_account < context.account_count;
+      },
+      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && has_required_cosigners(transaction); },
+      [&](const Redeem&) { return has_required_cosigners(transaction); },
+      [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, Issue, SetFrozen, ChangeRegistry> auto&) {
+        return true;
+      });
 }
 
-// Nonce use comes first, so that a resubmission is recognized even after its expiry or a key rotation.
-std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const TransitionContext& context,
-                                           const AccountRecord& sender, const NonceTable& nonce_table) {
-  if (nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})) return SkipReason::nonce_used;
-  if (transaction.expiry_height < context.height) return SkipReason::expired;
-  if (transaction.public_key != sender.key) return SkipReason::wrong_key;
-  if (!has_valid_fields(transaction, context, sender, nonce_table)) return SkipReason::invalid_fields;
-  if (!nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
-    return SkipReason::nonce_ranges_full;
-  }
-  return std::nullopt;
-}
+// A change that is unauthorized or invalid has no outcome, so that only the governance keys can put one in an honest
+// block.
 
-Outcome evaluate_transfer(const Transfer& transfer, const AccountRecord& sender, const AccountRecord* recipient) {
-  if (recipient == nullptr) return Outcome::unknown_recipient;
-  if (!have_same_currency(sender, *recipient)) return Outcome::currency_mismatch;
-  return sender.balance < transfer.amount ? Outcome::insufficient_funds : Outcome::applied;
-}
-
-Outcome evaluate_opening(const OpenAccount& opening, const AccountRecord& sender, const TransitionContext& context) {
-  if (!sender.is_registrar) return Outcome::not_registrar;
-  if (std::ranges::find(context.currencies, opening.currency, &Currency::code) == context.currencies.end()) {
-    return Outcome::unknown_currency;
-  }
-  return context.account_count == UINT32_MAX ? Outcome::account_limit_reached : Outcome::applied;
-}
-
-/// A change that does not apply has no outcome, so that only the governance keys can put one in an honest block.
-ExecutionResult evaluate_change(const MembershipChange& change, const TransitionContext& context) {
+std::optional<SkipReason> check_membership_change(const MembershipChange& change, const TransitionContext& context) {
   if (context.membership == nullptr || !verify_governance_signatures(context.chain_id, *context.membership, change)) {
     return SkipReason::not_authorized;
   }
@@ -73,65 +51,146 @@ ExecutionResult evaluate_change(const MembershipChange& change, const Transition
   if (context.rules_version != RulesVersion::version_1 && !check_copy_guarantee(*context.membership, *next)) {
     return SkipReason::invalid_fields;
   }
-  return Outcome::applied;
+  return std::nullopt;
 }
 
-/// The credit cannot overflow, because the balances of one currency sum to at most amount_max.
-void move_funds(AccountRecord& source, AccountRecord& destination, Amount amount) {
-  PROOFLEDGER_ASSERT(have_same_currency(source, destination) && amount <= source.balance,
-                     "a debit of {} from a balance of {} does not conserve the supply", amount, source.balance);
-  source.balance -= amount;
-  PROOFLEDGER_ASSERT(destination.balance <= amount_max - amount, "a credit of {} overflows a balance of {}", amount,
-                     destination.balance);
-  destination.balance += amount;
+bool have_registrar_flag(std::span<const RoleAssignment> assignments, bool is_expected, const StateReader& state) {
+  return std::ranges::all_of(assignments, [&](const RoleAssignment& assignment) {
+    const AccountRecord* record =
+        assignment.role == Role::registrar ? state.find_record(assignment.account_id) : nullptr;
+    return record == nullptr || (record->is_registrar != 0) == is_expected;
+  });
+}
+
+std::optional<SkipReason> check_registry_change(const ChangeRegistry& change, const TransitionContext& context,
+                                                const StateReader& state) {
+  const RegistryDelta& delta = change.delta;
+  if (context.membership == nullptr || delta.epoch != context.membership->epoch ||
+      delta.sequence != state.registry.sequence ||
+      !verify_governance_claim(*context.membership, hash_governance_claim(context.chain_id, delta),
+                               change.signatures)) {
+    return SkipReason::not_authorized;
+  }
+  const bool is_valid = check_registry_delta(state.registry, delta) &&
+                        have_registrar_flag(delta.grants, /*is_expected=*/false, state) &&
+                        have_registrar_flag(delta.revocations, /*is_expected=*/true, state);
+  return is_valid ? std::nullopt : std::optional(SkipReason::invalid_fields);
+}
+
+/// `posting` has the index `posting_index`, all earlier ones apply, and its debited account exists.
+Outcome evaluate_posting(const Transaction& transaction, const Posting& posting, size_t posting_index,
+                         const StateReader& state) {
+  const AccountRecord* debited = posting.debited_account ? state.find_record(*posting.debited_account) : nullptr;
+  const AccountRecord* credited = posting.credited_account ? state.find_record(*posting.credited_account) : nullptr;
+  if (credited == nullptr && (posting.credited_account || debited == nullptr)) return Outcome::unknown_recipient;
+  if (debited != nullptr && credited != nullptr) {
+    if (!have_same_currency(*debited, *credited)) return Outcome::currency_mismatch;
+  } else if (!state.registry.has_role(
+                 {Role::issuer, transaction.sender, (debited != nullptr ? debited : credited)->currency})) {
+    return Outcome::not_issuer;
+  }
+  const AccountRecord* sender =
+      posting.debited_account == transaction.sender ? debited : state.find_record(transaction.sender);
+  if (sender->is_frozen || (debited != nullptr && debited->is_frozen)) return Outcome::sender_frozen;
+  if (credited != nullptr && credited->is_frozen) return Outcome::recipient_frozen;
+  if (debited == nullptr) {
+    const Amount supply = state.registry.find_currency(credited->currency)->supply;
+    return posting.amount > amount_max - supply ? Outcome::supply_limit_reached : Outcome::applied;
+  }
+  Amount balance = debited->balance;
+  if (posting_index != 0) {
+    balance += sum_postings(transaction.sender, transaction.operation, *posting.debited_account, posting_index);
+  }
+  return balance < posting.amount ? Outcome::insufficient_funds : Outcome::applied;
+}
+
+Outcome evaluate_postings(const Transaction& transaction, const StateReader& state) {
+  for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) {
+    const AccountRecord* cosigner = state.find_record(cosignature.account_id);
+    if (cosigner == nullptr) return Outcome::unknown_account;
+    if (cosigner->key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+  }
+  Outcome outcome = Outcome::applied;
+  size_t posting_index = 0;
+  visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
+    if (outcome == Outcome::applied) outcome = evaluate_posting(transaction, posting, posting_index++, state);
+  });
+  return outcome;
+}
+
+Outcome evaluate_opening(AccountId sender, const OpenAccount& opening, const TransitionContext& context,
+                         const StateReader& state) {
+  if (!state.find_record(sender)->is_registrar) return Outcome::not_registrar;
+  if (state.registry.find_currency(opening.currency) == nullptr) return Outcome::unknown_currency;
+  return context.account_count == UINT32_MAX ? Outcome::account_limit_reached : Outcome::applied;
+}
+
+/// Only a change of the flag is applied, so that the outcome determines the inverse.
+Outcome evaluate_freezing(AccountId sender, const SetFrozen& freezing, const StateReader& state) {
+  if (!state.registry.has_role({Role::compliance_authority, sender})) return Outcome::not_compliance_authority;
+  const AccountRecord* record = state.find_record(freezing.account_id);
+  if (record == nullptr) return Outcome::unknown_account;
+  return (record->is_frozen != 0) == freezing.is_frozen ? Outcome::unchanged : Outcome::applied;
+}
+
+/// This is an outcome and no skip, because a later opening would make a refusal wrong.
+Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionContext& context) {
+  const auto has_account = [&](const RoleAssignment& assignment) {
+    return assignment.account_id < context.account_count;
+  };
+  const bool has_accounts =
+      std::ranges::all_of(delta.grants, has_account) && std::ranges::all_of(delta.revocations, has_account);
+  return has_accounts ? Outcome::applied : Outcome::unknown_account;
 }
 
 }  // namespace
 
-ExecutionResult evaluate_transaction(const Transaction& transaction, const TransitionContext& context,
-                                     const AccountRecord* sender, const AccountRecord* recipient,
-                                     const NonceTable& nonce_table) {
-  if (sender == nullptr) return SkipReason::unknown_sender;
-  if (const auto reason = find_skip_reason(transaction, context, *sender, nonce_table)) {
-    return *reason;
+bool reads_registry(const Operation& operation) {
+  return visit_operation(
+      operation, [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry> auto&) { return true; },
+      [](const OneOf<Transfer, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer> auto&) {
+        return false;
+      });
+}
+
+// Nonce use comes first, so that a resubmission is recognized even after its expiry or a key rotation.
+std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const TransitionContext& context,
+                                           const StateReader& state) {
+  const AccountRecord* record = state.find_record(transaction.sender);
+  if (record == nullptr) return SkipReason::unknown_sender;
+  const AccountRecord& sender = *record;
+  const NonceTable& nonce_table = state.nonce_table;
+  if (nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})) return SkipReason::nonce_used;
+  if (transaction.expiry_height < context.height) return SkipReason::expired;
+  if (transaction.public_key != sender.key) return SkipReason::wrong_key;
+  if (!has_valid_fields(transaction, context, sender, nonce_table)) return SkipReason::invalid_fields;
+  if (!nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
+    return SkipReason::nonce_ranges_full;
   }
-  if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
-    return evaluate_transfer(*transfer, *sender, recipient);
-  }
-  if (const auto* opening = std::get_if<OpenAccount>(&transaction.operation)) {
-    return evaluate_opening(*opening, *sender, context);
-  }
-  if (const MembershipChange* change = find_membership_change(transaction)) return evaluate_change(*change, context);
-  return Outcome::applied;
+  return visit_operation(
+      transaction.operation,
+      [&](const ChangeMembership& operation) { return check_membership_change(*operation.change, context); },
+      [&](const ChangeRegistry& change) { return check_registry_change(change, context, state); },
+      [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
+                     SetFrozen> auto&) { return std::optional<SkipReason>(); });
+}
+
+[[gnu::flatten]] ExecutionResult evaluate_transaction(const Transaction& transaction, const TransitionContext& context,
+                                                      const StateReader& state) {
+  if (const auto reason = find_skip_reason(transaction, context, state)) return *reason;
+  return visit_operation(
+      transaction.operation,
+      [&](const OneOf<Transfer, AtomicTransfer, Issue, Redeem> auto&) { return evaluate_postings(transaction, state); },
+      [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
+      [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
+      [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context); },
+      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts> auto&) { return Outcome::applied; });
 }
 
 uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id) {
   static constexpr HashDomain salt_domain("proofledger account salt");
   const Hash hash = hash_values(salt_domain, transaction.signature, descriptor.batch_list_hash, account_id);
   return Reader(hash.bytes).read<uint64_t>();
-}
-
-void transition_detail::apply_to_participants(const Transaction& transaction, Outcome outcome,
-                                              RulesVersion rules_version, Participants<AccountRecord> participants,
-                                              NonceTable& nonce_table) {
-  nonce_table.consume_nonces(*participants.sender, get_nonce_range(transaction), rules_version);
-  if (outcome != Outcome::applied) return;
-  if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
-    move_funds(*participants.sender, *participants.recipient, transfer->amount);
-  } else if (const auto* rotation = std::get_if<RotateKey>(&transaction.operation)) {
-    participants.sender->key = rotation->new_key;
-  }
-}
-
-void transition_detail::revert_participants(const Transaction& transaction, Outcome outcome,
-                                            Participants<AccountRecord> participants, NonceTable& nonce_table) {
-  nonce_table.restore_nonces(*participants.sender, get_nonce_range(transaction));
-  // A transaction has an outcome only if it carries the sender's key.
-  participants.sender->key = transaction.public_key;
-  const auto* transfer = std::get_if<Transfer>(&transaction.operation);
-  if (transfer != nullptr && outcome == Outcome::applied) {
-    move_funds(*participants.recipient, *participants.sender, transfer->amount);
-  }
 }
 
 AccountRecord make_opened_record(const Transaction& transaction, const BlockDescriptor& descriptor,

@@ -13,8 +13,8 @@ Hash hash_content(const HashedBatch& hashed) {
 
 }  // namespace
 
-size_t count_membership_changes(std::span<const Transaction> transactions) {
-  return std::ranges::count_if(transactions, find_membership_change);
+size_t count_governance_changes(std::span<const Transaction> transactions) {
+  return std::ranges::count_if(transactions, is_governance_change, &Transaction::operation);
 }
 
 BatchPtr seal_batch(const Hash& chain_id, const SigningKey& key, const LanePosition& position,
@@ -36,17 +36,16 @@ BatchPtr hash_batch(Batch batch) {
 
 Status verify_batch(const ChainContext& chain, const HashedBatch& batch) {
   const uint32_t producer_index = batch.batch.position.producer_index;
-  const size_t transaction_count = batch.batch.transactions.size();
   if (!chain.is_member(make_producer_id(producer_index))) {
     return make_error("batch_producer_unknown", "batch names producer {}, which is not a member in epoch {}",
                       producer_index, chain.membership.epoch);
   }
-  if (batch.membership_change_count > 1) {
-    return make_error("batch_size_invalid", "batch has {} membership changes, expected at most 1",
-                      batch.membership_change_count);
+  if (batch.governance_change_count > 1) {
+    return make_error("batch_size_invalid", "batch has {} governance changes, expected at most 1",
+                      batch.governance_change_count);
   }
-  if (transaction_count == 0 || transaction_count > batch_transaction_count_max) {
-    return make_error("batch_size_invalid", "batch has {} transactions, expected 1 to {}", transaction_count,
+  if (batch.weight == 0 || batch.weight > batch_transaction_count_max) {
+    return make_error("batch_size_invalid", "batch has weight {}, expected 1 to {}", batch.weight,
                       batch_transaction_count_max);
   }
   if (!verify_signature(chain.membership.producers[producer_index].identity_key,

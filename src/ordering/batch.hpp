@@ -6,6 +6,7 @@
 
 namespace proofledger {
 
+/// Also the limit of the sum of their weights.
 inline constexpr uint32_t batch_transaction_count_max = 1024;
 
 /// A batch's position in the lane of the producer that received its transactions.
@@ -25,7 +26,7 @@ struct Batch {
   Signature signature;
 };
 
-size_t count_membership_changes(std::span<const Transaction> transactions);
+size_t count_governance_changes(std::span<const Transaction> transactions);
 
 /// A batch with its hashes, which are computed once.
 struct HashedBatch {
@@ -33,8 +34,9 @@ struct HashedBatch {
   /// Covers all fields, so a batch fetched by hash needs no other check.
   Hash hash;
   std::vector<Hash> transaction_hashes;
-  /// A block has at most one change_membership transaction, which bounds its size.
-  size_t membership_change_count = count_membership_changes(batch.transactions);
+  uint64_t weight = sum_weights(batch.transactions);
+  /// A block has at most one governance change, which bounds its size.
+  size_t governance_change_count = count_governance_changes(batch.transactions);
 };
 using BatchPtr = std::shared_ptr<const HashedBatch>;
 

@@ -11,9 +11,9 @@ void BatchPool::add_batch(uint32_t source_index, BatchPtr batch) {
   if (is_in_tail(batch->hash)) return;
   if (!locations_.emplace(batch->hash, Location{source_index, arrival_count_}).second) return;
   Queue& queue = queues_[source_index];
-  queue.change_count += batch->membership_change_count;
-  queue.transaction_count += batch->batch.transactions.size();
-  transaction_count_ += batch->batch.transactions.size();
+  queue.change_count += batch->governance_change_count;
+  queue.transaction_count += batch->weight;
+  transaction_count_ += batch->weight;
   queue.batch_by_arrival.emplace(arrival_count_++, std::move(batch));
 }
 
@@ -28,9 +28,9 @@ void BatchPool::remove_batch(const Hash& hash) {
   if (location.empty()) return;
   Queue& queue = queues_[location.mapped().source_index];
   const auto entry = queue.batch_by_arrival.extract(location.mapped().arrival);
-  queue.change_count -= entry.mapped()->membership_change_count;
-  queue.transaction_count -= entry.mapped()->batch.transactions.size();
-  transaction_count_ -= entry.mapped()->batch.transactions.size();
+  queue.change_count -= entry.mapped()->governance_change_count;
+  queue.transaction_count -= entry.mapped()->weight;
+  transaction_count_ -= entry.mapped()->weight;
 }
 
 void BatchPool::mark_executed(const OrderedBlock& block) {
@@ -70,12 +70,12 @@ std::vector<BatchPtr> BatchPool::select_batches(size_t transaction_count_target)
          transaction_count < transaction_count_target) {
     auto& cursor = cursors[next_queue_index_];
     const auto end = queues_[next_queue_index_].batch_by_arrival.cend();
-    if (cursor != end && change_count + cursor->second->membership_change_count > 1) {
+    if (cursor != end && change_count + cursor->second->governance_change_count > 1) {
       // The rest of this queue waits for the next block.
       candidate_count -= std::distance(std::exchange(cursor, end), end);
     } else if (cursor != end) {
-      change_count += cursor->second->membership_change_count;
-      transaction_count += cursor->second->batch.transactions.size();
+      change_count += cursor->second->governance_change_count;
+      transaction_count += cursor->second->weight;
       if (transaction_count > block_transaction_count_max) break;
       selected_by_queue[next_queue_index_].push_back((cursor++)->second);
       ++batch_count;
@@ -94,7 +94,7 @@ std::vector<BatchPtr> BatchPool::get_oldest_batches(uint32_t source_index, size_
   size_t transaction_count = 0;
   for (const auto& [arrival, batch] : queues_[source_index].batch_by_arrival) {
     if (transaction_count >= transaction_count_target) break;
-    transaction_count += batch->batch.transactions.size();
+    transaction_count += batch->weight;
     batches.push_back(batch);
   }
   return batches;
@@ -115,7 +115,7 @@ void BatchPool::remove_leading_changes(const std::function<bool(const Batch&)>& 
   for (const Queue& queue : queues_) {
     for (auto entry = queue.batch_by_arrival.begin(); queue.change_count != 0;) {
       const BatchPtr batch = (entry++)->second;
-      if (batch->membership_change_count == 0) continue;
+      if (batch->governance_change_count == 0) continue;
       if (!predicate(batch->batch)) break;
       remove_batch(batch->hash);
     }

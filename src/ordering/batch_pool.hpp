@@ -9,7 +9,8 @@
 
 namespace proofledger {
 
-/// The batches that are not in the executed chain, in one queue for each producer that supplied them.
+/// The batches that are not in the executed chain, in one queue for each producer that supplied them. Every
+/// transaction count here is a sum of weights.
 class BatchPool {
  public:
   explicit BatchPool(size_t producer_count) : queues_(producer_count) {}
@@ -39,7 +40,7 @@ class BatchPool {
 
   size_t get_transaction_count() const { return transaction_count_; }
   size_t get_transaction_count(uint32_t source_index) const { return queues_[source_index].transaction_count; }
-  /// Returns the number of change_membership transactions in one queue.
+  /// Returns the number of governance changes in one queue.
   size_t get_change_count(uint32_t source_index) const { return queues_[source_index].change_count; }
   /// Returns the number of batches ever marked executed.
   uint64_t get_executed_batch_count() const { return executed_batch_count_; }

@@ -17,17 +17,20 @@ Lane::Lane(const Runtime& runtime, Options options)
 void Lane::append(std::span<const Transaction> transactions) {
   appended_count_ += transactions.size();
   for (const Transaction& transaction : transactions) {
+    const uint32_t weight = get_weight(transaction.operation);
     // A change has a batch of its own, because holders may drop that batch.
-    const bool is_change = find_membership_change(transaction) != nullptr;
-    if (is_change && !unsealed_.empty()) seal();
+    const bool is_change = is_governance_change(transaction.operation);
+    if ((is_change && !unsealed_.empty()) || unsealed_weight_ + weight > batch_transaction_count_max) seal();
     unsealed_.push_back(transaction);
-    if (is_change || unsealed_.size() == batch_transaction_count_max) seal();
+    unsealed_weight_ += weight;
+    if (is_change || unsealed_weight_ == batch_transaction_count_max) seal();
   }
   if (!is_waiting_) seal_and_wait();
 }
 
 void Lane::seal() {
   BatchPtr batch = seal_batch(options_.chain_id, options_.key, next_position_, std::exchange(unsealed_, {}));
+  unsealed_weight_ = 0;
   ++next_position_.sequence;
   next_position_.previous_hash = batch->hash;
   options_.on_sealed(std::move(batch));

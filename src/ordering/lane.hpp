@@ -33,6 +33,7 @@ class Lane {
   Options options_;
   LanePosition next_position_;
   std::vector<Transaction> unsealed_;
+  uint64_t unsealed_weight_ = 0;
   uint64_t appended_count_ = 0;
   uint64_t appended_count_before_wait_ = 0;
   bool is_waiting_ = false;

@@ -96,14 +96,16 @@ OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std:
 Result<OrderedBlockPtr> assemble_block(const BlockDescriptor& descriptor, std::span<const BatchPtr> batches) {
   PROOFLEDGER_RETURN_IF_ERROR(check_block_limits(descriptor, batches.size()));
   size_t transaction_count = 0;
+  uint64_t weight = 0;
   size_t change_count = 0;
   for (const BatchPtr& hashed : batches) {
     transaction_count += hashed->batch.transactions.size();
-    change_count += hashed->membership_change_count;
+    weight += hashed->weight;
+    change_count += hashed->governance_change_count;
   }
-  if (change_count > 1) {
-    return make_error("block_too_large", "block {} has {} membership changes, expected at most 1", descriptor.height,
-                      change_count);
+  if (change_count > 1 || weight > block_transaction_count_max) {
+    return make_error("block_too_large", "block {} has {} governance changes and weight {}, limits are 1 and {}",
+                      descriptor.height, change_count, weight, block_transaction_count_max);
   }
   if (transaction_count == descriptor.transaction_count) {
     auto ordered = create_block({descriptor.height - 1, descriptor.parent_ordering_id}, descriptor.timestamp_ms,

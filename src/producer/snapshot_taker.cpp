@@ -1,7 +1,5 @@
 #include "producer/snapshot_taker.hpp"
 
-#include "ledger/state_hash.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -20,15 +18,6 @@ constexpr Duration pause_duration_max = 80s;
 /// A write blocks the loading of a newer snapshot, which a replaying producer chooses once it has heard from its peers.
 constexpr Duration initial_pause_duration = 1s;
 constexpr Duration request_interval_min = 5s;
-
-Hash compute_tree_root(const AccountProof& proof) {
-  const std::vector<Hash> leaves = hash_accounts({&proof.account, 1});
-  return compute_multiproof_root({.leaf_count = proof.account_count,
-                                  .indexes = {&proof.account_id, 1},
-                                  .leaves = leaves,
-                                  .siblings = proof.siblings})
-      .value();
-}
 
 }  // namespace
 
@@ -73,10 +62,11 @@ void SnapshotTaker::start_snapshot(Height height) {
   Executor& executor = dependencies_.pipeline.get_executor();
   if (!executor.find_finalized_account(0)) return;
   current_ = SnapshotInfo{height, executor.begin_snapshot()};
+  if (executor.get_finalized_registry().sequence != 0) current_->registry = executor.get_finalized_registry();
   written_count_ = 0;
   status_ = {};
   dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
-    current_->tree_root = compute_tree_root(proof);
+    current_->tree_root = compute_tree_root(proof).value();
     // A restart can use the snapshot at once only if the index and the headers reach its height.
     dependencies_.clients.flush_index(
         [this] { queue_.submit([this] { dependencies_.header_store.sync(); }, [this] { open_writer(); }); });

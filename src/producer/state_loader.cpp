@@ -10,10 +10,13 @@ Result<LedgerState> load_snapshot(FileSystem& file_system, const ChainContext& c
                                   const BlockHeader& header) {
   if (!file_system.exists(path)) return make_error("not_found", "{} does not exist", path.string());
   LedgerState state{header, Executor::create(chain, header.height), Committer::create()};
-  PROOFLEDGER_RETURN_IF_ERROR(read_snapshot(file_system, path, [&](std::span<const Account> accounts) {
+  const Result<SnapshotInfo> info = read_snapshot(file_system, path, [&](std::span<const Account> accounts) {
     state.executor->append_accounts(accounts);
     state.committer->append_accounts(accounts);
-  }));
+  });
+  PROOFLEDGER_RETURN_IF_ERROR(info);
+  state.executor->set_registry(info->get_registry(chain.genesis));
+  state.committer->set_registry(info->get_registry(chain.genesis));
   if (const Hash root = state.committer->compute_initial_root(); root != header.state_root) {
     return make_error("state_root_mismatch", "{} has the state root {}, but block {} has {}", path.string(),
                       format_hex(root), header.height, format_hex(header.state_root));

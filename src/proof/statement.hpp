@@ -14,7 +14,7 @@ struct ProofContext {
   Hash proof_profile_hash;
   Epoch epoch = 0;
   Hash membership_hash;
-  /// Commits to the supply of every currency, which the range conserves.
+  /// Commits to the genesis currencies. The state roots bind every later supply.
   Hash supply_hash;
 
   bool operator==(const ProofContext&) const = default;

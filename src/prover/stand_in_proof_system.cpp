@@ -19,7 +19,7 @@ class StandInProofSystem final : public ProofSystem {
 
   Result<Proof> prove_segment(const SegmentWitness& witness) const override {
     const Duration start = cpu_burner_.get_thread_cpu_time();
-    const Duration cost = Duration(chain_.genesis.proof_profile.transfer_cpu_us) * witness.transactions.size();
+    const Duration cost = Duration(chain_.genesis.proof_profile.transfer_cpu_us) * sum_weights(witness.transactions);
     return replay_segment(chain_, witness).map([&](const Statement& statement) {
       return finish_proof(statement, start + cost);
     });

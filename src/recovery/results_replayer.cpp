@@ -35,9 +35,11 @@ Status ResultsReplayer::load_accounts(Height height_limit) try {
       [&](const BlockHeader& header) { return find_chain_after(context_.epochs, header); });
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   auto executor = Executor::create(**chain, height);
-  PROOFLEDGER_RETURN_IF_ERROR(
+  const Result<SnapshotInfo> info =
       read_snapshot(file_system, context_.find_snapshot_path(height),
-                    [&](std::span<const Account> accounts) { executor->append_accounts(accounts); }));
+                    [&](std::span<const Account> accounts) { executor->append_accounts(accounts); });
+  PROOFLEDGER_RETURN_IF_ERROR(info);
+  executor->set_registry(info->get_registry((*chain)->genesis));
   executor_ = std::move(executor);
   return {};
 } catch (const IoError& error) {

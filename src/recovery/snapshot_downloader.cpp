@@ -59,11 +59,15 @@ void SnapshotDownloader::handle_unavailable(uint32_t sender_index, const Snapsho
 Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
   const BlockHeader& header = download_->request.header;
   const SnapshotInfo& info = chunk.info;
-  const bool has_account_count = header.height == 0
-                                     ? info.account_count == context_.holder.chain->genesis.account_count
-                                     : hash_state_root(info.account_count, info.tree_root) == header.state_root;
-  if (info.height != header.height || !has_account_count) {
-    return make_error("snapshot_invalid", "height {} and account count {} do not match the final header of height {}",
+  const Genesis& genesis = context_.holder.chain->genesis;
+  const bool matches_state =
+      header.height == 0 ? info.account_count == genesis.account_count && !info.registry
+                         : verify_registry_proof({info.get_registry(genesis), info.account_count, info.tree_root},
+                                                 genesis, header.state_root)
+                               .has_value();
+  if (info.height != header.height || !matches_state) {
+    return make_error("snapshot_invalid",
+                      "height {}, account count {} or the registry does not match the final header of height {}",
                       info.height, info.account_count, header.height);
   }
   if (chunk.chunk_index != download_->received_chunk_count) {

@@ -1,5 +1,7 @@
 #include "wallet/statement_check.hpp"
 
+#include "ledger/effects.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -7,10 +9,8 @@ constexpr std::string_view error_code = "statement_inconsistent";
 
 /// Returns the change modulo 2^64.
 Amount compute_change(const OutcomeEntry& entry, AccountId account_id) {
-  const auto* transfer = std::get_if<Transfer>(&entry.operation);
-  if (transfer == nullptr || entry.record.outcome != Outcome::applied) return 0;
-  return (transfer->recipient == account_id ? transfer->amount : 0) -
-         (entry.record.sender == account_id ? transfer->amount : 0);
+  if (entry.record.outcome != Outcome::applied) return 0;
+  return sum_postings(entry.record.sender, entry.operation, account_id);
 }
 
 auto get_range(const StatementAnswer& page) {

@@ -23,7 +23,7 @@ void invent_state(SegmentWitness& witness) {
   const std::vector<Hash> leaves = hash_account_records(records, nonce_table);
   const auto root =
       compute_multiproof_root({witness.account_count, witness.account_ids, leaves, witness.state_siblings});
-  witness.parent_header.state_root = hash_state_root(witness.account_count, root.value());
+  witness.parent_header.state_root = hash_state_root(witness.account_count, root.value(), witness.registry_hash);
 }
 
 class StateInventor final : public ForwardingTransport {

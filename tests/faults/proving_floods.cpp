@@ -20,7 +20,7 @@ class JobFlooder final : public ForwardingTransport {
     witness_.descriptor.height = 1;
     witness_.descriptor.transaction_count = block_transaction_count_max;
     witness_.parent_header.epoch = context.chain.membership.epoch;
-    witness_.parent_header.state_root = hash_state_root(0, Hash());
+    witness_.parent_header.state_root = hash_state_root(0, Hash(), std::nullopt);
     witness_.parent_header.next_membership_hash = witness_.next_membership_hash = context.chain.membership_hash;
   }
 

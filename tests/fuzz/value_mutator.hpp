@@ -7,6 +7,7 @@
 #include <map>
 #include <typeindex>
 
+#include "base/boxed.hpp"
 #include "base/codec.hpp"
 #include "runtime/runtime.hpp"
 
@@ -19,6 +20,10 @@ void visit_children(Value& value, const Visitor& visit) {
   if constexpr (is_raw<Value> || std::is_scalar_v<Value> || std::is_same_v<Value, Bytes> ||
                 std::is_same_v<Value, std::string>) {
     return;
+  } else if constexpr (codec_detail::is_instance<Value, Boxed>) {
+    auto copy = *value;
+    visit(copy);
+    value = std::move(copy);
   } else if constexpr (is_sequence<Value> || is_array<Value>) {
     for (auto& element : value) visit(element);
   } else if constexpr (is_instance<Value, std::optional>) {

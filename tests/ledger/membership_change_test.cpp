@@ -77,12 +77,12 @@ TEST_F(MembershipChangeTest, ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVer
   membership.custody_policy.signer_count_min = 4;
   const Transaction transaction = sign_delta(0, {.custody_policy = chain.membership.custody_policy});
   const AccountRecord sender{.key = transaction.public_key};
+  const NonceTable nonce_table;
+  const StateReader state{[&](AccountId) { return &sender; }, nonce_table, ledger.executor->get_executed_registry()};
   TransitionContext context{.chain_id = chain.chain_id, .membership = &membership};
-  EXPECT_EQ(evaluate_transaction(transaction, context, &sender, nullptr, NonceTable()),
-            ExecutionResult(SkipReason::invalid_fields));
+  EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(SkipReason::invalid_fields));
   context.rules_version = RulesVersion::version_1;
-  EXPECT_EQ(evaluate_transaction(transaction, context, &sender, nullptr, NonceTable()),
-            ExecutionResult(Outcome::applied));
+  EXPECT_EQ(evaluate_transaction(transaction, context, state), ExecutionResult(Outcome::applied));
 }
 
 TEST_F(MembershipChangeTest, CertifiedHeaderDecidesOnlyAMixedOrderKeyUnderRulesVersion1) {

@@ -29,7 +29,7 @@ TEST(ChangeLimitTest, LaneOfChangesDelaysNoOtherLane) {
   }
   const OrderedBlockPtr block = create_block({}, 0, pool.select_batches(100));
   EXPECT_EQ(block->batches.size(), 6);
-  EXPECT_EQ(count_membership_changes(block->block->transactions), 1);
+  EXPECT_EQ(count_governance_changes(block->block->transactions), 1);
 }
 
 }  // namespace

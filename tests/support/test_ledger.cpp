@@ -1,5 +1,6 @@
 #include "support/test_ledger.hpp"
 
+#include "ledger/effects.hpp"
 #include "ledger/state_hash.hpp"
 
 namespace proofledger {
@@ -27,7 +28,8 @@ std::vector<Account> make_test_accounts(uint32_t count, Amount balance) {
 }
 
 Hash compute_test_state_root(std::span<const Account> accounts) {
-  return hash_state_root(static_cast<uint32_t>(accounts.size()), MerkleTree(hash_accounts(accounts)).get_root());
+  return hash_state_root(static_cast<uint32_t>(accounts.size()), MerkleTree(hash_accounts(accounts)).get_root(),
+                         std::nullopt);
 }
 
 TestChainOptions make_test_chain_options(std::span<const Account> accounts, TestChainOptions options) {
@@ -43,6 +45,22 @@ TestChainOptions make_test_chain_options(std::span<const Account> accounts, Test
 Transaction sign_test_transaction(const Hash& chain_id, Transaction transaction) {
   sign_transaction(transaction, chain_id, make_test_wallet_key(transaction.sender));
   return transaction;
+}
+
+Transaction cosign_test_transaction(const Hash& chain_id, Transaction transaction) {
+  for (const AccountId account_id : list_cosigners(transaction.sender, transaction.operation)) {
+    cosign_transaction(transaction, chain_id, account_id, make_test_wallet_key(account_id));
+  }
+  return sign_test_transaction(chain_id, std::move(transaction));
+}
+
+ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count) {
+  ChangeRegistry change{.delta = delta};
+  for (uint32_t index = 0; index < signer_count; ++index) {
+    change.signatures.push_back(
+        {index, make_test_governance_key(index).sign(hash_governance_claim(chain_id, delta).bytes)});
+  }
+  return change;
 }
 
 Transaction make_test_transfer(const Hash& chain_id, const TestTransfer& transfer) {
@@ -75,6 +93,7 @@ TestLedger::TestLedger(const ChainContext& chain, std::span<const Account> accou
       block_keys{{0, chain.genesis_header.ordering_id}} {
   executor->append_accounts(accounts);
   committer->append_accounts(accounts);
+  committer->set_registry(make_genesis_registry(chain.genesis));
   committer->start_at(chain.genesis_header);
 }
 

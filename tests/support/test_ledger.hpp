@@ -24,6 +24,11 @@ TestChainOptions make_test_chain_options(std::span<const Account> accounts, Test
 
 /// Returns `transaction` signed with the key of its sender's wallet.
 Transaction sign_test_transaction(const Hash& chain_id, Transaction transaction);
+/// The same, after adding the cosignature of each debited wallet.
+Transaction cosign_test_transaction(const Hash& chain_id, Transaction transaction);
+
+/// Signs `delta` with the first `signer_count` keys of make_test_governance_key().
+ChangeRegistry make_test_registry_change(const Hash& chain_id, const RegistryDelta& delta, uint32_t signer_count);
 
 struct TestTransfer {
   AccountId sender = 0;

@@ -85,7 +85,7 @@ AccountProofAnswer FakeLedger::prove_account(AccountId account_id) const {
   const auto account_count = static_cast<uint32_t>(accounts_.size());
   const MerkleTree tree(hash_account_records(accounts_, ranges_));
   BlockHeader header = make_test_headers(blocks_.back().header, 1).front();
-  header.state_root = hash_state_root(account_count, tree.get_root());
+  header.state_root = hash_state_root(account_count, tree.get_root(), std::nullopt);
   return {{account_id, find_account(account_id).value(), account_count, tree.create_multiproof({&account_id, 1})},
           chain_.make_finality_proof({header})};
 }

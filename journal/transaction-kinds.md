@@ -1,0 +1,47 @@
+# Atomic transfers, supply and freezing
+
+2027-01-08. Money could not enter after the genesis, and an exchange took two transfers of which one could fail. The formats belong to
+[rules version 2](rules-version-2.md). The options below were compared by design; only the chosen ones were built.
+
+## Kinds that are safe to add
+
+The kind was tested with `get_if` in 26 places, and a new kind compiled and was `applied`. `visit_operation()` now rejects a handler with an
+unconstrained parameter, so every handler lists its kinds. Two functions say what an operation does: its postings, and the attributes that it
+changes. Execution, rollback, witnesses, required signers, the index and statements derive from them. Tests for one kind remain where the
+question really concerns one kind, such as the packed encoding of a transfer.
+
+## Where the supply is
+
+| Option | Verdict |
+|---|---|
+| A header field | Changes the header, every receipt and both verifiers |
+| One account for each currency, holding the unissued rest | Conservation would need no change, but a stored chain has no such accounts, and nothing lists them |
+| In the membership | Every issuance would end an epoch |
+| **A registry beside the account tree** | Chosen. The state root binds its hash from the first change on, so all stored roots stay valid, and the genesis format is unchanged. |
+
+A witness carries the registry only if a transaction reads it. For plain transfers it grows by 2 bytes, or 34 after the first change. Roles
+belong to accounts, not to bare keys, which gives an issuer nonces, receipts, statements and key rotation without new code.
+
+## Signatures of several parties
+
+| Option | Verdict |
+|---|---|
+| Each party consumes a nonce | A provider could cancel its quote. But an outcome record names one sender, so receipts, the nonce index and both clients would need a second form of "who consumed this nonce". |
+| **Cosignatures cover the sender's nonce** | Chosen. That nonce is used once, and so is each cosignature. A cosigner limits its exposure with the expiry height, and finds the outcome in its statement. |
+
+The sender signs last, and covers the cosignatures. Otherwise a producer could replace one by a signature with another key, and burn the
+sender's nonce with a failure. A cosigner's wrong key is an outcome and not a skip, so that no refusal depends on a second account.
+
+Legs apply in order. Checking only the net effect would let two empty wallets pay each other any amount. A redemption needs the holder's
+cosignature, so an issuer cannot confiscate.
+
+## Rollback without a log
+
+An outcome must determine its inverse. Freezing a frozen account is therefore `unchanged`, and a registry change may grant only absent roles
+and revoke only present ones.
+
+## Sizes
+
+Sixteen legs with sixteen cosigners take 2 KB, so 65,536 of them would exceed a block record fourfold. Batches and blocks now limit the sum of
+*weights*, a transaction's legs or signatures, whichever are more. The stand-in prover charges by weight too; charging by transaction would
+have made legs look almost free.

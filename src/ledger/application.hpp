@@ -1,0 +1,113 @@
+#pragma once
+
+// Changes the state according to an outcome, and back. These are templates, because an indirect call for each record
+// would slow a transfer by a fifth.
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/assert.hpp"
+#include "ledger/transition.hpp"
+
+namespace proofledger {
+
+/// `find_record` maps each id of visit_modified_accounts() to an AccountRecord pointer.
+template <typename Finder>
+struct StateWriter {
+  Finder find_record;
+  NonceTable& nonce_table;
+  Registry& registry;
+};
+
+namespace application_detail {
+
+inline Amount& get_supply(Registry& registry, const CurrencyCode& code) {
+  const auto currency = std::ranges::find(registry.currencies, code, &Currency::code);
+  PROOFLEDGER_ASSERT(currency != registry.currencies.end(), "a posting changes the supply of an unknown currency");
+  return currency->supply;
+}
+
+inline void subtract_amount(Amount& total, Amount amount) {
+  PROOFLEDGER_ASSERT(amount <= total, "a debit of {} exceeds a balance or supply of {}", amount, total);
+  total -= amount;
+}
+
+/// It cannot overflow, because the balances of one currency sum to its supply, which is at most amount_max.
+inline void add_amount(Amount& total, Amount amount) {
+  PROOFLEDGER_ASSERT(total <= amount_max - amount, "a credit of {} overflows a balance or supply of {}", amount, total);
+  total += amount;
+}
+
+template <typename Finder>
+void apply_posting(const Posting& posting, const StateWriter<Finder>& state) {
+  AccountRecord* debited = posting.debited_account ? state.find_record(*posting.debited_account) : nullptr;
+  AccountRecord* credited = posting.credited_account ? state.find_record(*posting.credited_account) : nullptr;
+  if (debited != nullptr) {
+    PROOFLEDGER_ASSERT(credited == nullptr || have_same_currency(*debited, *credited), "a posting has two currencies");
+    subtract_amount(debited->balance, posting.amount);
+    if (!posting.credited_account) subtract_amount(get_supply(state.registry, debited->currency), posting.amount);
+  }
+  if (credited != nullptr) {
+    add_amount(credited->balance, posting.amount);
+    if (!posting.debited_account) add_amount(get_supply(state.registry, credited->currency), posting.amount);
+  }
+}
+
+template <typename Finder>
+void change_attributes(const Transaction& transaction, const BlockDescriptor& descriptor, bool is_reverting,
+                       const StateWriter<Finder>& state) {
+  visit_attribute_changes(transaction, [&](AccountId account_id, Attribute attribute) {
+    AccountRecord& record = *state.find_record(account_id);
+    switch (attribute) {
+      case Attribute::key:
+        // A transaction has an outcome only if it carries the sender's key.
+        record.key = is_reverting ? transaction.public_key : std::get<RotateKey>(transaction.operation).new_key;
+        return;
+      case Attribute::salt:
+        record.salt ^= derive_salt(transaction, descriptor, account_id);
+        return;
+      case Attribute::frozen_flag:
+        record.is_frozen ^= 1;
+        return;
+      case Attribute::registrar_flag:
+        record.is_registrar ^= 1;
+        return;
+    }
+  });
+}
+
+}  // namespace application_detail
+
+/// Applies the `outcome` that evaluate_transaction() returned, in the block of `descriptor`. If opens_account() holds,
+/// the caller also appends make_opened_record().
+template <typename Finder>
+void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
+                   const StateWriter<Finder>& state) {
+  state.nonce_table.consume_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction),
+                                   descriptor.rules_version);
+  if (outcome != Outcome::applied) return;
+  visit_postings(transaction.sender, transaction.operation,
+                 [&](const Posting& posting) { application_detail::apply_posting(posting, state); });
+  application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/false, state);
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    apply_registry_delta(state.registry, change->delta);
+  }
+}
+
+/// Undoes apply_outcome(), which must have been the last change of what it modified.
+template <typename Finder>
+void revert_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
+                    const StateWriter<Finder>& state) {
+  state.nonce_table.restore_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction));
+  if (outcome != Outcome::applied) return;
+  boost::container::static_vector<Posting, leg_count_max> inverses;
+  visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
+    inverses.push_back({posting.credited_account, posting.debited_account, posting.amount});
+  });
+  for (; !inverses.empty(); inverses.pop_back()) application_detail::apply_posting(inverses.back(), state);
+  application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/true, state);
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    revert_registry_delta(state.registry, change->delta);
+  }
+}
+
+}  // namespace proofledger

@@ -1,0 +1,111 @@
+#pragma once
+
+// What an applied operation does to accounts. visit_postings() and visit_attribute_changes() list it for every kind.
+// Execution, rollback, witnesses, signers, conservation, the index and statements all derive from these two.
+
+#include "ledger/transaction.hpp"
+
+namespace proofledger {
+
+/// A movement of money in one currency. Without a debited account it raises the supply, and without a credited one it
+/// lowers the supply.
+struct Posting {
+  std::optional<AccountId> debited_account;
+  std::optional<AccountId> credited_account;
+  Amount amount = 0;
+};
+
+/// Calls `visit` with each posting of `operation`, in order of application.
+template <typename Visitor>
+void visit_postings(AccountId sender, const Operation& operation, const Visitor& visit) {
+  visit_operation(
+      operation, [&](const Transfer& transfer) { visit(Posting{sender, transfer.recipient, transfer.amount}); },
+      [&](const AtomicTransfer& transfer) {
+        for (const Leg& leg : transfer.legs) visit(Posting{leg.sender, leg.recipient, leg.amount});
+      },
+      [&](const Issue& issuance) { visit(Posting{std::nullopt, issuance.recipient, issuance.amount}); },
+      [&](const Redeem& redemption) { visit(Posting{redemption.account_id, std::nullopt, redemption.amount}); },
+      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
+                     ChangeRegistry> auto&) {});
+}
+
+/// A field of an account other than its balance and nonces.
+enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag };
+
+inline bool is_account_range_valid(const SaltAccounts& salting) {
+  return salting.first_account <= salting.last_account &&
+         salting.last_account - salting.first_account < salted_account_count_max;
+}
+
+/// Calls visit(account_id, attribute) for each attribute that `transaction` changes if it applies.
+template <typename Visitor>
+void visit_attribute_changes(const Transaction& transaction, const Visitor& visit) {
+  visit_operation(
+      transaction.operation, [&](const RotateKey&) { visit(transaction.sender, Attribute::key); },
+      [&](const SaltAccounts& salting) {
+        if (!is_account_range_valid(salting)) return;
+        for (uint32_t offset = 0; offset <= salting.last_account - salting.first_account; ++offset) {
+          visit(salting.first_account + offset, Attribute::salt);
+        }
+      },
+      [&](const SetFrozen& freezing) { visit(freezing.account_id, Attribute::frozen_flag); },
+      [&](const ChangeRegistry& change) {
+        for (const auto* assignments : {&change.delta.grants, &change.delta.revocations}) {
+          for (const RoleAssignment& assignment : *assignments) {
+            if (assignment.role == Role::registrar) visit(assignment.account_id, Attribute::registrar_flag);
+          }
+        }
+      },
+      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem> auto&) {});
+}
+
+/// Calls `visit` with the id of each account that executing `transaction` may read or write. Ids may repeat, and the
+/// accounts need not exist.
+template <typename Visitor>
+void visit_named_accounts(const Transaction& transaction, const Visitor& visit) {
+  visit(transaction.sender);
+  visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
+    if (posting.debited_account && *posting.debited_account != transaction.sender) visit(*posting.debited_account);
+    if (posting.credited_account) visit(*posting.credited_account);
+  });
+  visit_attribute_changes(transaction, [&](AccountId account_id, Attribute) { visit(account_id); });
+}
+
+/// Calls `visit` with the id of each existing account that `outcome` modifies. Ids may repeat.
+template <typename Visitor>
+void visit_modified_accounts(const Transaction& transaction, Outcome outcome, const Visitor& visit) {
+  if (outcome == Outcome::applied) {
+    visit_named_accounts(transaction, visit);
+  } else {
+    visit(transaction.sender);
+  }
+}
+
+/// Returns the ascending ids of the debited accounts other than `sender`. Each must cosign.
+std::vector<AccountId> list_cosigners(AccountId sender, const Operation& operation);
+
+/// A difference of balances modulo 2^64, so that sums in any order cannot overflow.
+using BalanceChange = uint64_t;
+
+/// Returns the net effect of the first `posting_count` postings of `operation` on the balance of `account_id`.
+BalanceChange sum_postings(AccountId sender, const Operation& operation, AccountId account_id,
+                           size_t posting_count = SIZE_MAX);
+
+/// Replaces `account_ids` by the distinct accounts whose statements have the outcome: those that it opens or modifies,
+/// other than by a salt, and the cosigners if their keys were right.
+void list_statement_accounts(const OutcomeRecord& record, const Transaction& transaction,
+                             std::vector<AccountId>& account_ids);
+
+/// Calls `visit(account_id, change)` once for each account of list_statement_accounts().
+template <typename Visitor>
+void visit_statement_accounts(const OutcomeRecord& record, const Transaction& transaction, const Visitor& visit) {
+  // The index calls this for every outcome, so the list is not allocated each time.
+  thread_local std::vector<AccountId> account_ids;
+  list_statement_accounts(record, transaction, account_ids);
+  for (const AccountId account_id : account_ids) {
+    const bool is_applied = record.outcome == Outcome::applied;
+    visit(account_id, is_applied ? sum_postings(record.sender, transaction.operation, account_id) : 0);
+  }
+}
+
+}  // namespace proofledger

@@ -1,0 +1,94 @@
+#pragma once
+
+// The part of the state that belongs to no account: the currencies with their supplies, and who may issue and freeze.
+
+#include "chain/membership_delta.hpp"
+#include "chain/outcome.hpp"
+
+namespace proofledger {
+
+enum class Role : uint8_t { issuer, compliance_authority, registrar };
+constexpr Role get_last_enumerator(Role) {
+  return Role::registrar;
+}
+
+/// Returns the enumerator's name.
+const char* get_role_name(Role role);
+
+struct RoleAssignment {
+  Role role = Role::issuer;
+  AccountId account_id = 0;
+  /// Set for an issuer only. It need not be the account's own currency.
+  std::optional<CurrencyCode> currency;
+
+  auto operator<=>(const RoleAssignment&) const = default;
+};
+
+struct Registry {
+  /// The number of applied registry changes. While it is 0, the registry is that of the genesis.
+  uint64_t sequence = 0;
+  /// In the order in which they were added.
+  std::vector<Currency> currencies;
+  /// Issuers and compliance authorities, strictly ascending. A registrar has a flag in its account instead.
+  std::vector<RoleAssignment> roles;
+
+  /// Returns null for an unknown code.
+  const Currency* find_currency(const CurrencyCode& code) const;
+  bool has_role(const RoleAssignment& assignment) const;
+  bool operator==(const Registry&) const = default;
+};
+
+inline constexpr size_t registry_currency_count_max = 512;
+inline constexpr size_t registry_role_count_max = 1024;
+
+Registry make_genesis_registry(const Genesis& genesis);
+
+/// Returns what the state root binds: nothing for the genesis registry, which the chain id binds already.
+std::optional<Hash> hash_registry(const Registry& registry);
+
+/// Checks that an untrusted registry is one that changes of the genesis registry could have produced.
+Status validate_registry(const Registry& registry, const Genesis& genesis);
+
+struct NewCurrency {
+  CurrencyCode code{};
+  uint8_t decimal_count = 0;
+
+  bool operator==(const NewCurrency&) const = default;
+};
+
+/// It names the epoch and the sequence in which it applies, so its signatures apply at most once.
+struct RegistryDelta {
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+  /// Each starts with a supply of 0.
+  std::vector<NewCurrency> currencies;
+  /// Both are strictly ascending. A granted role must be absent before the change, and a revoked one present.
+  std::vector<RoleAssignment> grants;
+  std::vector<RoleAssignment> revocations;
+
+  bool operator==(const RegistryDelta&) const = default;
+};
+
+/// For each list of a RegistryDelta.
+inline constexpr size_t registry_delta_entry_count_max = 64;
+
+/// Returns the message that governance keys sign.
+Hash hash_governance_claim(const Hash& chain_id, const RegistryDelta& delta);
+
+/// Checks all that depends on `registry` alone: not the epoch, the accounts' existence or their registrar flags.
+Status check_registry_delta(const Registry& registry, const RegistryDelta& delta);
+/// `delta` must have passed check_registry_delta().
+void apply_registry_delta(Registry& registry, const RegistryDelta& delta);
+/// Undoes apply_registry_delta(), which must have been the last change.
+void revert_registry_delta(Registry& registry, const RegistryDelta& delta);
+
+/// Proves the registry, and so every supply, against a state root.
+struct RegistryProof {
+  Registry registry;
+  uint32_t account_count = 0;
+  Hash tree_root;
+};
+
+Status verify_registry_proof(const RegistryProof& proof, const Genesis& genesis, const Hash& state_root);
+
+}  // namespace proofledger
