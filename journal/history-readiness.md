@@ -67,3 +67,29 @@ Writes and syncs succeed on deleted files. Checking the link count in every sync
 with pruning legitimately syncs a deleted segment, and a lock against that would hold attestations up while gigabytes are
 unlinked. The block store instead checks the path after each commit, unless the segment is pruned. The node halts instead of
 starting afresh, because the path may be the mount point of a disk that has gone.
+
+## Replacement at peak load
+
+Eight producers on separate 8-core hosts were erased in pairs, at 150,000 transfers a second over 40 million wallets. Pairs halve the
+length of a run, which the disks of 24 GB limit. Every transfer got a verified receipt. At each erasure, all six other holders had every
+final block in their files; one holder's listing of run 2 was not collected. I stopped the audits of the first two runs for lack of time.
+
+| Run | Commit | Erasures, seconds into the load | Erasure to ready, s | Worst p99 of one second |
+|---|---|---|---|---|
+| 1 | `f243791` | 20 to 62 | 9 to 18 | 1.1 s |
+| 1, second pass | `f243791` | 168 to 313 | 31 to 56 | 11 s |
+| 2 | `909f397` | 110 to 184; the last pair after the load | 20 to 44, and one of 120 | 1.6 s |
+| 3 | `909f397` | 30 to 103 | 9 to 48 | 0.7 s |
+
+The 11 s were a fault that small tests cannot show. A producer took its provers back with its first heartbeat, and left them idle
+while it replayed. Two of the four prover hosts were 89% and 99% idle, and the other two fell behind. A producer over 100 blocks
+behind now passes them on. Giving provers only to holders that claim the current state was rejected: after a restart of all, one liar
+would get every prover, and the others need finality to become current.
+
+I had expected the state to come long before the history. The two times were equal in every case. In the logs that I read, replay from
+the genesis overtook the download of the snapshot of 2.26 GB. So these runs do not measure a backfill behind a snapshot at peak.
+
+**Open.** The producer of 120 s, on a host with 20% steal time, received under 32 MiB/s. The rate limit halves for each source
+separately, so it abandoned eight downloads from seven sources, 1.7 GB in all. Halving on every failure would let faulty sources lower the
+limit for an accomplice. Halving after each f + 1 sources would not, and pausing the replay would leave the link to the download. Neither
+was tried.
