@@ -55,6 +55,7 @@ class ClusterMember {
   void discard_outcome_index() { outcome_index_.discard_all(); }
 
   NodeId get_id() const { return host.get_id(); }
+  const std::string& get_fault_name() const { return fault_name_; }
   const PublicKey& get_identity_key() const { return *host.settings.identity_key; }
   bool is_member_of(const ChainContext& chain) const { return chain.find_member(get_identity_key()) == get_id(); }
   /// Returns false if the last process waits for its admission.
