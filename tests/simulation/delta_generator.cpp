@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "availability/answer_quorums.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "chain/custody.hpp"
 
@@ -94,17 +95,18 @@ MembershipDelta draw_candidate(EpochPlan& plan, SeededRandom& random) {
                         .validators = list_updates<ValidatorUpdate>(current.validators, next.validators),
                         .producers = list_updates<ProducerUpdate>(current.producers, next.producers),
                         .provers = list_updates<ProverUpdate>(current.provers, next.provers)};
-  if (!check_copy_guarantee(current, next)) {
-    delta.custody_policy = current.custody_policy;
-    ++delta.custody_policy->signer_count_min;
-  }
+  // A production draft raises the signer count with the holder count; one for a development cluster need not.
+  if (random.draw_chance(50)) next.custody_policy.signer_count_min = select_signer_count(current, next);
+  if (!check_copy_guarantee(current, next)) ++next.custody_policy.signer_count_min;
+  if (next.custody_policy != current.custody_policy) delta.custody_policy = next.custody_policy;
   if (random.draw_chance(20)) {
     delta.governance = {{plan.create_key(), plan.create_key()}, static_cast<uint32_t>(random.draw_between(1, 2))};
   }
   return delta;
 }
 
-/// The trusted members must also suffice for a custody certificate, because the others may attest nothing.
+/// The trusted members must also suffice for a custody certificate, because the others may attest nothing. A
+/// policy below the default also limits the liars that reads tolerate.
 bool is_within_assumptions(const Membership& membership, const std::set<PublicKey>& untrusted_keys) {
   uint64_t total_stake = 0;
   uint64_t trusted_stake = 0;
@@ -125,7 +127,9 @@ bool is_within_assumptions(const Membership& membership, const std::set<PublicKe
       trusted_holders.push_back({.producer_index = index});
     }
   }
+  const AnswerQuorums quorums = compute_answer_quorums(membership);
   return is_stake_quorum(trusted_stake, total_stake) && 3 * untrusted_count < candidate_count &&
+         quorums.release_count + quorums.read_count > quorums.holder_count + untrusted_count &&
          check_custody_policy(membership, trusted_holders);
 }
 
