@@ -142,6 +142,8 @@ std::optional<TimePoint> Leader::propose() {
       may_be_locked ? pipeline_depth
                     : std::clamp<uint64_t>(context.settings.open_proposal_count_max, 1, pipeline_depth);
   if (round > justify_round + open_count_max) return std::nullopt;
+  // A first round that orders nothing would delay the view's first new final block by a round.
+  if (!last_vote_ && dependencies_.host.is_selecting_tail()) return std::nullopt;
   const TimePoint now = context.get_time();
   const TimePoint due_time = proposal_time_ + get_proposal_interval(round > justify_round + 1);
   if (now < due_time) return due_time;

@@ -44,6 +44,8 @@ class ConsensusHost {
   /// certificate unless it commits those blocks. A tip may be withheld or unprovable; a locked block is neither. The
   /// list is empty from the view's first certificate on.
   virtual void set_inherited_tips(std::vector<BlockKey> tips) = 0;
+  /// Returns true while a new leader is about to know which blocks it can propose. That lasts a bounded time.
+  virtual bool is_selecting_tail() const { return false; }
   /// Returns true while proofs are on their way for the inherited blocks on this producer's chain.
   virtual bool is_proving_inherited_blocks() const = 0;
   /// Called when a view certificate covers this process's restart challenge. The holder must then attest: after a power

@@ -283,6 +283,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       challenge_monitor_.reset_slots();
       const NodeId leader = make_producer_id(context_.chain.get_leader(view));
       context_.links.set_leader(leader);
+      // The previous leader's last proposals then finalize their blocks during the view change.
+      follower_.get_aggregator().change_collector(leader == context_.self);
       follower_.restart_challenge_routing();
       // A Join for a view that this process has just entered is the request of an earlier process.
       const bool is_unused = !follower_.get_pending_join() || follower_.get_pending_join()->request.join.view < view;

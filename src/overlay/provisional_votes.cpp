@@ -43,11 +43,29 @@ void ProvisionalVotes::add_parts(NodeId sender, const std::vector<VotePart>& par
   if (dependencies_.chain.is_quorum(claims_->get_selected_stake())) check_quorum(*claims_);
 }
 
+void ProvisionalVotes::change_collector(bool is_collector) {
+  if (claims_) return;
+  if (is_collector) {
+    claims_.emplace(dependencies_.topology);
+    named_members_.clear();
+    for (const auto& [key, parts] : std::exchange(forwarded_parts_, {})) add_parts(key.first, parts);
+    return;
+  }
+  VoteBatch batch{.digest = digest_, .is_provisional = true};
+  for (const auto& [key, parts] : forwarded_parts_) batch.parts.insert(batch.parts.end(), parts.begin(), parts.end());
+  if (!batch.parts.empty()) dependencies_.send_up(std::move(batch));
+}
+
 void ProvisionalVotes::queue_part(NodeId sender, const VotePart& part) {
   const Topology& topology = dependencies_.topology;
   const bool is_own_vote = sender.role == NodeRole::validator && part.group == topology.get_group(sender.index) &&
                            part.members == topology.get_member_bit(sender.index);
   if (dependencies_.is_relay && !is_own_vote) return;
+  if (!dependencies_.is_relay) {
+    std::vector<VotePart>& forwarded = forwarded_parts_[{sender, part.group}];
+    std::erase_if(forwarded, [&](const VotePart& earlier) { return (earlier.members & ~part.members) == 0; });
+    forwarded.push_back(part);
+  }
   // An individual vote comes from outside the usual path, so its sum with others would overlap a relay's aggregate.
   if (part.is_individual || !dependencies_.is_relay) {
     queued_parts_[{sender, part.group}] = part;

@@ -32,6 +32,8 @@ class ProvisionalVotes : public std::enable_shared_from_this<ProvisionalVotes> {
   /// The groups and members of `parts` must be in range. Keeps only those that name a signer for the first time among
   /// the parts of `sender`, which bounds the work for a sender by the validator count.
   void add_parts(NodeId sender, const std::vector<VotePart>& parts);
+  /// For a producer that forwards: sends all parts again, or with `is_collector` starts to collect them.
+  void change_collector(bool is_collector);
   /// For a collector: returns the signers of `group` in the selected claims.
   MemberMask get_claimed_members(uint32_t group) const { return claims_ ? claims_->get_selected_members(group) : 0; }
 
@@ -57,6 +59,8 @@ class ProvisionalVotes : public std::enable_shared_from_this<ProvisionalVotes> {
   std::map<uint32_t, GroupSum> sums_;
   /// The latest unsent part that is not summed, by sender and group.
   std::map<std::pair<NodeId, uint32_t>, VotePart> queued_parts_;
+  /// For a producer that forwards: the parts that no later one has superseded, by sender and group.
+  std::map<std::pair<NodeId, uint32_t>, std::vector<VotePart>> forwarded_parts_;
   bool is_timer_running_ = false;
 };
 

@@ -43,6 +43,12 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   }
 }
 
+void VoteAggregator::change_collector(bool is_collector) {
+  for (const auto& [digest, ballot] : ballots_) {
+    if (ballot->provisional_votes) ballot->provisional_votes->change_collector(is_collector);
+  }
+}
+
 std::shared_ptr<ProvisionalVotes> VoteAggregator::create_provisional_votes(const Hash& digest, bool is_collector) {
   if (dependencies_.provisional_interval == Duration::zero()) return nullptr;
   const auto on_checked = [this, digest](const std::optional<AggregateSignature>& quorum) {

@@ -32,6 +32,9 @@ class VoteAggregator {
   /// The caller bounds the number of open ballots.
   void open_ballot(const Hash& digest, bool is_collector);
   void close_ballot(const Hash& digest) { ballots_.erase(digest); }
+  /// For a producer whose leader has changed: passes the provisional votes of all open ballots to the new one, which
+  /// is this producer if `is_collector`.
+  void change_collector(bool is_collector);
   /// Fails if the batch is malformed, or holds votes that `sender` may not pass on.
   Status add_votes(NodeId sender, VoteBatch batch);
   void remove_peer(NodeId peer) { early_batches_.erase(peer); }

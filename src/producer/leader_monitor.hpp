@@ -12,6 +12,7 @@ class LeaderMonitor {
   /// Returns why the leader should be replaced, if it should. Also forwards the batches that it has not ordered.
   std::optional<std::string_view> find_stall(const std::optional<BlockKey>& leader_head);
   void count_rollback() { ++rollback_count_; }
+  bool is_data_overdue() const { return is_data_overdue_; }
   /// Returns the holders that claim to have a block whose data is overdue.
   std::vector<uint32_t> list_withholders() const;
 

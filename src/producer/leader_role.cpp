@@ -18,8 +18,8 @@ constexpr Height custody_lag_max = 4;
 
 }  // namespace
 
-LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view)
-    : context_(context), view_(view), start_time_(context.holder.get_time()) {}
+LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_data_withheld)
+    : context_(context), view_(view), is_data_withheld_(is_data_withheld), start_time_(context.holder.get_time()) {}
 
 std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips) {
   if (!has_selected_tail_) return select_tail(inherited_tips);
@@ -42,7 +42,7 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (linkage.state == Linkage::State::rejected) return std::nullopt;
   }
   const Duration elapsed = context_.holder.get_time() - start_time_;
-  if (elapsed < report_timeout && !have_holders_reported()) return std::nullopt;
+  if (is_awaiting_reports() && !have_holders_reported()) return std::nullopt;
 
   Height inherited_height = base.height;
   Duration timeout = report_timeout;
@@ -66,11 +66,18 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (!tree.is_on_chain(certified)) tree.select_tip(certified);
     kept_height = certified.height;
   }
+  // Blocks without custody whose data is overdue are hardly locked, and nothing can be ordered above them. If they are
+  // locked, this view fails, and the next leader keeps them.
+  if (is_data_withheld_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.
   tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, tree.get_durable_height()})));
   available_tail_height_ = kept_height;
   has_selected_tail_ = true;
   return std::nullopt;
+}
+
+bool LeaderRole::is_awaiting_reports() const {
+  return !has_selected_tail_ && context_.holder.get_time() < start_time_ + report_timeout;
 }
 
 bool LeaderRole::have_holders_reported() const {
@@ -161,6 +168,8 @@ bool LeaderRole::order_block() {
 bool LeaderRole::append_block() {
   const std::optional<uint64_t> timestamp_ms = context_.clock.choose_timestamp();
   if (!timestamp_ms) return false;
+  // The whole tail is executed, so none of it is withheld.
+  available_tail_height_.reset();
   last_block_time_ = context_.holder.get_time();
   context_.change_guard.drop_unsafe_batches();
   OrderedBlockPtr block = create_block(

@@ -13,7 +13,8 @@ class LeaderRole {
     Height ordered_height = 0;
   };
 
-  LeaderRole(const ProducerContext& context, const ActiveView& view);
+  /// `is_data_withheld` says that the data of the previous leader's blocks was overdue when its view ended.
+  LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_data_withheld);
 
   /// Selects the tail, and drops unprovable blocks from it. Returns a block whose manifest must be fetched first, if
   /// any. ConsensusHost explains `inherited_tips`.
@@ -27,6 +28,8 @@ class LeaderRole {
                                                    const Progress& progress) const;
 
   bool has_selected_tail() const { return has_selected_tail_; }
+  /// Returns true until the tail is selected, or the time for the holders' reports has passed.
+  bool is_awaiting_reports() const;
 
  private:
   std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips);
@@ -39,6 +42,7 @@ class LeaderRole {
 
   const ProducerContext& context_;
   ActiveView view_;
+  bool is_data_withheld_;
   TimePoint start_time_;
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;

@@ -82,13 +82,14 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 
 void OrderingService::start_view(const ActiveView& view) {
   failed_view_count_ = view_ && !inherited_tips_.empty() ? failed_view_count_ + 1 : 0;
+  const bool is_data_withheld = monitor_ && monitor_->is_data_overdue();
   view_ = view;
   leader_.reset();
   monitor_.reset();
   writer_.get_fork_meter() = {};
   fetcher_.set_leader(view.leader);
   if (view.leader == holder_.self_index) {
-    leader_.emplace(context_, view);
+    leader_.emplace(context_, view, is_data_withheld);
   } else {
     monitor_.emplace(context_, view);
     custody_.resend_attestations(view.leader);

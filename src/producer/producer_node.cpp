@@ -207,6 +207,10 @@ void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
   request_update();
 }
 
+bool ProducerNode::is_selecting_tail() const {
+  return ordering_.get_leader() && ordering_.get_leader()->is_awaiting_reports();
+}
+
 bool ProducerNode::is_proving_inherited_blocks() const {
   // A leader starts no lease or merge before it has selected its tail.
   if (proposed_height_ && !is_leading_) return true;
@@ -236,6 +240,8 @@ void ProducerNode::on_challenge_covered(Height height) {
 
 std::optional<ChainExtension> ProducerNode::find_extension(const BlockReference& parent,
                                                            const std::optional<BlockKey>& order_tip) {
+  // Before the tail is selected, the chain may be a fork that conflicts with the validators' locks.
+  if (!is_leading_) return std::nullopt;
   return proving_.find_extension(parent, order_tip);
 }
 
@@ -335,6 +341,7 @@ void ProducerNode::update() {
   if (has_epoch_base && ordering_.is_leading() && !std::exchange(is_leading_, true)) {
     broadcast_status();
     proving_.start_leading();
+    consensus_->notify_extension_available();
   }
   finalize_blocks();
   recovery_.update();

@@ -42,6 +42,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_view_started(const ActiveView& view) override;
   void on_block_certified(const Vote& vote) override;
   void set_inherited_tips(std::vector<BlockKey> tips) override;
+  bool is_selecting_tail() const override;
   bool is_proving_inherited_blocks() const override;
   void on_challenge_joined() override;
   void on_finalized(const FinalityProof& proof) override;

@@ -94,7 +94,8 @@ std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamTyp
 
 INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
                          testing::Values(std::tuple(leader, make_link_fault(75)), std::tuple(leader, throttling),
-                                         std::tuple(leader, withholding), std::tuple(successor_domain, isolation),
+                                         std::tuple(leader, withholding), std::tuple(leader_domain, isolation),
+                                         std::tuple(successor_domain, isolation),
                                          std::tuple(successor_domain, make_disk_fault(5s))),
                          get_test_name);
 // These take ten minutes of CPU time. Run them with --gtest_also_run_disabled_tests.

@@ -70,6 +70,20 @@ TEST(LeaderReplacementTest, SilentLeaderAndSuccessorAreDetectedInHalfTheLeaderTi
   EXPECT_EQ(get_producer(cluster, 2).get_number("view"), 3);
 }
 
+TEST(LeaderReplacementTest, SuccessorFinalizesTheOpenProposalsBeforeItsViewStartsAndDropsNoBlock) {
+  ReferenceCluster cluster;
+  const ClusterMember& successor = get_producer(cluster, 1);
+  const auto replace_leader = [&] {
+    get_producer(cluster, 0).host.pause();
+    const Height paused_height = get_producer(cluster, 0).get_header_store()->get_last_header().height;
+    cluster.wait_until("view 2 starts", [&] { return successor.get_number("views_started_total") == 2; });
+    EXPECT_GT(successor.get_header_store()->get_last_header().height, paused_height);
+  };
+  cluster.run_load(replace_leader, 1s);
+  EXPECT_EQ(successor.get_number("dropped_blocks_total"), 0);
+  EXPECT_EQ(get_producer(cluster, 2).get_number("dropped_blocks_total"), 0);
+}
+
 TEST(LeaderReplacementTest, NoneIfAllProducersPauseTogether) {
   ReferenceCluster cluster;
   for (uint32_t index = 0; index < producer_count; ++index) get_producer(cluster, index).host.pause();
