@@ -56,7 +56,8 @@ class BlockRestorer {
   std::deque<HeightRange> probe_plan_;
   HeightSet unobtainable_heights_;
   HeightSet lost_heights_;
-  TimePoint next_plan_time_ = TimePoint::min();
+  /// The first plan waits for the statuses of the other holders, without which no block seems to have a copy.
+  TimePoint next_plan_time_ = context_.holder.get_time() + holder_status_interval;
 };
 
 }  // namespace proofledger
