@@ -173,7 +173,12 @@ TEST_F(HaltRecoveryTest, FinalityCertificateThatOnlyAnIsolatedLeaderHasIsKept) {
   // The leader completes the rounds in flight, but nothing that it sends afterwards arrives.
   cluster.get_network().set_delay_rule(
       [&](const SentMessage& message) -> Duration { return is_isolated && &message.sender == &leader.host ? 1h : 0h; });
-  cluster.run_for(200ms);
+  cluster.run_for(100ms);
+  // The others lose the votes that they have forwarded, from which a successor would assemble the same certificate.
+  for (uint32_t index = 0; index < 4; ++index) {
+    if (&get_producer(index) != &leader) get_producer(index).restart();
+  }
+  cluster.run_for(100ms);
   erase_validators(3);
   cluster.get_network().set_delay_rule({});
   cluster.get_network().isolate({&leader.host});
