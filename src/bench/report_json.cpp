@@ -10,7 +10,7 @@ BOOST_DESCRIBE_STRUCT(LatencyHistogram, (),
                       (first_bucket_index, bucket_counts, finite_count, infinite_count, finite_max_us))
 BOOST_DESCRIBE_STRUCT(SenderClassRecord, (), (latencies, refused_count))
 BOOST_DESCRIBE_STRUCT(RunRecord, (),
-                      (latencies, sent_counts, receipt_counts, elapsed_us, finality_gap_max_us, send_lag_max_us,
+                      (latencies, sent_counts, receipt_counts, elapsed_us, finality_gaps_us, send_lag_max_us,
                        outcome_counts, event_counts, refusal_counts, resend_count, invalid_response_count,
                        light_senders, heavy_senders))
 
@@ -71,12 +71,16 @@ json::object format_summary(const BenchReport& report) {
 }
 
 json::object format_details(const RunRecord& record) {
+  json::array gaps_ms;
+  for (const int64_t gap_us : record.finality_gaps_us) gaps_ms.emplace_back(convert_to_ms(Duration(gap_us)));
   return {{"timeline",
            {{"interval_ms", timeline_interval / 1ms},
             {"sent", json::value_from(record.sent_counts)},
             {"receipts", json::value_from(record.receipt_counts)},
             {"p50_ms_by_second", format_quantiles(record.latencies, 0.5)},
             {"p99_ms_by_second", format_quantiles(record.latencies, 0.99)},
+            {"max_ms_by_second", format_quantiles(record.latencies, 1)},
+            {"finality_gap_ms_by_second", gaps_ms},
             {"light_p99_ms_by_second", format_quantiles(record.light_senders.latencies, 0.99)}}},
           {"record", json::value_from(record)}};
 }

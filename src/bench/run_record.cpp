@@ -39,6 +39,11 @@ void SenderClassRecord::merge_from(const SenderClassRecord& other) {
   refused_count += other.refused_count;
 }
 
+void RunRecord::add_finality_gap(size_t second, Duration gap) {
+  int64_t& gap_us = get_or_append(finality_gaps_us, second);
+  gap_us = std::max(gap_us, gap.count());
+}
+
 void RunRecord::merge_from(const RunRecord& other) {
   add_latencies(latencies, other.latencies);
   light_senders.merge_from(other.light_senders);
@@ -46,7 +51,8 @@ void RunRecord::merge_from(const RunRecord& other) {
   add_counts(sent_counts, other.sent_counts);
   add_counts(receipt_counts, other.receipt_counts);
   elapsed_us = std::max(elapsed_us, other.elapsed_us);
-  finality_gap_max_us = std::max(finality_gap_max_us, other.finality_gap_max_us);
+  for (size_t second = 0; second < other.finality_gaps_us.size(); ++second)
+    add_finality_gap(second, Duration(other.finality_gaps_us[second]));
   send_lag_max_us = std::max(send_lag_max_us, other.send_lag_max_us);
   add_counts(outcome_counts, other.outcome_counts);
   add_counts(event_counts, other.event_counts);
@@ -70,7 +76,7 @@ BenchReport summarize_record(RunRecord record) {
           .latency_p999 = total.get_quantile(0.999),
           .latency_max = total.get_quantile(1),
           .worst_window_p99 = find_worst_window_p99(record.latencies),
-          .finality_gap_max = Duration(record.finality_gap_max_us),
+          .finality_gap_max = Duration(record.finality_gaps_us.empty() ? 0 : std::ranges::max(record.finality_gaps_us)),
           .send_lag_max = Duration(record.send_lag_max_us),
           .outcome_counts = record.outcome_counts,
           .event_counts = record.event_counts,

@@ -31,7 +31,8 @@ struct RunRecord {
   std::vector<uint64_t> receipt_counts;
   /// See BenchReport::elapsed.
   int64_t elapsed_us = 0;
-  int64_t finality_gap_max_us = 0;
+  /// The longest finality gap that ended in each second.
+  std::vector<int64_t> finality_gaps_us;
   int64_t send_lag_max_us = 0;
   CountsByName outcome_counts;
   CountsByName event_counts;
@@ -42,6 +43,7 @@ struct RunRecord {
   SenderClassRecord light_senders;
   SenderClassRecord heavy_senders;
 
+  void add_finality_gap(size_t second, Duration gap);
   /// Adds another shard of the same schedule. Counts are summed, and each time becomes the larger of the two.
   void merge_from(const RunRecord& other);
 };

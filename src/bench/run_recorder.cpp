@@ -38,17 +38,17 @@ void RunRecorder::record_receipt(Duration scheduled_time, Duration time, const S
 }
 
 // A gap begins with the oldest transfer that was waiting at its end, whose receipt may come much later, or never.
-Duration RunRecorder::find_longest_gap(std::optional<Duration> unresolved_time, Duration end_time) const {
-  Duration longest_gap{};
+void RunRecorder::add_finality_gaps(RunRecord& record, std::optional<Duration> unresolved_time,
+                                    Duration end_time) const {
   Duration gap_end = end_time;
   Duration wait_start = unresolved_time.value_or(end_time);
   for (size_t count = advances_.size(); count > 0; --count) {
     const HeightAdvance& advance = advances_[count - 1];
-    longest_gap = std::max(longest_gap, gap_end - std::max(advance.time, wait_start));
+    record.add_finality_gap(gap_end / 1s, gap_end - std::max(advance.time, wait_start));
     gap_end = advance.time;
     wait_start = std::min(wait_start, advance.scheduled_time_min);
   }
-  return std::max(longest_gap, gap_end - wait_start);
+  record.add_finality_gap(gap_end / 1s, gap_end - wait_start);
 }
 
 BenchProgress RunRecorder::take_progress(Duration time) {
@@ -64,7 +64,7 @@ BenchReport RunRecorder::make_report(Duration schedule_length, Duration end_time
   std::optional<Duration> unresolved_time;
   if (unresolved != record.latencies.end()) unresolved_time = (unresolved - record.latencies.begin()) * 1s;
   record.elapsed_us = std::max({record.elapsed_us, schedule_length.count(), unresolved_time ? end_time.count() : 0});
-  record.finality_gap_max_us = find_longest_gap(unresolved_time, end_time).count();
+  add_finality_gaps(record, unresolved_time, end_time);
   for (const auto& [outcome, count] : outcome_counts_) record.outcome_counts[get_outcome_name(outcome)] = count;
   return summarize_record(std::move(record));
 }

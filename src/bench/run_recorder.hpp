@@ -43,7 +43,7 @@ class RunRecorder {
 
   SenderClassRecord& get_class(bool is_heavy) { return is_heavy ? record_.heavy_senders : record_.light_senders; }
   /// `unresolved_time` is the start of the second in which the first transfer without a receipt was scheduled.
-  Duration find_longest_gap(std::optional<Duration> unresolved_time, Duration end_time) const;
+  void add_finality_gaps(RunRecord& record, std::optional<Duration> unresolved_time, Duration end_time) const;
 
   RunRecord record_;
   BenchProgress progress_;

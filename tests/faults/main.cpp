@@ -26,7 +26,7 @@ int run_faulty_node(int argc, const char* const* argv) {
         const auto fault = find_fault(name);
         return fault ? "" : fault.error().message;
       });
-  app.add_option("--trigger-file", trigger_file, "Behave honestly until this file exists")
+  app.add_option("--trigger-file", trigger_file, "Behave honestly unless this file exists")
       ->envname("PROOFLEDGER_FAULT_TRIGGER_FILE")
       ->type_name("FILE");
   app.add_flag("--check", is_checking, "Check the fault and the node's files, and exit");

@@ -29,7 +29,7 @@ class TriggeredFault final : public ForwardingTransport {
       : ForwardingTransport(*faulty), incoming_(std::move(incoming)), faulty_(std::move(faulty)) {
     incoming_->bypass = this;
     runtime.scheduler.schedule_periodic(poll_interval, [this, runtime, trigger_file = std::move(trigger_file)] {
-      if (runtime.file_system.exists(trigger_file)) incoming_->bypass = nullptr;
+      incoming_->bypass = runtime.file_system.exists(trigger_file) ? nullptr : this;
     });
   }
 
