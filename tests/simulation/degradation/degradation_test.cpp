@@ -12,13 +12,21 @@ struct HostFault {
   std::function<void(ReferenceCluster&, SimulatedHost&)> inject;
   /// A name from faults/faults.hpp, if the fault is a lie.
   std::string_view behavior;
+  /// If set, it replaces `inject` and gets all victims at once.
+  std::function<void(ReferenceCluster&, const HostList&)> inject_together;
 };
 
 struct Victims {
   std::string name;
   /// Producer 0 leads the first view.
   std::vector<uint32_t> indexes;
+  LoadScale scale;
+  bool includes_provers = false;
 };
+
+Victims make_peak_victims(const Victims& victims) {
+  return {victims.name + "_at_peak", victims.indexes, peak_scale, /*includes_provers=*/victims.indexes.size() > 1};
+}
 
 HostFault make_link_fault(int percent) {
   return {fmt::format("link_at_{}_percent", percent), [percent](auto& cluster, auto& host) {
@@ -38,6 +46,8 @@ HostFault make_lie(std::string name, std::string_view behavior) {
 
 const HostFault throttling{"throttled", [](auto& cluster, auto& host) { cluster.throttle_host(host, 90ms, 100ms); }};
 const HostFault isolation{"isolated", [](auto& cluster, auto& host) { cluster.get_network().isolate({&host}); }};
+const HostFault partition{.name = "partitioned",
+                          .inject_together = [](auto& cluster, auto& hosts) { cluster.partition_gradually(hosts, 100ms); }};
 const HostFault withholding = make_lie("withholding", "withhold-data");
 const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {5ms, 15ms}; }};
 const HostFault high_latency{"high_latency", [](auto& cluster, auto& host) { cluster.add_latency(host, 100ms); }};
@@ -46,6 +56,7 @@ const std::vector<HostFault> host_faults{
     {"crashed", [](auto&, auto& host) { host.crash(); }},
     {"paused", [](auto&, auto& host) { host.pause(); }},
     isolation,
+    partition,
     make_link_fault(75),
     make_link_fault(10),
     {"slow_uplink", [](auto& cluster, auto& host) { cluster.get_bottleneck().limit_uplink(host, 50); }},
@@ -68,13 +79,18 @@ class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFa
 
 TEST_P(DegradationTest, TransfersStayFast) {
   const auto& [victims, fault] = GetParam();
-  ReferenceCluster cluster(fault.behavior, victims.indexes);
+  ReferenceCluster cluster(fault.behavior, victims.indexes, victims.scale);
   ASSERT_EQ(cluster.get_view(), 1);
   TimePoint fault_time;
   const auto inject_fault = [&] {
     fault_time = cluster.get_simulator().get_time();
-    for (const uint32_t index : victims.indexes)
-      fault.inject(cluster, cluster.get_member(make_producer_id(index)).host);
+    HostList hosts;
+    for (const uint32_t index : victims.indexes) {
+      hosts.push_back(&cluster.get_member(make_producer_id(index)).host);
+      if (victims.includes_provers) hosts.push_back(&cluster.get_member(make_prover_id(index)).host);
+    }
+    if (fault.inject_together) return fault.inject_together(cluster, hosts);
+    for (SimulatedHost* host : hosts) fault.inject(cluster, *host);
   };
   cluster.run_load(inject_fault, 7s);
   const ClientLoad& load = cluster.get_load();
@@ -101,6 +117,11 @@ INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
 // These take ten minutes of CPU time. Run them with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Benchmark, DegradationTest,
                          testing::Combine(testing::Values(leader, successor, leader_domain, successor_domain),
+                                          testing::ValuesIn(host_faults)),
+                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(DISABLED_Peak, DegradationTest,
+                         testing::Combine(testing::Values(make_peak_victims(leader), make_peak_victims(successor),
+                                                          make_peak_victims(leader_domain), make_peak_victims(successor_domain)),
                                           testing::ValuesIn(host_faults)),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,

@@ -7,12 +7,11 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t transfers_per_second = 400;
 /// Above the 40 to 120 ms of home links, so that a vote round takes about 230 ms, as with 4,000 validators.
 constexpr DurationRange home_round_trip{90ms, 120ms};
 constexpr const char* trigger_directory = "/fault-trigger";
 
-ClusterOptions make_options() {
+ClusterOptions make_options(const LoadScale& scale) {
   const char* seed = std::getenv("PROOFLEDGER_SIMULATOR_SEED");  // NOLINT(concurrency-mt-unsafe): never modified.
   ClusterOptions options{.seed = seed != nullptr ? std::stoull(seed) : 1,
                          .chain = {.producer_count = 16,
@@ -21,9 +20,8 @@ ClusterOptions make_options() {
                                    .relay_indexes = {0, 1, 2, 3},
                                    .proof_profile = find_proof_profile("reference").value()},
                          .client_count = 0};
-  // As at peak, a block needs the provers of most producers.
-  options.chain.proof_profile.transfer_cpu_us = 12000;
-  options.settings.prover.thread_count = 1;
+  options.chain.proof_profile.transfer_cpu_us = scale.transfer_cpu_us;
+  options.settings.prover.thread_count = scale.prover_thread_count;
   // Of thousands of validators, too few for a quorum have direct links.
   options.settings.consensus.direct_validator_count_max = 0;
   return options;
@@ -58,8 +56,8 @@ void log_ballots(Simulator& simulator) {
 
 }  // namespace
 
-ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes)
-    : SimulatedCluster(make_options()) {
+ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes, const LoadScale& scale)
+    : SimulatedCluster(make_options(scale)), transfers_per_second_(scale.transfers_per_second) {
   set_latencies();
   log_ballots(get_simulator());
   for (const uint32_t index : fault_name.empty() ? std::vector<uint32_t>() : faulty_indexes) {
@@ -96,7 +94,7 @@ void ReferenceCluster::set_latencies() {
 void ReferenceCluster::run_load(const Callback& inject_fault, Duration duration) {
   constexpr Duration warm_up_duration = 2s;
   bottleneck_.emplace(get_simulator());
-  load_.schedule_transfers(transfers_per_second, warm_up_duration + duration);
+  load_.schedule_transfers(transfers_per_second_, warm_up_duration + duration);
   run_for(warm_up_duration);
   get_leader().host.get_logger().info("simulator: the fault begins");
   inject_fault();
@@ -112,6 +110,14 @@ void ReferenceCluster::throttle_host(SimulatedHost& host, Duration pause_duratio
   host.pause();
   get_simulator().schedule(pause_duration, [&host] { host.resume(); });
   get_simulator().schedule(period, [=, this, &host] { throttle_host(host, pause_duration, period); });
+}
+
+void ReferenceCluster::partition_gradually(const HostList& side, Duration duration) {
+  for (ClusterMember& member : get_members()) {
+    if (std::ranges::count(side, &member.host) != 0) continue;
+    get_simulator().schedule(get_simulator().get_random().draw_duration({0ms, duration}),
+                             [this, side, &member] { get_network().partition(side, {&member.host}); });
+  }
 }
 
 void ReferenceCluster::add_latency(const SimulatedHost& host, Duration delay) {

@@ -6,6 +6,16 @@
 
 namespace proofledger {
 
+struct LoadScale {
+  uint32_t transfers_per_second = 400;
+  /// As at peak, a block needs the provers of most producers.
+  uint32_t transfer_cpu_us = 12000;
+  uint32_t prover_thread_count = 1;
+};
+
+/// As at peak, the provers are two-thirds busy, and a client's budget for hedges covers few of its transfers.
+inline constexpr LoadScale peak_scale{.transfers_per_second = 4700, .transfer_cpu_us = 8000, .prover_thread_count = 4};
+
 /// The shape of the reference deployment at a fraction of its peak load: 16 producers in four failure domains, and
 /// validators behind relays on home links. The environment variable PROOFLEDGER_SIMULATOR_SEED selects the seed.
 class ReferenceCluster : public SimulatedCluster {
@@ -13,7 +23,7 @@ class ReferenceCluster : public SimulatedCluster {
   static constexpr uint32_t failure_domain_count = 4;
 
   /// `faulty_indexes` are the producers that have the behavior `fault_name` after trigger_fault().
-  explicit ReferenceCluster(std::string_view fault_name = {}, const std::vector<uint32_t>& faulty_indexes = {});
+  explicit ReferenceCluster(std::string_view fault_name = {}, const std::vector<uint32_t>& faulty_indexes = {}, const LoadScale& scale = {});
 
   /// Runs the load for two seconds, then calls `inject_fault`, and waits for the receipts of `duration` more of it.
   void run_load(const Callback& inject_fault, Duration duration);
@@ -26,10 +36,13 @@ class ReferenceCluster : public SimulatedCluster {
   void throttle_host(SimulatedHost& host, Duration pause_duration, Duration period);
   /// Adds `delay` in each direction to all links of `host`.
   void add_latency(const SimulatedHost& host, Duration delay);
+  /// Partitions `side` from each other member at a random time within `duration`. Clients still reach it.
+  void partition_gradually(const HostList& side, Duration duration);
 
  private:
   void set_latencies();
 
+  uint32_t transfers_per_second_;
   ClientLoad load_{get_simulator(), get_chain(), failure_domain_count};
   std::optional<LinkBottleneck> bottleneck_;
 };
