@@ -15,7 +15,8 @@ void LeaseWorker::add_lease(const BlockKey& block, const Lease& lease) {
   if (lease.is_probe) probe_key_ = {block, lease.range};
 }
 
-void LeaseWorker::start_view() {
+void LeaseWorker::start_view(uint32_t leader_index) {
+  leader_index_ = leader_index;
   std::erase_if(tasks_, [](const auto& entry) { return entry.second.id == 0; });
 }
 
@@ -27,14 +28,20 @@ bool LeaseWorker::is_obsolete(const TaskKey& key, const Task& task) const {
   const TailBlock* block = context_.pipeline.find_block(key.block);
   // A grant can overtake the leader's head, so this producer may still have another fork at that height.
   if (block == nullptr) return task.id != 0 || key.block.height <= context_.pipeline.get_finalized_height();
-  return key.range.begin >= key.range.end || key.range.end > get_full_range(*block->ordered->block).end ||
-         (key != probe_key_ && context_.proofs.is_range_proven(*block->ordered->block, key.range));
+  return key.range.begin >= key.range.end || key.range.end > get_full_range(*block->ordered->block).end;
+}
+
+bool LeaseWorker::deliver_existing_proof(const TaskKey& key) const {
+  if (key == probe_key_ || context_.pipeline.find_block(key.block) == nullptr) return false;
+  const Block& block = context_.get_block(key.block.height);
+  if (leader_index_ == context_.holder.self_index) return context_.proofs.is_range_proven(block, key.range);
+  return context_.proofs.resend_range(leader_index_, block, key.range);
 }
 
 void LeaseWorker::update() {
   uint64_t running_count = 0;
   for (auto entry = tasks_.begin(); entry != tasks_.end();) {
-    if (is_obsolete(entry->first, entry->second)) {
+    if (is_obsolete(entry->first, entry->second) || deliver_existing_proof(entry->first)) {
       if (entry->second.id != 0) context_.provers.cancel_task(entry->second.id);
       entry = tasks_.erase(entry);
     } else {

@@ -17,10 +17,11 @@ class LeaseWorker {
 
   /// The block need not be executed yet.
   void add_lease(const BlockKey& block, const Lease& lease);
-  /// Starts the leases whose blocks are executed, and cancels those that are proven or whose blocks were dropped.
+  /// Starts the leases whose blocks are executed, and cancels those whose proof the leader has or whose blocks were
+  /// dropped.
   void update();
   /// Drops the leases that have not started, so that a former leader leaves no more work than is running.
-  void start_view();
+  void start_view(uint32_t leader_index);
 
   /// Returns the lowest height with a lease whose witnesses are not requested yet. Committing that block first would
   /// move the state tree's cursor forward and back again.
@@ -45,6 +46,9 @@ class LeaseWorker {
 
   bool is_on_other_fork(const BlockKey& block) const;
   bool is_obsolete(const TaskKey& key, const Task& task) const;
+  /// Returns true if the leader has a proof of the range, or has now been sent one. Another lessee's proof may have
+  /// reached this producer but not the leader.
+  bool deliver_existing_proof(const TaskKey& key) const;
   bool is_running(const TaskKey& key, TaskId id) const;
   void start_task(const TaskKey& key, Task& task);
   /// Calls `on_done` only while the task runs. `job_sizes` has the number of segments of each consecutive job.
@@ -60,6 +64,7 @@ class LeaseWorker {
   std::map<TaskKey, Task> tasks_;
   /// The latest probe.
   TaskKey probe_key_;
+  uint32_t leader_index_ = 0;
 };
 
 }  // namespace proofledger

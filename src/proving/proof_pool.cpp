@@ -91,10 +91,24 @@ void ProofPool::add_proof(uint32_t source_index, Proof proof) {
 void ProofPool::resend_to(uint32_t peer_index) const {
   for (const auto& [key, entries] : entries_) {
     for (const Entry& entry : entries) {
-      if (!entry.is_confirmed && entry.source_index != context_.self_index) continue;
-      context_.peers.send(peer_index, Channel::proving, encode_shared<ProvingMessage>(ProofAnnouncement{entry.proof}));
+      if (fits_chain(entry)) send_proof(peer_index, entry);
     }
   }
+}
+
+bool ProofPool::resend_range(uint32_t peer_index, const Block& block, const ProofRange& range) const {
+  for (const Entry& entry : get_entries(block)) {
+    if (!entry.is_confirmed && get_range(entry.proof.statement, block) != range) continue;
+    if (entry.source_index == peer_index) return true;
+    if (!fits_chain(entry)) continue;
+    send_proof(peer_index, entry);
+    return true;
+  }
+  return false;
+}
+
+void ProofPool::send_proof(uint32_t peer_index, const Entry& entry) const {
+  context_.peers.send(peer_index, Channel::proving, encode_shared<ProvingMessage>(ProofAnnouncement{entry.proof}));
 }
 
 void ProofPool::prune_through(Height height) {

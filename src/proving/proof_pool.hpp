@@ -30,6 +30,8 @@ class ProofPool {
   Status handle_announcement(uint32_t sender_index, Proof proof);
   /// Sends every proof that is known to fit this producer's chain.
   void resend_to(uint32_t peer_index) const;
+  /// Sends one that covers `range`, unless it came from that peer. Returns false if there is none.
+  bool resend_range(uint32_t peer_index, const Block& block, const ProofRange& range) const;
   /// Drops the proofs of the blocks up to `height`, and accepts no more of them.
   void prune_through(Height height);
   /// Drops the proofs of unexecuted blocks from each source whose quota is full. A faulty leader can have an honest
@@ -70,6 +72,9 @@ class ProofPool {
   };
 
   bool is_needed(const Statement& statement) const;
+  /// A receiver bans the sender of a proof that does not fit the chain.
+  bool fits_chain(const Entry& entry) const { return entry.is_confirmed || entry.source_index == context_.self_index; }
+  void send_proof(uint32_t peer_index, const Entry& entry) const;
   void add_proof(uint32_t source_index, Proof proof);
   std::span<const Entry> get_entries(const Block& block) const;
   void ban_source(uint32_t producer_index, std::string_view reason);

@@ -27,7 +27,7 @@ void ProvingService::start_view(View view, uint32_t leader_index) {
   view_ = view;
   scheduler_.reset();
   table_.start_view();
-  worker_.start_view();
+  worker_.start_view(leader_index);
   note_progress();
 }
 

@@ -33,6 +33,28 @@ TEST_F(LeaseWorkerTest, KeepsALeaseThatArrivesWhileAnotherForkIsExecuted) {
   EXPECT_TRUE(has_running_lease());
 }
 
+TEST_F(LeaseWorkerTest, ProvesARangeWhoseProofTheLeaderMayLack) {
+  worker.start_view(1);
+  const BlockKey block_key = append_block(1)->block->get_key();
+  ASSERT_TRUE(proofs.handle_announcement(2, make_proof(get_boundary(0), get_boundary(1))));
+  simulator.run_for(1ms);
+  worker.add_lease(block_key, lease);
+  EXPECT_TRUE(has_running_lease());
+}
+
+TEST_F(LeaseWorkerTest, SendsAConfirmedProofToTheLeaderInsteadOfProving) {
+  worker.start_view(1);
+  const OrderedBlockPtr block = append_block(1);
+  ASSERT_TRUE(proofs.handle_announcement(2, make_proof(get_boundary(0), get_boundary(1))));
+  simulator.run_for(1ms);
+  ASSERT_NE(proofs.confirm_block_proof(*block->block, genesis_header), nullptr);
+  worker.add_lease(block->block->get_key(), lease);
+  EXPECT_FALSE(has_running_lease());
+  ASSERT_EQ(transport.messages.size(), 1);
+  EXPECT_EQ(transport.messages.front().first, make_producer_id(1));
+  EXPECT_TRUE((has_alternative_tag<ProvingMessage, ProofAnnouncement>(*transport.messages.front().second)));
+}
+
 TEST_F(LeaseWorkerTest, LeasesOfUnexecutedBlocksDoNotOutlastTheirView) {
   LeaseTable table(proving);
   for (uint32_t index = 0; index < 20'000; ++index) {
@@ -40,7 +62,7 @@ TEST_F(LeaseWorkerTest, LeasesOfUnexecutedBlocksDoNotOutlastTheirView) {
     worker.add_lease({.height = 100}, invented_lease);
     table.add_lease({.height = 100}, invented_lease);
   }
-  worker.start_view();
+  worker.start_view(0);
   table.start_view();
 
   const BlockKey block_key = append_block(1)->block->get_key();

@@ -46,8 +46,9 @@ HostFault make_lie(std::string name, std::string_view behavior) {
 
 const HostFault throttling{"throttled", [](auto& cluster, auto& host) { cluster.throttle_host(host, 90ms, 100ms); }};
 const HostFault isolation{"isolated", [](auto& cluster, auto& host) { cluster.get_network().isolate({&host}); }};
-const HostFault partition{.name = "partitioned",
-                          .inject_together = [](auto& cluster, auto& hosts) { cluster.partition_gradually(hosts, 100ms); }};
+const HostFault partition{.name = "partitioned", .inject_together = [](auto& cluster, auto& hosts) {
+                            cluster.partition_gradually(hosts, 100ms);
+                          }};
 const HostFault withholding = make_lie("withholding", "withhold-data");
 const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {5ms, 15ms}; }};
 const HostFault high_latency{"high_latency", [](auto& cluster, auto& host) { cluster.add_latency(host, 100ms); }};
@@ -121,7 +122,8 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Benchmark, DegradationTest,
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_Peak, DegradationTest,
                          testing::Combine(testing::Values(make_peak_victims(leader), make_peak_victims(successor),
-                                                          make_peak_victims(leader_domain), make_peak_victims(successor_domain)),
+                                                          make_peak_victims(leader_domain),
+                                                          make_peak_victims(successor_domain)),
                                           testing::ValuesIn(host_faults)),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,

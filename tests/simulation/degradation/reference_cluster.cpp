@@ -56,7 +56,8 @@ void log_ballots(Simulator& simulator) {
 
 }  // namespace
 
-ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes, const LoadScale& scale)
+ReferenceCluster::ReferenceCluster(std::string_view fault_name, const std::vector<uint32_t>& faulty_indexes,
+                                   const LoadScale& scale)
     : SimulatedCluster(make_options(scale)), transfers_per_second_(scale.transfers_per_second) {
   set_latencies();
   log_ballots(get_simulator());

@@ -23,7 +23,8 @@ class ReferenceCluster : public SimulatedCluster {
   static constexpr uint32_t failure_domain_count = 4;
 
   /// `faulty_indexes` are the producers that have the behavior `fault_name` after trigger_fault().
-  explicit ReferenceCluster(std::string_view fault_name = {}, const std::vector<uint32_t>& faulty_indexes = {}, const LoadScale& scale = {});
+  explicit ReferenceCluster(std::string_view fault_name = {}, const std::vector<uint32_t>& faulty_indexes = {},
+                            const LoadScale& scale = {});
 
   /// Runs the load for two seconds, then calls `inject_fault`, and waits for the receipts of `duration` more of it.
   void run_load(const Callback& inject_fault, Duration duration);
