@@ -66,7 +66,7 @@ void BatchExchange::resend_to(uint32_t peer_index) const {
 void BatchExchange::forward_batches(uint32_t source_index, uint32_t leader_index) const {
   if (context_.runtime.transport.get_queued_size(make_producer_id(leader_index), Channel::bulk) > (1 << 20)) return;
   // A live source resends its own batches; one from another holder is enough to show whether the leader censors it.
-  const bool is_sole_sender = source_index == context_.self_index || !context_.peers.is_live(source_index);
+  const bool is_sole_sender = source_index == context_.self_index || !context_.peers.is_responsive(source_index);
   const size_t transaction_count = is_sole_sender ? forwarded_transaction_count : 1;
   for (const BatchPtr& batch : pool_.get_oldest_batches(source_index, transaction_count)) {
     context_.peers.send(leader_index, Channel::bulk,

@@ -138,7 +138,7 @@ std::optional<uint32_t> BlockFetcher::start_attempt(Attempts& attempts, Height h
   const PeerTable& peers = context_.peers;
   // Every holder is eligible: a claim can be false, and a holder can have a block that is not on its chain.
   const auto holder_index = sources_.start_attempt(attempts, [&](uint32_t index) -> std::optional<Duration> {
-    if (peers.is_live(index) && holds_block(peers.get_status(index), height)) return 0s;
+    if (peers.is_responsive(index) && holds_block(peers.get_status(index), height)) return 0s;
     if (index == leader_index_ && peers.is_connected(index)) return first_request_timeout / 2;
     return peers.is_live(index) ? std::optional(first_request_timeout) : std::nullopt;
   });

@@ -1,11 +1,19 @@
 #pragma once
 
+#include <array>
+
 #include "availability/messages.hpp"
 #include "runtime/runtime.hpp"
 
 namespace proofledger {
 
 inline constexpr Duration holder_status_interval = 100ms;
+
+/// Returns true for the kinds that all holders send at the same rate.
+inline bool is_routine_message(const OrderingMessage& message) {
+  return std::holds_alternative<HolderStatus>(message) || std::holds_alternative<AttestationList>(message) ||
+         std::holds_alternative<ReleaseGrant>(message);
+}
 
 /// What this holder knows about the other holders, and its way to send to them.
 class PeerTable {
@@ -21,12 +29,21 @@ class PeerTable {
     peers_[index].status.durable_height = std::max(peers_[index].status.durable_height, height);
   }
 
+  void record_message(uint32_t index, bool is_routine);
+  /// Call it every `interval`.
+  void update_silence(Duration interval);
+
   void set_count(uint32_t holder_count) { holder_count_ = holder_count; }
   /// Returns the number of slots, vacant ones included. A new epoch can raise it up to producer_count_max.
   uint32_t get_count() const { return holder_count_; }
   bool is_connected(uint32_t index) const { return peers_[index].is_connected; }
   /// Returns true for this holder, and for a connected one whose status is recent.
   bool is_live(uint32_t index) const;
+  /// Returns true for a live holder, unless most holders have sent several routine messages since its last message.
+  /// Under load, that takes about 100 ms. See journal/domain-failover.md.
+  bool is_responsive(uint32_t index) const { return is_live(index) && !peers_[index].is_suspected; }
+  /// Returns for how long the link was open since the holder's last message. Pauses of this process do not count.
+  Duration get_silence(uint32_t index) const { return peers_[index].silence; }
   /// Returns true for a live holder that is not draining.
   bool is_serving(uint32_t index) const { return is_live(index) && !get_status(index).is_draining; }
   /// Returns true for a connected holder that has caught up since its start.
@@ -43,6 +60,11 @@ class PeerTable {
     bool is_connected = false;
     HolderStatus status;
     std::optional<TimePoint> status_time;
+    TimePoint message_time;
+    /// Of the last routine messages, oldest first.
+    std::array<TimePoint, 5> routine_times{};
+    Duration silence{};
+    bool is_suspected = false;
   };
 
   Runtime runtime_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "availability/answer_quorums.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr int serving_delay_divisor = 3;
 /// The average is limited to this multiple of leader_delay_max_, so that it is below that 5.5 s after any fault.
 constexpr int average_delay_factor_max = 4;
 constexpr Duration grace_duration = 500ms;
+/// A slow link or CPU interrupts a producer for less time.
+constexpr Duration outage_duration_min = 1s;
 
 }  // namespace
 
@@ -52,10 +56,27 @@ void DegradationMonitor::update(Duration interval) {
   // A producer can be fast only because it has no clients, so it stays degraded while it is among the slow ones.
   const Duration delay = compute_median_delay(context_.self_index);
   const bool is_slow = std::ranges::count(preference_.slow_indexes, context_.self_index) != 0;
-  const bool is_degraded = delay > serving_delay_max_ || (is_degraded_ && is_slow);
+  const bool is_cut_off = is_isolated();
+  if (!is_cut_off && now - std::exchange(connected_time_, now) >= outage_duration_min) resume_time_ = now;
+  // The delay of an outage says nothing about the speed after it. Earlier reports may be from before the outage.
+  const bool has_resumed = resume_time_ && now >= *resume_time_ + grace_duration && delay == 0s;
+  if (has_resumed) resume_time_.reset();
+  const bool is_degraded = is_cut_off || delay > serving_delay_max_ || (is_degraded_ && is_slow && !has_resumed);
   if (std::exchange(is_degraded_, is_degraded) == is_degraded) return;
-  context_.runtime.logger.warn("{}: the other producers report an excess delay of {} ms",
-                               is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded", delay / 1ms);
+  context_.runtime.logger.warn("{}: the other producers {}",
+                               is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded",
+                               is_cut_off ? "are silent" : fmt::format("report an excess delay of {} ms", delay / 1ms));
+}
+
+bool DegradationMonitor::is_isolated() const {
+  const Membership& membership = context_.chain->membership;
+  size_t silent_count = 0;
+  for (uint32_t index = 0; index < membership.producers.size(); ++index) {
+    if (!membership.producers[index].is_vacant() && context_.peers.get_silence(index) > serving_delay_max_)
+      ++silent_count;
+  }
+  const AnswerQuorums quorums = compute_answer_quorums(membership);
+  return silent_count >= quorums.release_count && quorums.holder_count - silent_count < quorums.release_count;
 }
 
 LeaderPreference DegradationMonitor::compute_preference() const {

@@ -29,6 +29,9 @@ class DegradationMonitor {
 
   Duration compute_median_delay(uint32_t producer_index) const;
   LeaderPreference compute_preference() const;
+  /// Returns true if the silent holders could finalize blocks, and the others cannot. One that closes its link has
+  /// stopped, and so serves no client either.
+  bool is_isolated() const;
 
   const HolderContext& context_;
   /// A leader whose average delay is higher is replaced.
@@ -38,6 +41,10 @@ class DegradationMonitor {
   std::vector<ProducerState> producers_;
   LeaderPreference preference_;
   bool is_degraded_ = false;
+  /// The last update() without isolation.
+  TimePoint connected_time_ = context_.get_time();
+  /// The end of a pause or an isolation, until the other producers report no delay.
+  std::optional<TimePoint> resume_time_;
 };
 
 }  // namespace proofledger

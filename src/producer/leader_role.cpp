@@ -83,7 +83,7 @@ bool LeaderRole::is_awaiting_reports() const {
 bool LeaderRole::have_holders_reported() const {
   const PeerTable& peers = context_.holder.peers;
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
-    const bool is_expected = peers.is_live(index) && peers.get_excess_delay(index) < report_timeout;
+    const bool is_expected = peers.is_responsive(index) && peers.get_excess_delay(index) < report_timeout;
     if (is_expected && peers.get_status(index).view < view_.view) return false;
   }
   return true;

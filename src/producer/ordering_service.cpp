@@ -240,6 +240,7 @@ void OrderingService::resend_custody(uint32_t peer_index) {
 Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan message) {
   auto decoded = decode<OrderingMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
+  holder_.peers.record_message(sender_index, is_routine_message(*decoded));
   // A holder announces a new epoch on this channel before it signs anything in it.
   const bool is_same_epoch = holder_.peers.get_status(sender_index).epoch == holder_.get_epoch();
   Status status;

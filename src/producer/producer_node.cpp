@@ -373,6 +373,7 @@ void ProducerNode::update() {
 }
 
 void ProducerNode::handle_tick() {
+  peers_.update_silence(tick_interval);
   proving_.handle_tick();
   update();
   monitor_leader();

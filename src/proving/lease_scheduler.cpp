@@ -137,8 +137,9 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
   std::vector<Candidate> candidates;
   for (const uint32_t index : holder.chain->leader_candidates) {
     const HolderStatus& status = holder.peers.get_status(index);
-    const bool is_following = index == holder.self_index || (holder.peers.is_live(index) && status.view == view_ &&
-                                                             status.durable_height + durable_lag_max >= height);
+    const bool is_following =
+        index == holder.self_index || (holder.peers.is_responsive(index) && status.view == view_ &&
+                                       status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
       candidates.push_back(
           {index, status.prover_thread_count,

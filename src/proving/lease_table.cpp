@@ -84,8 +84,11 @@ bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
   const bool is_proven =
       block != nullptr && context_.proofs.is_range_proven(*block->ordered->block, record.lease.range);
   const bool is_dropped = block == nullptr && key.height <= context_.pipeline.get_executed_height();
-  const bool is_abandoned = !context_.holder.peers.is_live(producer_index) ||
-                            context_.proofs.is_banned(producer_index) ||
+  const PeerTable& peers = context_.holder.peers;
+  // A short silence does not justify repeating a long lease.
+  const bool is_silent = !peers.is_responsive(producer_index) &&
+                         peers.get_silence(producer_index) >= estimate_lease(record.lease).duration;
+  const bool is_abandoned = is_silent || !peers.is_live(producer_index) || context_.proofs.is_banned(producer_index) ||
                             context_.holder.get_time() >= record.expiry_time;
   if (!is_proven && !is_dropped && !is_abandoned) return false;
   retire_lease(record,

@@ -137,7 +137,10 @@ bool ProverPool::can_take_job(uint32_t prover_index, const Job& job) const {
 std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
   const auto compute_rank = [&](uint32_t index) {
     const Duration duration = costs_.estimate_work(job.size, provers_[index].thread_count).duration;
-    return std::tuple(tracker_.is_late(index), !provers_[index].is_owned,
+    // A prover may be cut off together with its home, before its link here times out.
+    const bool is_suspected = !provers_[index].is_owned &&
+                              !context_.peers.is_responsive(context_.chain->membership.provers[index].home_producer);
+    return std::tuple(tracker_.is_late(index), is_suspected, !provers_[index].is_owned,
                       tracker_.estimate_queue_time(index) + duration + tracker_.estimate_excess_delay(index, duration));
   };
   std::optional<uint32_t> best;

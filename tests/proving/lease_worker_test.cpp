@@ -43,6 +43,7 @@ TEST_F(LeaseWorkerTest, ProvesARangeWhoseProofTheLeaderMayLack) {
 }
 
 TEST_F(LeaseWorkerTest, SendsAConfirmedProofToTheLeaderInsteadOfProving) {
+  peers.set_connected(1, true);
   worker.start_view(1);
   const OrderedBlockPtr block = append_block(1);
   ASSERT_TRUE(proofs.handle_announcement(2, make_proof(get_boundary(0), get_boundary(1))));

@@ -47,6 +47,8 @@ TEST_F(LongTailTest, FullTailIsRolledBackAcrossPowerLosses) {
     std::erase_if(peers, [](const SimulatedHost* host) { return host->get_id().role == NodeRole::client; });
     std::vector<ClusterMember*> others{&get_successor(1), &get_successor(2), &get_successor(3)};
     for (ClusterMember* other : others) other->host.crash();
+    // The leader must see its links close. If they fall silent instead, it refuses the load.
+    cluster.run_for(10ms);
     cluster.get_network().partition({&leader.host}, peers);
     cluster.start_load({.transactions_per_second = 1500});
     cluster.wait_until(
