@@ -37,14 +37,14 @@ def main() -> None:
     ends = [second - 1 for second, _ in faults[1:]] + [len(timeline["finality_gap_ms_by_second"])]
     print("second,fault,gap,slowest,late_p99,first_view,last_view")
     for (second, name), end in zip(faults, ends, strict=True):
-        samples = report["producer_timeline"]["view"][(second - 1) * samples_per_second : end * samples_per_second]
+        samples = report["producer_timeline"]["view"][(second - 1) * samples_per_second:end * samples_per_second]
         views = [view for view in samples if view is not None]
         print(
             second,
             name,
-            find_maximum(timeline["finality_gap_ms_by_second"][second - 1 : end]),
-            find_maximum(timeline["max_ms_by_second"][second - 1 : end]),
-            find_maximum(timeline["p99_ms_by_second"][second + RECOVERY_SECONDS : second + options.seconds]),
+            find_maximum(timeline["finality_gap_ms_by_second"][second - 1:end]),
+            find_maximum(timeline["max_ms_by_second"][second - 1:end]),
+            find_maximum(timeline["p99_ms_by_second"][second + RECOVERY_SECONDS:second + options.seconds]),
             min(views, default=""),
             max(views, default=""),
             sep=",",
