@@ -119,7 +119,7 @@ bool ClusterMember::has_durable_block(const BlockKey& key) {
 
 std::optional<VotingRecord> ClusterMember::read_durable_voting_record() const {
   SimulatedFileSystem copy;
-  copy.restore_image(host.get_file_system().copy_durable_image(data_directory));
+  copy.restore_image(host.get_file_system().copy_durable_image(data_directory.native() + "/voting-"));
   return VotingRecordFile::open(copy, data_directory, deployment_.chain, get_identity_key())
       .value()
       ->get_loaded_record();
@@ -169,7 +169,7 @@ void ClusterMember::scan_durable_blocks() {
   const SimulatedFileSystem& disk = host.get_file_system();
   if (std::exchange(scanned_sync_count_, disk.get_sync_count()) == disk.get_sync_count()) return;
   durable_blocks_.reset();
-  durable_copy_.restore_image(disk.copy_durable_image(block_directory));
+  durable_copy_.restore_image(disk.copy_durable_image(block_directory.native()));
   auto store = BlockStore::open(durable_copy_, block_directory, deployment_.chain.chain_id,
                                 deployment_.settings.producer.block_segment_height_count);
   PROOFLEDGER_CHECK(store, "cannot open the blocks of {}: {}", format_node_id(get_id()), store.error().message);

@@ -8,6 +8,9 @@ namespace {
 using MemberList = std::vector<ClusterMember*>;
 using BackupMap = std::map<NodeId, DiskBackup>;
 
+/// Limits only the clusters with hubs. The CPU time of replacing every validator is quadratic in their count.
+constexpr size_t replaced_validator_count_max = 30;
+
 /// Returns the members of the last epoch that have `role`, in a random order.
 MemberList shuffle_members(SimulatedCluster& cluster, NodeRole role, SeededRandom& random) {
   MemberList members;
@@ -64,7 +67,8 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
   const size_t signer_count = cluster.get_plan().get_last_chain().membership.custody_policy.signer_count_min;
   const size_t count_min = std::min(ClusterChecker::copy_count_min, signer_count - 1);
   for (const NodeRole role : {NodeRole::producer, NodeRole::validator}) {
-    const MemberList members = shuffle_members(cluster, role, random);
+    MemberList members = shuffle_members(cluster, role, random);
+    if (role == NodeRole::validator) members.resize(std::min(members.size(), replaced_validator_count_max));
     const BackupMap backups = back_up_disks(members);
     cluster.run_for(random.draw_duration({0s, 2s}));
     for (ClusterMember* member : members) {

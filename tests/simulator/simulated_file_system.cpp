@@ -280,10 +280,10 @@ DiskImage SimulatedFileSystem::copy_files() const {
   return image;
 }
 
-DiskImage SimulatedFileSystem::copy_durable_image(const std::optional<fs::path>& directory) const {
+DiskImage SimulatedFileSystem::copy_durable_image(std::string_view path_prefix) const {
   DiskImage image{.directories = directories_};
   for (const auto& [path, inode] : durable_entries_) {
-    if (directory && !path.native().starts_with(directory->native() + "/")) continue;
+    if (!path.native().starts_with(path_prefix)) continue;
     image.files[path] = inode->durable_contents;
     image.identities[path] = inode->identity;
   }

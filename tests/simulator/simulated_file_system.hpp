@@ -79,9 +79,9 @@ class SimulatedFileSystem final : public FileSystem {
   bool has_injected_error() const { return has_injected_error_; }
   uint64_t get_operation_count() const { return operation_count_; }
   uint64_t get_sync_count() const { return sync_count_; }
-  /// Returns the contents after a power loss that drops every unsynced change, optionally only the files below
-  /// `directory`.
-  DiskImage copy_durable_image(const std::optional<std::filesystem::path>& directory = {}) const;
+  /// Returns what a power loss that drops all unsynced data would leave of the files whose paths start with
+  /// `path_prefix`.
+  DiskImage copy_durable_image(std::string_view path_prefix = {}) const;
 
  private:
   class OpenFile;
