@@ -204,6 +204,19 @@ paths:
             `not_ready`, `index_lagging`, `unavailable` or `timeout`. Another producer may answer.
         default: {$ref: "#/components/responses/CommonProblem"}
 
+  /v1/registry:
+    get:
+      tags: [client]
+      operationId: getRegistry
+      summary: Prove the currencies, their supplies, the issuers and the compliance authorities
+      responses:
+        "200":
+          description: The final registry and its proof. Every valid token may read it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FinalRegistryProof"}
+        default: {$ref: "#/components/responses/CommonProblem"}
+
   /v1/accounts/{id}/statement:
     get:
       tags: [client]
@@ -536,7 +549,8 @@ components:
             properties: {name: {type: string}, stake: {$ref: "#/components/schemas/Uint64"}, percent: {type: number}}
     Outcome:
       enum: [applied, insufficient_funds, unknown_recipient, currency_mismatch, not_registrar, unknown_currency,
-             account_limit_reached]
+             account_limit_reached, sender_frozen, recipient_frozen, unknown_account, wrong_cosigner_key, not_issuer,
+             supply_limit_reached, not_compliance_authority, unchanged]
     Transaction:
       description: docs/ledger.md defines the signed bytes.
       type: object
@@ -557,6 +571,135 @@ components:
         - {$ref: "#/components/schemas/CancelNonces"}
         - {$ref: "#/components/schemas/ChangeMembership"}
         - {$ref: "#/components/schemas/SaltAccounts"}
+        - {$ref: "#/components/schemas/AtomicTransfer"}
+        - {$ref: "#/components/schemas/Issue"}
+        - {$ref: "#/components/schemas/Redeem"}
+        - {$ref: "#/components/schemas/SetFrozen"}
+        - {$ref: "#/components/schemas/ChangeRegistry"}
+    AtomicTransfer:
+      description: Applies all legs in order, or none. Each debited account other than the sender cosigns, by ascending id.
+      type: object
+      required: [kind, legs, reference, cosignatures]
+      additionalProperties: false
+      properties:
+        kind: {const: atomic_transfer}
+        legs: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Leg"}}
+        reference: {$ref: "#/components/schemas/Reference"}
+        cosignatures: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Cosignature"}}
+    Leg:
+      type: object
+      required: [sender, recipient, amount]
+      additionalProperties: false
+      properties:
+        sender: {$ref: "#/components/schemas/Uint32"}
+        recipient: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+    Cosignature:
+      type: object
+      required: [account_id, public_key, signature]
+      additionalProperties: false
+      properties:
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        public_key: {$ref: "#/components/schemas/Bytes32"}
+        signature: {type: string, pattern: "^[0-9a-fA-F]{128}$"}
+    Issue:
+      description: The sender must be an issuer of the recipient's currency.
+      type: object
+      required: [kind, recipient, amount, reference]
+      additionalProperties: false
+      properties:
+        kind: {const: issue}
+        recipient: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        reference: {$ref: "#/components/schemas/Reference"}
+    Redeem:
+      description: The sender must be an issuer of the account's currency. The account cosigns, unless it is the sender.
+      type: object
+      required: [kind, account_id, amount, reference, cosignatures]
+      additionalProperties: false
+      properties:
+        kind: {const: redeem}
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        reference: {$ref: "#/components/schemas/Reference"}
+        cosignatures: {type: array, maxItems: 1, items: {$ref: "#/components/schemas/Cosignature"}}
+    SetFrozen:
+      description: The sender must be a compliance authority.
+      type: object
+      required: [kind, account_id, is_frozen, reference]
+      additionalProperties: false
+      properties:
+        kind: {const: set_frozen}
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        is_frozen: {type: boolean}
+        reference: {$ref: "#/components/schemas/Reference"}
+    ChangeRegistry:
+      description: docs/ledger.md has the rules.
+      type: object
+      required: [kind, delta, signatures]
+      additionalProperties: false
+      properties:
+        kind: {const: change_registry}
+        delta: {$ref: "#/components/schemas/RegistryDelta"}
+        signatures: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/GovernanceSignature"}}
+    RegistryDelta:
+      type: object
+      required: [epoch, sequence, currencies, grants, revocations]
+      additionalProperties: false
+      properties:
+        epoch: {$ref: "#/components/schemas/Uint64"}
+        sequence: {$ref: "#/components/schemas/Uint64"}
+        currencies: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/NewCurrency"}}
+        grants: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/RoleAssignment"}}
+        revocations: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/RoleAssignment"}}
+    NewCurrency:
+      type: object
+      required: [code, decimal_count]
+      additionalProperties: false
+      properties:
+        code: {$ref: "#/components/schemas/Currency"}
+        decimal_count: {type: integer, minimum: 0, maximum: 18}
+    RoleAssignment:
+      description: Only an issuer has a currency.
+      type: object
+      required: [role, account_id]
+      additionalProperties: false
+      properties:
+        role: {enum: [issuer, compliance_authority, registrar]}
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        currency: {$ref: "#/components/schemas/Currency"}
+    CurrencySupply:
+      type: object
+      required: [code, decimal_count, supply]
+      additionalProperties: false
+      properties:
+        code: {$ref: "#/components/schemas/Currency"}
+        decimal_count: {type: integer, minimum: 0, maximum: 18}
+        supply: {$ref: "#/components/schemas/Uint64"}
+    Registry:
+      type: object
+      required: [sequence, currencies, roles]
+      additionalProperties: false
+      properties:
+        sequence: {$ref: "#/components/schemas/Uint64"}
+        currencies: {type: array, items: {$ref: "#/components/schemas/CurrencySupply"}}
+        roles: {type: array, items: {$ref: "#/components/schemas/RoleAssignment"}}
+    RegistryProof:
+      type: object
+      required: [registry, account_count, tree_root]
+      additionalProperties: false
+      properties:
+        registry: {$ref: "#/components/schemas/Registry"}
+        account_count: {$ref: "#/components/schemas/Uint32"}
+        tree_root: {$ref: "#/components/schemas/Bytes32"}
+    FinalRegistryProof:
+      description: Proves the registry against the state root of the first header.
+      type: object
+      required: [proof, finality]
+      additionalProperties: false
+      properties:
+        proof: {$ref: "#/components/schemas/RegistryProof"}
+        finality: {$ref: "#/components/schemas/FinalityProof"}
     SaltAccounts:
       description: Changes the salts of up to 32 accounts. It requires a token for all accounts.
       type: object
@@ -919,6 +1062,7 @@ components:
         balance: {$ref: "#/components/schemas/Uint64"}
         currency: {$ref: "#/components/schemas/Currency"}
         is_registrar: {type: boolean}
+        is_frozen: {type: boolean, description: Absent unless it is true.}
         next_nonce: {$ref: "#/components/schemas/Uint64"}
         used_nonces: {type: array, items: {$ref: "#/components/schemas/NonceRange"}}
         omitted_nonces:
@@ -964,6 +1108,7 @@ components:
         account: {$ref: "#/components/schemas/Account"}
         account_count: {$ref: "#/components/schemas/Uint32"}
         siblings: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+        registry_hash: {$ref: "#/components/schemas/Bytes32"}
     Block:
       type: object
       required: [epoch, height, timestamp_ms, transaction_count, outcome_count,

@@ -10,6 +10,10 @@ unconstrained parameter, so every handler lists its kinds. Two functions say wha
 changes. Execution, rollback, witnesses, required signers, the index and statements derive from them. Tests for one kind remain where the
 question really concerns one kind, such as the packed encoding of a transfer.
 
+The first version looked up records through a `std::function`. In `ledger_benchmark` (40 million accounts, blocks of 50,000, old and new at the same
+time, three runs on a loaded machine), executing a plain transfer rose from 176-204 to 235-246 ns. Templates for applying an outcome gave 174-202,
+against 166-173.
+
 ## Where the supply is
 
 | Option | Verdict |

@@ -13,6 +13,10 @@ QueryScope get_scope(const StatusQuery&) {
   return {};
 }
 
+QueryScope get_scope(const RegistryQuery&) {
+  return {};
+}
+
 QueryScope get_scope(const LookupQuery& query) {
   return {.account_ids = {query.key.sender}};
 }

@@ -5,7 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/batch_json.hpp"
-#include "chain/membership_json.hpp"
+#include "api/registry_json.hpp"
 
 namespace proofledger {
 
@@ -23,10 +23,6 @@ BOOST_DESCRIBE_STRUCT(AtomicTransfer, (), (legs, reference, cosignatures))
 BOOST_DESCRIBE_STRUCT(Issue, (), (recipient, amount, reference))
 BOOST_DESCRIBE_STRUCT(Redeem, (), (account_id, amount, reference, cosignatures))
 BOOST_DESCRIBE_STRUCT(SetFrozen, (), (account_id, is_frozen, reference))
-BOOST_DESCRIBE_STRUCT(NewCurrency, (), (code, decimal_count))
-BOOST_DESCRIBE_STRUCT(RoleAssignment, (), (role, account_id, currency))
-BOOST_DESCRIBE_STRUCT(RegistryDelta, (), (epoch, sequence, currencies, grants, revocations))
-BOOST_DESCRIBE_STRUCT(ChangeRegistry, (), (delta, signatures))
 BOOST_DESCRIBE_STRUCT(Transaction, (), (sender, nonce, expiry_height, operation, public_key, signature))
 
 BOOST_DESCRIBE_STRUCT(BlockHeader, (),
@@ -47,6 +43,8 @@ BOOST_DESCRIBE_STRUCT(Receipt, (), (transaction, proof))
 
 BOOST_DESCRIBE_STRUCT(NonceRange, (), (first, last))
 BOOST_DESCRIBE_STRUCT(AccountProof, (), (account_id, account, account_count, siblings, registry_hash))
+BOOST_DESCRIBE_STRUCT(RegistryProof, (), (registry, account_count, tree_root))
+BOOST_DESCRIBE_STRUCT(RegistryAnswer, (), (proof, finality))
 BOOST_DESCRIBE_STRUCT(AccountProofAnswer, (), (proof, finality))
 
 /// An Account whose unset fields are absent, as in the proofs of version 1.
@@ -96,24 +94,8 @@ struct JsonCodec<Account> {
   }
 };
 
-/// An enumeration as the name that `GetName` returns.
-template <typename Enum, const char* (*GetName)(Enum)>
-struct NamedEnumCodec {
-  static json::value write(Enum enumerator) { return GetName(enumerator); }
-
-  static Status read(const json::value& value, const std::string& path, Enum& enumerator) {
-    for (int number = 0; number <= static_cast<int>(get_last_enumerator(enumerator)); ++number) {
-      enumerator = static_cast<Enum>(number);
-      if (value == write(enumerator)) return {};
-    }
-    return make_json_error(path, value, fmt::format("a name such as {}", GetName(Enum{})));
-  }
-};
-
 template <>
 struct JsonCodec<Outcome> : NamedEnumCodec<Outcome, get_outcome_name> {};
-template <>
-struct JsonCodec<Role> : NamedEnumCodec<Role, get_role_name> {};
 
 template <typename Value>
 struct JsonCodec<Boxed<Value>> {
@@ -186,6 +168,10 @@ json::value to_json(const Account& account) {
 }
 
 json::value to_json(const AccountProofAnswer& answer) {
+  return write_json(answer);
+}
+
+json::value to_json(const RegistryAnswer& answer) {
   return write_json(answer);
 }
 

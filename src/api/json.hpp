@@ -14,6 +14,7 @@ boost::json::value to_json(const Transaction& transaction);
 boost::json::value to_json(const Receipt& receipt);
 boost::json::value to_json(const Account& account);
 boost::json::value to_json(const AccountProofAnswer& answer);
+boost::json::value to_json(const RegistryAnswer& answer);
 boost::json::value to_json(const std::vector<Handover>& handovers);
 
 Result<Transaction> parse_transaction_json(std::string_view text);

@@ -67,8 +67,11 @@ struct BlockQuery {
   Height height = 0;
 };
 
+/// Proves the final registry: the currencies, their supplies, the issuers and the compliance authorities.
+struct RegistryQuery {};
+
 using Query = std::variant<StatusQuery, LookupQuery, AccountsQuery, AccountProofQuery, HeadersQuery, BlockQuery,
-                           BulkLookupQuery, StatementQuery, OutcomesQuery>;
+                           BulkLookupQuery, StatementQuery, OutcomesQuery, RegistryQuery>;
 
 struct QueryRequest {
   uint64_t request_id = 0;
@@ -201,6 +204,12 @@ struct AccountProofAnswer {
   FinalityProof finality;
 };
 
+/// The proof is against the state root of finality.headers.front().
+struct RegistryAnswer {
+  RegistryProof proof;
+  FinalityProof finality;
+};
+
 struct QueryError {
   /// For example "not_ready", "overloaded", "not_found" or "unknown_account".
   std::string code;
@@ -209,7 +218,7 @@ struct QueryError {
 };
 
 using Answer = std::variant<QueryError, StatusAnswer, LookupAnswer, AccountsAnswer, AccountProofAnswer, FinalityProof,
-                            BlockData, BulkLookupAnswer, StatementAnswer, OutcomesAnswer>;
+                            BlockData, BulkLookupAnswer, StatementAnswer, OutcomesAnswer, RegistryAnswer>;
 
 struct QueryResponse {
   uint64_t request_id = 0;

@@ -3,7 +3,6 @@
 
 namespace proofledger {
 
-BOOST_DESCRIBE_STRUCT(Currency, (), (code, decimal_count, supply))
 BOOST_DESCRIBE_STRUCT(ProofProfile, (), (name, transfer_cpu_us, merged_child_cpu_us, proof_size, verify_cpu_us))
 BOOST_DESCRIBE_STRUCT(Genesis, (),
                       (salt, timestamp_ms, proof_profile, membership, currencies, account_count, state_root))

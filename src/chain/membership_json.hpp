@@ -7,6 +7,7 @@
 
 namespace proofledger {
 
+BOOST_DESCRIBE_STRUCT(Currency, (), (code, decimal_count, supply))
 BOOST_DESCRIBE_STRUCT(ValidatorMember, (), (identity_key, voting_key, proof_of_possession, stake, address))
 BOOST_DESCRIBE_STRUCT(ProducerMember, (), (identity_key, is_archive, failure_domain, address))
 BOOST_DESCRIBE_STRUCT(ProverMember, (), (proving_key, home_producer, address))

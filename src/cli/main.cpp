@@ -12,8 +12,11 @@ int main(int argument_count, char** arguments) try {
   add_diagnose_command(command_line);
   add_node_commands(command_line);
   add_membership_commands(command_line);
+  add_registry_commands(command_line);
   add_recovery_commands(command_line);
   add_transfer_command(command_line);
+  add_transaction_commands(command_line);
+  add_supply_commands(command_line);
   add_payout_command(command_line);
   add_key_commands(command_line);
   add_wallet_commands(command_line);

@@ -3,6 +3,7 @@
 #include "api/json.hpp"
 #include "chain/membership_json.hpp"
 #include "cli/commands.hpp"
+#include "cli/governance_signing.hpp"
 #include "cli/membership_options.hpp"
 #include "cli/receipt_summary.hpp"
 #include "cli/result_file.hpp"
@@ -10,8 +11,6 @@
 #include "cli/wallet_session.hpp"
 #include "client/receipt_verification.hpp"
 #include "deployment/cluster.hpp"
-#include "files/directory_lock.hpp"
-#include "files/key_file.hpp"
 #include "files/text_file.hpp"
 #include "governance/change_submission.hpp"
 
@@ -28,9 +27,8 @@ struct MembershipOptions {
   std::vector<std::string> status_urls;
   std::vector<fs::path> change_files;
   fs::path change_file;
-  fs::path governance_key_file;
+  GovernanceSigningOptions signing;
   fs::path receipt_file;
-  std::string expected_digest;
 };
 
 /// Returns a client that has verified the hand-overs up to the current epoch.
@@ -118,9 +116,7 @@ Status record_offline_members(const MembershipOptions& options, ChangeDraft& dra
 }
 
 Result<CommandOutput> run_draft(const MembershipOptions& options) {
-  if (fs::exists(options.change_file)) {
-    return make_error("file_exists", "{} exists, and may hold signatures or a key", options.change_file.string());
-  }
+  PROOFLEDGER_RETURN_IF_ERROR(check_new_draft_file(options.change_file));
   MembershipEdit edit = options.edit;
   auto additions = load_member_files(options.member_paths);
   PROOFLEDGER_RETURN_IF_ERROR(additions);
@@ -141,28 +137,16 @@ Result<CommandOutput> run_review(const MembershipOptions& options) {
 }
 
 Result<CommandOutput> run_sign(const MembershipOptions& options) {
-  const auto seed = read_key_file(options.governance_key_file);
-  PROOFLEDGER_RETURN_IF_ERROR(seed);
-  const fs::path path = fs::canonical(options.change_file);
-  const DirectoryLock lock(path.parent_path());
-  auto draft = load_draft(options, {path});
-  PROOFLEDGER_RETURN_IF_ERROR(draft);
-  const std::string digest = format_hex(draft->compute_digest());
-  if (!options.expected_digest.empty() && options.expected_digest != digest) {
-    return make_error("change_mismatch", "the digest is {}, expected --digest {}", digest, options.expected_digest);
-  }
-  PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(*seed)));
-  publish_text_file(path, format_change_file(draft->file));
-  return describe_draft(*draft);
+  return sign_change_file<ChangeDraft>(options.signing,
+                                       [&](const fs::path& path) { return load_draft(options, {path}); })
+      .map(describe_draft);
 }
 
 Result<CommandOutput> run_submit(const MembershipOptions& options) {
   const auto draft = load_draft(options, options.change_files);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   if (!options.receipt_file.empty()) {
-    for (const fs::path& path : options.change_files) {
-      PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, {path}));
-    }
+    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, options.change_files));
   }
   auto session = open_signing_wallet(options.sender);
   PROOFLEDGER_RETURN_IF_ERROR(session);
@@ -209,7 +193,6 @@ void add_membership_commands(CommandLine& command_line) {
   const auto add_command = [&](const char* name, const char* description, const auto& run) -> CLI::App& {
     return command_line.add_command(group, name, description, [options, run] { return run(*options); });
   };
-  constexpr const char* copies_description = "Change file, or several copies with different signatures";
 
   const auto shows_genesis = std::make_shared<bool>();
   CLI::App& show = add_command("show", "Print the current membership and a checkpoint to pin",
@@ -219,21 +202,7 @@ void add_membership_commands(CommandLine& command_line) {
 
   add_draft_options(add_command("draft", "Write an unsigned change of the current membership", run_draft), *options);
 
-  CLI::App& review = add_command("review", "Verify a change offline, and describe its effects and risks", run_review);
-  review.add_option("FILE", options->change_files, copies_description)->required();
-  add_genesis_options(review, options->sender.connection);
-
-  CLI::App& sign = add_command("sign", "Add one governance key's signature to a change file, offline", run_sign);
-  sign.add_option("FILE", options->change_file, "Change file")->required();
-  sign.add_option("--key-file", options->governance_key_file, "A governance key")->required()->type_name("FILE");
-  sign.add_option("--digest", options->expected_digest, "Sign only the change with this digest")->type_name("HEX");
-  add_genesis_options(sign, options->sender.connection);
-
-  CLI::App& submit = add_command("submit", "Apply a signed change, and wait for its receipt and hand-over", run_submit);
-  submit.add_option("FILE", options->change_files, copies_description)->required();
-  add_wallet_options(submit, options->sender, "--from", "Any wallet; it only supplies a nonce");
-  add_signing_options(submit, options->sender);
-  submit.add_option("--receipt", options->receipt_file, "Write the receipt to this file")->type_name("FILE");
+  add_change_file_commands(command_line, group, options, run_review, run_sign, run_submit);
 }
 
 }  // namespace proofledger

@@ -44,7 +44,7 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSe
     file_options.decimal_separator = options.decimal_separator == "point" ? '.' : ',';
   Result<PayoutFile> file = read_payout_file(options.file, file_options);
   PROOFLEDGER_RETURN_IF_ERROR(file);
-  const Result<bool> is_checked = check_recipient_currencies(*session.client, *file, session.state.currency);
+  const Result<bool> is_checked = check_recipient_currencies(*session.client, *file, session.state);
   PROOFLEDGER_RETURN_IF_ERROR(is_checked);
   if (!*is_checked)
     print_progress("the token may not read the recipients, so a row for another currency fails only when it is sent");

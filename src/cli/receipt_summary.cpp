@@ -1,5 +1,6 @@
 #include "cli/receipt_summary.hpp"
 
+#include "api/batch_json.hpp"
 #include "base/hex.hpp"
 #include "client/submission.hpp"
 
@@ -11,6 +12,9 @@ boost::json::object summarize_transaction(const Transaction& transaction) {
     summary["recipient"] = transfer->recipient;
     summary["amount_minor_units"] = std::to_string(transfer->amount);
     summary["reference"] = format_hex(transfer->reference);
+  } else if (find_membership_change(transaction) == nullptr) {
+    summary["operation"] = to_json(transaction.operation);
+    for (const char* name : {"cosignatures", "signatures"}) summary["operation"].as_object().erase(name);
   }
   return summary;
 }

@@ -7,6 +7,7 @@
 namespace proofledger {
 
 /// Returns the sender and nonce, and for a transfer the recipient, the reference and the amount in minor units.
+/// Other kinds, apart from a membership change, have their operation without its signatures.
 boost::json::object summarize_transaction(const Transaction& transaction);
 
 /// Returns the status, outcome and height of a verified receipt, followed by the summary of its transaction.

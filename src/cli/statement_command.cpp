@@ -7,6 +7,7 @@
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
+#include "ledger/effects.hpp"
 #include "payout/payout_log.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "wallet/reference.hpp"
@@ -52,10 +53,28 @@ std::string format_time(uint64_t time_ms) {
                      fmt::gmtime(static_cast<time_t>(std::min(time_ms / 1000, year_9999_end))));
 }
 
+/// Returns the other wallets of the postings of `account_id`, separated by spaces.
+std::string format_counterparties(const OutcomeEntry& entry, AccountId account_id) {
+  std::set<AccountId> account_ids;
+  visit_postings(entry.record.sender, entry.operation, [&](const Posting& posting) {
+    if (posting.debited_account == account_id && posting.credited_account)
+      account_ids.insert(*posting.credited_account);
+    if (posting.credited_account == account_id && posting.debited_account) account_ids.insert(*posting.debited_account);
+  });
+  // An issuer or a compliance authority and the wallet that it acts on are each other's counterparty.
+  if (account_ids.empty() && account_id != entry.record.sender) return std::to_string(entry.record.sender);
+  if (account_ids.empty() && find_reference(entry.operation)) {
+    visit_named_accounts({.sender = account_id, .operation = entry.operation}, [&](AccountId named_id) {
+      if (named_id != account_id) account_ids.insert(named_id);
+    });
+  }
+  return fmt::to_string(fmt::join(account_ids, " "));
+}
+
 StatementRow format_entry(const StatementEntry& statement_entry, const WalletSession& session) {
   const OutcomeEntry& entry = statement_entry.entry;
   const OutcomeRecord& record = entry.record;
-  const bool is_sender = record.sender == session.wallet.get_id();
+  const AccountId account_id = session.wallet.get_id();
   StatementRow row;
   auto& [time, height, kind, outcome, counterparty, amount, debit, credit, balance, reference, nonce] = row;
   time = format_time(entry.ledger_time_ms);
@@ -64,17 +83,22 @@ StatementRow format_entry(const StatementEntry& statement_entry, const WalletSes
   outcome = get_outcome_name(record.outcome);
   balance = session.format_amount(statement_entry.balance);
   nonce = std::to_string(record.first_nonce);
-  if (!is_sender) counterparty = std::to_string(record.sender);
   if (const int64_t change = statement_entry.change; change != 0) {
     (change < 0 ? debit : credit) = session.format_amount(std::abs(change));
   }
   if (is_log_entry(record.first_nonce, entry.operation)) {
     kind = "payout_log_entry";
     outcome = "recorded";
-  } else if (const auto* transfer = std::get_if<Transfer>(&entry.operation)) {
-    if (is_sender) counterparty = std::to_string(transfer->recipient);
+    return row;
+  }
+  counterparty = format_counterparties(entry, account_id);
+  if (const auto value = find_reference(entry.operation)) reference = format_reference(*value);
+  if (const auto* freezing = find_kind<SetFrozen>(entry.operation)) kind = freezing->is_frozen ? "freeze" : "unfreeze";
+  const auto net_amount = static_cast<int64_t>(sum_postings(record.sender, entry.operation, account_id));
+  if (const auto* transfer = find_kind<Transfer>(entry.operation)) {
     amount = session.format_amount(transfer->amount);
-    reference = format_reference(transfer->reference);
+  } else if (net_amount != 0) {
+    amount = session.format_amount(net_amount < 0 ? 0 - static_cast<Amount>(net_amount) : net_amount);
   }
   return row;
 }

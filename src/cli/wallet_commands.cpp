@@ -49,10 +49,13 @@ Result<PublicKey> load_owner_key(const OpeningOptions& options) {
 
 Result<CurrencyCode> choose_currency(const std::string& code, const WalletSession& session) {
   if (code.empty()) return session.state.currency.code;
-  for (const Currency& currency : session.client->get_chain().genesis.currencies) {
+  const Result<RegistryAnswer> answer = session.client->prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  for (const Currency& currency : answer->proof.registry.currencies) {
     if (get_currency_code(currency) == code) return currency.code;
   }
-  return make_error("unknown_currency", "--currency {} is not in the genesis", quote_field(code));
+  return make_error("unknown_currency", "--currency {} is not in the registry; see \"registry --help\"",
+                    quote_field(code));
 }
 
 Result<CommandOutput> run_opening(const OpeningOptions& options) {
@@ -116,6 +119,7 @@ Result<CommandOutput> run_balance(const WalletOptions& options) {
                {"pending_balance", session->format_amount(is_newer ? pending->balance : state.account.balance)},
                {"pending_height", is_newer ? executed->executed_height : state.height},
                {"public_key", format_hex(state.account.key)},
+               {"is_frozen", state.account.is_frozen},
                {"next_nonce", std::to_string(state.account.next_nonce)},
                {"nonce_gaps", *nonce_gaps}}};
 }
@@ -215,6 +219,7 @@ void add_wallet_commands(CommandLine& command_line) {
   add_status_command(command_line, group);
   add_statement_command(command_line, group);
   add_cancellation_command(command_line, group);
+  add_freezing_commands(command_line, group);
 }
 
 }  // namespace proofledger

@@ -8,6 +8,15 @@
 #include "ledger/amount.hpp"
 
 namespace proofledger {
+namespace {
+
+Result<FinalAccount> prove_existing_account(Wallet& wallet) {
+  Result<FinalAccount> state = wallet.prove_account();
+  if (state || state.error().code != "unknown_account") return state;
+  return make_error("unknown_account", "wallet {} is unknown to the producers", wallet.get_id());
+}
+
+}  // namespace
 
 CLI::Validator make_address_parser() {
   const auto convert = [](std::string& text) -> std::string {
@@ -26,6 +35,10 @@ void add_wallet_options(CLI::App& command, WalletOptions& options, const std::st
       ->required()
       ->type_name("ID");
   add_connection_options(command, options.connection);
+  add_timeout_option(command, options);
+}
+
+void add_timeout_option(CLI::App& command, WalletOptions& options) {
   command
       .add_option("--timeout", options.timeout_seconds,
                   "Time to wait for a receipt (default: 60, more with slow proofs)")
@@ -52,8 +65,18 @@ std::string WalletSession::format_amount(Amount amount) const {
   return proofledger::format_amount(amount, state.currency.decimal_count);
 }
 
-Result<WalletSession> open_wallet(const WalletOptions& options, const std::optional<KeySeed>& key_seed,
-                                  unsigned network_thread_count) {
+Result<FinalAccount> WalletConnection::prove_account(AccountId account_id) const {
+  Wallet wallet = make_wallet(account_id);
+  return prove_existing_account(wallet);
+}
+
+Result<std::optional<Currency>> WalletConnection::find_readable_currency(AccountId account_id) const {
+  const Result<FinalAccount> state = prove_account(account_id);
+  if (!state && state.error().code == "forbidden") return std::nullopt;
+  return state.map([](const FinalAccount& proven) { return std::optional(proven.currency); });
+}
+
+Result<WalletConnection> connect_wallets(const WalletOptions& options, unsigned network_thread_count) {
   const auto chain = load_client_chain(options.connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   Result<ClientOptions> client_options = load_client_options(options.connection);
@@ -65,14 +88,17 @@ Result<WalletSession> open_wallet(const WalletOptions& options, const std::optio
   settings.query_timeout = std::min(settings.query_timeout, settings.submission_timeout);
   Result<std::unique_ptr<Client>> client = Client::create(*chain, *client_options);
   PROOFLEDGER_RETURN_IF_ERROR(client);
+  return WalletConnection{std::move(*client), settings.submission_timeout};
+}
 
-  Wallet wallet(**client, options.account_id, key_seed, settings.submission_timeout);
-  const Result<FinalAccount> state = wallet.prove_account();
-  if (!state && state.error().code == "unknown_account") {
-    return make_error("unknown_account", "wallet {} is unknown to the producers", options.account_id);
-  }
+Result<WalletSession> open_wallet(const WalletOptions& options, const std::optional<KeySeed>& key_seed,
+                                  unsigned network_thread_count) {
+  Result<WalletConnection> connection = connect_wallets(options, network_thread_count);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
+  Wallet wallet = connection->make_wallet(options.account_id, key_seed);
+  const Result<FinalAccount> state = prove_existing_account(wallet);
   PROOFLEDGER_RETURN_IF_ERROR(state);
-  return WalletSession{std::move(*client), wallet, *state};
+  return WalletSession{std::move(connection->client), wallet, *state};
 }
 
 Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned network_thread_count) {
@@ -82,7 +108,7 @@ Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned
   return session;
 }
 
-Status check_output_file(const std::filesystem::path& path, std::initializer_list<std::filesystem::path> input_files) {
+Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files) {
   std::error_code ignored_error;
   const bool is_input = std::ranges::any_of(input_files, [&](const std::filesystem::path& input_file) {
     return std::filesystem::equivalent(path, input_file, ignored_error);
@@ -92,6 +118,11 @@ Status check_output_file(const std::filesystem::path& path, std::initializer_lis
                       is_input ? "an input" : "a key");
   }
   return check_result_file(path);
+}
+
+Status check_new_draft_file(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return {};
+  return make_error("file_exists", "{} exists, and may hold signatures or a key", path.string());
 }
 
 void report_repeat(const SubmissionResult& result) {

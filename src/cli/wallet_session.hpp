@@ -20,11 +20,27 @@ CLI::Validator make_address_parser();
 /// Adds the connection options, --timeout, and the required `option_name`, which names the wallet.
 void add_wallet_options(CLI::App& command, WalletOptions& options, const std::string& option_name = "--wallet",
                         const std::string& description = "The wallet's id or address");
+void add_timeout_option(CLI::App& command, WalletOptions& options);
 /// Adds --key-file and --wallet-seed-file.
 void add_signing_options(CLI::App& command, WalletOptions& options);
 
 /// Reads --key-file, or else derives the wallet's development key.
 Result<KeySeed> load_wallet_key(const WalletOptions& options);
+
+/// A client with the timeout of a command.
+struct WalletConnection {
+  std::unique_ptr<Client> client;
+  Duration timeout{};
+
+  Wallet make_wallet(AccountId account_id, const std::optional<KeySeed>& key_seed = {}) const {
+    return {*client, account_id, key_seed, timeout};
+  }
+  Result<FinalAccount> prove_account(AccountId account_id) const;
+  /// Returns the currency from a verified proof, or nothing if the token may not read the account.
+  Result<std::optional<Currency>> find_readable_currency(AccountId account_id) const;
+};
+
+Result<WalletConnection> connect_wallets(const WalletOptions& options, unsigned network_thread_count = 0);
 
 struct WalletSession {
   std::unique_ptr<Client> client;
@@ -42,8 +58,10 @@ Result<WalletSession> open_wallet(const WalletOptions& options, const std::optio
 Result<WalletSession> open_signing_wallet(const WalletOptions& options, unsigned network_thread_count = 0);
 
 /// Like check_result_file(), and refuses to overwrite one of `input_files` or a key file.
-Status check_output_file(const std::filesystem::path& path,
-                         std::initializer_list<std::filesystem::path> input_files = {});
+Status check_output_file(const std::filesystem::path& path, const std::vector<std::filesystem::path>& input_files = {});
+
+/// Fails with "file_exists", because the file may hold signatures or a key.
+Status check_new_draft_file(const std::filesystem::path& path);
 
 /// Says on standard error if `result` is that of an earlier command.
 void report_repeat(const SubmissionResult& result);

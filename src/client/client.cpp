@@ -169,6 +169,10 @@ Result<AccountProofAnswer> Client::prove_nonces(const AccountProofQuery& query,
   return state_->run_query<AccountProofAnswer>(query, producer_index);
 }
 
+Result<RegistryAnswer> Client::prove_registry(std::optional<uint32_t> producer_index) {
+  return state_->run_query<RegistryAnswer>(RegistryQuery(), producer_index);
+}
+
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {
   return state_->run_query<FinalityProof>(HeadersQuery{first_height}, producer_index);
 }

@@ -56,6 +56,8 @@ class Client {
   Result<AccountProofAnswer> prove_account(AccountId account_id, std::optional<uint32_t> producer_index = {});
   /// The same, for nonces that prove_account() omits.
   Result<AccountProofAnswer> prove_nonces(const AccountProofQuery& query, std::optional<uint32_t> producer_index = {});
+  /// Returns the currencies with their supplies, and the roles, at a final height.
+  Result<RegistryAnswer> prove_registry(std::optional<uint32_t> producer_index = {});
   /// Returns one or more final headers, starting exactly at `first_height`.
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
 

@@ -65,6 +65,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
             PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result.finality));
             return verify_account_proof(result.proof, result.finality.headers.front().state_root);
           },
+          [&](const RegistryQuery&, const RegistryAnswer& result) { return verifier.verify_registry(result); },
           [&](const HeadersQuery& headers, const FinalityProof& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result));
             return expect_subject(result.headers.front().height == headers.first_height, "first height");

@@ -11,10 +11,18 @@ constexpr HashDomain certificate_cache_domain("proofledger certificate cache");
 }  // namespace
 
 FinalityVerifier::FinalityVerifier(const ChainContext& chain)
-    : verify_certificate_(std::bind_front(verify_quorum_certificate, std::cref(chain))) {}
+    : verify_certificate_(std::bind_front(verify_quorum_certificate, std::cref(chain))),
+      genesis_currencies_(chain.genesis.currencies) {}
 
 FinalityVerifier::FinalityVerifier(const EpochHistory& epochs)
-    : verify_certificate_(std::bind_front(&EpochHistory::verify_certificate, &epochs)) {}
+    : verify_certificate_(std::bind_front(&EpochHistory::verify_certificate, &epochs)),
+      genesis_currencies_(epochs.get_chain()->genesis.currencies) {}
+
+Status FinalityVerifier::verify_registry(const RegistryAnswer& answer) {
+  PROOFLEDGER_RETURN_IF_ERROR(verify_finality(answer.finality));
+  return verify_registry_proof(answer.proof, {.currencies = genesis_currencies_},
+                               answer.finality.headers.front().state_root);
+}
 
 Status FinalityVerifier::verify_finality(const FinalityProof& proof) {
   PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));

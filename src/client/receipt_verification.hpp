@@ -22,11 +22,13 @@ class FinalityVerifier {
   Status verify_outcomes(const OutcomeProof& proof);
   /// See the free function verify_receipt().
   Status verify_receipt(const Receipt& receipt);
+  Status verify_registry(const RegistryAnswer& answer);
 
   uint64_t get_signature_check_count() const { return signature_check_count_; }
 
  private:
   std::function<Status(const QuorumCertificate&)> verify_certificate_;
+  std::vector<Currency> genesis_currencies_;
   std::set<Hash> verified_certificates_;
   std::deque<Hash> eviction_order_;
   uint64_t signature_check_count_ = 0;

@@ -28,14 +28,8 @@ Status ChangeDraft::add_signature(const SigningKey& key) {
 }
 
 Status ChangeDraft::merge_signatures(const ChangeDraft& other) {
-  if (other.compute_digest() != compute_digest()) {
-    return make_error("change_mismatch", "the digest is {}, expected {} as in the first file",
-                      format_hex(other.compute_digest()), format_hex(compute_digest()));
-  }
-  for (const GovernanceSignature& signature : other.file.change.signatures) {
-    insert_signature(file.change.signatures, signature);
-  }
-  return {};
+  return merge_change_signatures(compute_digest(), file.change.signatures, other.compute_digest(),
+                                 other.file.change.signatures);
 }
 
 Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit& edit) {

@@ -23,6 +23,16 @@ Status add_governance_signature(const Membership& membership, const Hash& digest
   return {};
 }
 
+Status merge_change_signatures(const Hash& digest, std::vector<GovernanceSignature>& signatures,
+                               const Hash& other_digest, std::span<const GovernanceSignature> other_signatures) {
+  if (other_digest != digest) {
+    return make_error("change_mismatch", "the digest is {}, expected {} as in the first file", format_hex(other_digest),
+                      format_hex(digest));
+  }
+  for (const GovernanceSignature& signature : other_signatures) insert_signature(signatures, signature);
+  return {};
+}
+
 Status verify_partial_signatures(const Membership& membership, const Hash& digest,
                                  std::span<const GovernanceSignature> signatures) {
   return verify_governance_claim({.governance_keys = membership.governance_keys}, digest, signatures);

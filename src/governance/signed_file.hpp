@@ -13,6 +13,9 @@ void insert_signature(std::vector<GovernanceSignature>& signatures, const Govern
 /// Signing twice with one key has no effect. Fails with "governance_unauthorized" for any but a governance key.
 Status add_governance_signature(const Membership& membership, const Hash& digest, const SigningKey& key,
                                 std::vector<GovernanceSignature>& signatures);
+/// Adds the signatures of another copy of a change. Fails with "change_mismatch" if the digests differ.
+Status merge_change_signatures(const Hash& digest, std::vector<GovernanceSignature>& signatures,
+                               const Hash& other_digest, std::span<const GovernanceSignature> other_signatures);
 /// Checks each signature, but not their count.
 Status verify_partial_signatures(const Membership& membership, const Hash& digest,
                                  std::span<const GovernanceSignature> signatures);

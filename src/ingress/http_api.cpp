@@ -35,6 +35,7 @@ constexpr std::array routes{
     Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
     Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
     Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
+    Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
     Route{"GET", "/v1/outcomes", RouteKind::bulk_read, get_outcomes},
     Route{"GET", "/v1/blocks/*/outcomes", RouteKind::bulk_read, get_block_outcomes},
 };

@@ -107,6 +107,12 @@ Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, 
   return {};
 }
 
+Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
+  respond_to_query<RegistryAnswer>(*exchange, RegistryQuery(), make_registry_response);
+  return {};
+}
+
 Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
   const StatementQuery query{.account_id = parameters.take_path_account_id("account id"),
                              .from = parameters.take_range_bound("from"),

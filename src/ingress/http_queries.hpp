@@ -10,6 +10,7 @@ namespace proofledger {
 Status get_transaction(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);

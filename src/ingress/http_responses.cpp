@@ -31,16 +31,16 @@ const char* get_refusal_detail(RefusalReason reason) {
       "the producer has no capacity for the transaction",
       "the producer is catching up, cannot confirm that its state is current, or cannot read the receipt",
       "the account has too many gaps among its used nonces",
-      "the signature does not verify under public_key for this chain id",
+      "the signature or a cosignature does not verify under its public_key for this chain id",
       "the sender account does not exist",
       "public_key is not the key of the sender account",
       "expiry_height is at or below the finalized height",
-      "amount, nonce, last_nonce or a new key is invalid, or a cancelled range contains a used nonce",
+      "amount, nonce, last_nonce, legs, cosignatures, a change or a new key is invalid, or a cancelled nonce is used",
       "the producer requires a valid API token",
       "the token may not submit for the sender account",
       "the token exceeds its quota of submissions a second",
       "the nonce is used, and this producer has pruned its outcome",
-      "the change lacks the governance signatures of the current epoch",
+      "the change lacks the governance signatures of the current epoch, or does not name the current sequence",
       "unfinalized blocks, which may be dropped, make the transaction invalid",
   };
   static_assert(details.size() == static_cast<size_t>(get_last_enumerator(RefusalReason{})) + 1);
@@ -216,6 +216,10 @@ HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& a
   body["outcomes"] = make_array(answer.entries, make_entry_object);
   if (answer.next_position.height == height) body["next_offset"] = answer.next_position.index;
   return make_json_response(200, body);
+}
+
+HttpResponse make_registry_response(const RegistryAnswer& answer) {
+  return make_json_response(200, to_json(answer).as_object());
 }
 
 HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed) {

@@ -21,6 +21,7 @@ HttpResponse make_statement_response(AccountId account_id, const StatementAnswer
 HttpResponse make_outcomes_response(const OutcomesAnswer& answer);
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
 /// `executed` has the one account that `finalized` proves.
+HttpResponse make_registry_response(const RegistryAnswer& answer);
 HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed);
 
 }  // namespace proofledger

@@ -169,6 +169,8 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
     finish_query(ticket, read_accounts(*accounts));
   } else if (const auto* account = std::get_if<AccountProofQuery>(&request.query)) {
     prove_account(ticket, *account);
+  } else if (std::holds_alternative<RegistryQuery>(request.query)) {
+    prove_registry(ticket);
   } else if (const auto* lookup = std::get_if<BulkLookupQuery>(&request.query)) {
     look_up_keys(ticket, *lookup);
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
@@ -222,19 +224,37 @@ void QueryServer::prove_account(const Ticket& ticket, const AccountProofQuery& q
   const auto account = executor.find_finalized_account(account_id);
   if (!account) {
     finish_query(ticket, make_unknown_account_error(account_id, height));
-  } else if (height == 0) {
-    finish_query(ticket, make_retryable_error("not_ready", "the finalized height is 0, which has no certificate"));
   } else if (auto error = check_proof_privacy(ticket.client, account_id)) {
     finish_query(ticket, std::move(*error));
   } else {
-    dependencies_.host.prove_account(account_id, query.first_nonce, [this, ticket, height](AccountProof proof) {
-      finish_query(ticket, [this, height, proof = std::move(proof)]() mutable -> Answer {
-        auto finality = dependencies_.header_store.read_finality_proof(height, 1);
-        if (!finality) return make_read_error(height, finality.error());
-        return AccountProofAnswer{std::move(proof), std::move(*finality)};
-      });
-    });
+    send_state_proof(ticket, query, [](AccountProofAnswer answer) { return answer; });
   }
+}
+
+// The path of any account leads to the root of the account tree.
+void QueryServer::prove_registry(const Ticket& ticket) {
+  send_state_proof(
+      ticket, {}, [registry = dependencies_.host.get_executor().get_finalized_registry()](AccountProofAnswer answer) {
+        return RegistryAnswer{{registry, answer.proof.account_count, compute_tree_root(answer.proof).value()},
+                              std::move(answer.finality)};
+      });
+}
+
+void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
+                                   const std::function<Answer(AccountProofAnswer)>& make_answer) {
+  const Height height = dependencies_.host.get_executor().get_finalized_height();
+  if (height == 0) {
+    return finish_query(ticket,
+                        make_retryable_error("not_ready", "the finalized height is 0, which has no certificate"));
+  }
+  dependencies_.host.prove_account(
+      query.account_id, query.first_nonce, [this, ticket, height, make_answer](AccountProof proof) {
+        finish_query(ticket, [this, height, make_answer, proof = std::move(proof)]() mutable -> Answer {
+          auto finality = dependencies_.header_store.read_finality_proof(height, 1);
+          if (!finality) return make_read_error(height, finality.error());
+          return make_answer({std::move(proof), std::move(*finality)});
+        });
+      });
 }
 
 Answer QueryServer::read_headers(Height first_height) const {

@@ -31,6 +31,10 @@ class QueryServer {
   /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
   std::optional<QueryError> check_proof_privacy(NodeId client, AccountId account_id) const;
   void prove_account(const Ticket& ticket, const AccountProofQuery& query);
+  void prove_registry(const Ticket& ticket);
+  /// Answers with what `make_answer` makes of the proof of an existing account.
+  void send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
+                        const std::function<Answer(AccountProofAnswer)>& make_answer);
   void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
   void start_statement(const Ticket& ticket, const StatementQuery& query);
   TimeSource get_time_source() const;

@@ -329,6 +329,7 @@ class PayoutRun {
 }  // namespace
 
 Status check_payout_funds(AccountId sender, const FinalAccount& state, Amount unpaid_amount) {
+  if (unpaid_amount != 0 && state.account.is_frozen) return make_error("sender_frozen", "wallet {} is frozen", sender);
   if (unpaid_amount <= state.account.balance) return {};
   return make_error("insufficient_funds", "wallet {} has {} {}, but the unpaid rows need {}", sender,
                     format_amount(state.account.balance, state.currency.decimal_count),

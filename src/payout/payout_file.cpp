@@ -22,23 +22,6 @@ constexpr size_t raw_chunk_size_max = size_t{8} << 20;
 constexpr HashDomain row_domain("proofledger payout row");
 constexpr HashDomain sequence_domain("proofledger payout sequence");
 
-Result<AccountId> parse_recipient(const std::string& text, uint32_t account_count) {
-  std::string lower_case_text = boost::to_lower_copy(text, std::locale::classic());
-  // Data frames write the integers of a column with an empty cell this way.
-  if (lower_case_text.ends_with(".0")) lower_case_text.resize(text.size() - 2);
-  Result<AccountId> recipient = parse_address(lower_case_text);
-  if (recipient && *recipient >= account_count) {
-    return make_error("unknown_recipient", "recipient {} does not exist", quote_field(text));
-  }
-  if (recipient) return recipient;
-  if (lower_case_text.starts_with("pl-")) {
-    return make_error("address_invalid", "recipient {} has an incorrect checksum or length", quote_field(text));
-  }
-  const bool may_be_total = text.find_first_of("0123456789") == std::string::npos;
-  return make_error("address_invalid", "recipient {} is neither an address such as {} nor a wallet id{}",
-                    quote_field(text), format_address(42), may_be_total ? "; if this is a totals row, remove it" : "");
-}
-
 /// What the amounts show about the file's decimal separator.
 struct SeparatorEvidence {
   /// The first ambiguous amount with each separator.
@@ -62,8 +45,11 @@ void add_hash(Hash& sum, const Hash& hash) {
 }
 
 Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk& chunk) {
-  const Result<AccountId> recipient = parse_recipient(row.recipient, options.account_count);
+  const Result<AccountId> recipient = parse_account_field("recipient", row.recipient);
   PROOFLEDGER_RETURN_IF_ERROR(recipient);
+  if (*recipient >= options.account_count) {
+    return make_error("unknown_recipient", "recipient {} does not exist", quote_field(row.recipient));
+  }
   const auto amount = parse_spreadsheet_amount(row.amount, options.currency, options.decimal_separator);
   PROOFLEDGER_RETURN_IF_ERROR(amount);
   if (amount->is_ambiguous) {
@@ -179,6 +165,20 @@ class PayoutFileReader {
 };
 
 }  // namespace
+
+Result<AccountId> parse_account_field(std::string_view column_name, const std::string& text) {
+  std::string lower_case_text = boost::to_lower_copy(text, std::locale::classic());
+  // Data frames write the integers of a column with an empty cell this way.
+  if (lower_case_text.ends_with(".0")) lower_case_text.resize(text.size() - 2);
+  Result<AccountId> account_id = parse_address(lower_case_text);
+  if (account_id) return account_id;
+  if (lower_case_text.starts_with("pl-")) {
+    return make_error("address_invalid", "{} {} has an incorrect checksum or length", column_name, quote_field(text));
+  }
+  const bool may_be_total = text.find_first_of("0123456789") == std::string::npos;
+  return make_error("address_invalid", "{} {} is neither an address such as {} nor a wallet id{}", column_name,
+                    quote_field(text), format_address(42), may_be_total ? "; if this is a totals row, remove it" : "");
+}
 
 Result<PayoutFile> read_payout_file(const std::filesystem::path& path, const PayoutFileOptions& options) {
   return PayoutFileReader(path, options).read_file();

@@ -29,6 +29,9 @@ struct PayoutFile {
   ExtraColumns extra_columns;
 };
 
+/// Parses an address or a wallet id as spreadsheets write it. Errors name `column_name`.
+Result<AccountId> parse_account_field(std::string_view column_name, const std::string& text);
+
 /// Reads and validates all rows of a file with the columns recipient and amount, and optionally reference and currency.
 Result<PayoutFile> read_payout_file(const std::filesystem::path& path, const PayoutFileOptions& options);
 

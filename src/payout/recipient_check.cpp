@@ -5,8 +5,9 @@
 
 namespace proofledger {
 
-Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const Currency& currency) {
-  if (client.get_chain().genesis.currencies.size() == 1) return true;
+Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender) {
+  if (sender.has_genesis_registry && client.get_chain().genesis.currencies.size() == 1) return true;
+  const Currency& currency = sender.currency;
   RowErrors errors(file.path);
   for (size_t chunk_index = 0; chunk_index < file.rows.get_chunk_count(); ++chunk_index) {
     const RowChunk rows = file.rows.read_chunk(chunk_index);

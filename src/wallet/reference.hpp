@@ -12,4 +12,7 @@ Result<ClientReference> encode_reference(std::string_view text);
 /// encode_reference() is its inverse.
 std::string format_reference(const ClientReference& reference);
 
+/// Returns nothing for a kind that has no reference.
+std::optional<ClientReference> find_reference(const Operation& operation);
+
 }  // namespace proofledger

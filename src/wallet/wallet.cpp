@@ -52,7 +52,11 @@ Error describe_missing_receipt(const SubmissionResult& result) {
 }
 
 Wallet::Wallet(Client& client, AccountId account_id, const std::optional<KeySeed>& key_seed, Duration timeout)
-    : client_(client), account_id_(account_id), key_(key_seed), timeout_(timeout) {}
+    : client_(client),
+      account_id_(account_id),
+      key_(key_seed),
+      timeout_(timeout),
+      registry_(make_genesis_registry(client.get_chain().genesis)) {}
 
 Status Wallet::retry_until_timeout(std::string_view subject, const std::function<Result<bool>()>& attempt) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout_;
@@ -74,17 +78,21 @@ Result<FinalAccount> Wallet::prove_account(Nonce first_nonce) {
     return client_.prove_nonces({account_id_, first_nonce}).map([&](const AccountProofAnswer& answer) {
       state = {.height = answer.finality.headers.front().height,
                .account = answer.proof.account,
-               .account_count = answer.proof.account_count};
+               .account_count = answer.proof.account_count,
+               .has_genesis_registry = !answer.proof.registry_hash};
       return state.height >= observed_height_;
     });
   }));
   observe_final_height(state.height);
-  const std::vector<Currency>& currencies = client_.get_chain().genesis.currencies;
-  const auto currency = std::ranges::find(currencies, state.account.currency, &Currency::code);
-  if (currency == currencies.end()) {
-    return make_error("unknown_currency", "the currency of wallet {} is not in the genesis", account_id_);
-  }
-  state.currency = *currency;
+  const Status status = retry_until_timeout("the currency", [&]() -> Result<bool> {
+    if (registry_.find_currency(state.account.currency) == nullptr) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          client_.prove_registry().map([&](const RegistryAnswer& answer) { registry_ = answer.proof.registry; }));
+    }
+    return registry_.find_currency(state.account.currency) != nullptr;
+  });
+  PROOFLEDGER_RETURN_IF_ERROR(status);
+  state.currency = *registry_.find_currency(state.account.currency);
   return state;
 }
 
@@ -215,8 +223,7 @@ Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonc
 }
 
 Result<SubmissionResult> Wallet::send_new_operation(const Operation& operation) {
-  const bool is_idempotent =
-      std::holds_alternative<RotateKey>(operation) || std::holds_alternative<ChangeMembership>(operation);
+  const bool is_idempotent = std::holds_alternative<RotateKey>(operation) || is_governance_change(operation);
   return send_with_unused_nonce(client_, account_id_, !is_idempotent,
                                 [&](Nonce nonce) { return send_operation(operation, nonce); });
 }

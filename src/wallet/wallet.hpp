@@ -15,6 +15,8 @@ struct FinalAccount {
   Currency currency;
   /// The accounts at `height` have the ids below this count.
   uint32_t account_count = 0;
+  /// False once governance has changed the registry, which may then have other currencies.
+  bool has_genesis_registry = true;
 };
 
 /// From a verified receipt.
@@ -58,7 +60,7 @@ class Wallet {
   /// Returns a result with the status `finalized` or `conflict`. After an error, the operation may still execute.
   Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce);
   /// Sends `operation` with an unused nonce, and moves to another only on a verified receipt of another transaction.
-  /// An equal key rotation or membership change of another call counts as this one, since it has the same effect.
+  /// An equal key rotation or governance change of another call counts as this one, since it has the same effect.
   Result<SubmissionResult> send_new_operation(const Operation& operation);
   /// Returns a final height at which the account has `new_key`.
   Result<Height> rotate_key(const PublicKey& new_key);
@@ -74,6 +76,8 @@ class Wallet {
   AccountId account_id_;
   std::optional<SigningKey> key_;
   Duration timeout_;
+  /// Only its codes and decimal counts are used, which never change.
+  Registry registry_;
   Height observed_height_ = 0;
   std::optional<Height> expiry_height_;
   std::chrono::steady_clock::time_point expiry_refresh_time_;

@@ -222,6 +222,8 @@ class HttpApiTest(ClusterTestCase):
         self.call("getStatement", expected_status=404, id=1, to_height=10**9)
         self.assertFalse(self.call("getStatement", id=50, to_time="2999-01-01")["closed"])
         self.call("getAccount", expected_status=404, id=4000)
+        self.assertEqual(self.call("getRegistry")["proof"]["registry"]["currencies"][0]["code"], "USD")
+        self.call("getRegistry", expected_status=431, headers={"Padding": "x" * 9000})
         self.call("getBlockOutcomes", expected_status=404, height=10**9)
         self.call("getHandovers", expected_status=400, is_valid=False, first_epoch="x")
         self.call("getHandovers", expected_status=431, headers={"Padding": "x" * 9000})

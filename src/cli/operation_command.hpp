@@ -1,0 +1,36 @@
+#pragma once
+
+// What the commands share that send one operation, which several wallets may have to sign.
+
+#include "cli/wallet_session.hpp"
+
+namespace proofledger {
+
+struct OperationOptions {
+  /// Its account_id is the wallet that the command names, and its key_file is unused.
+  WalletOptions wallet;
+  std::vector<std::filesystem::path> key_files;
+  std::optional<Nonce> nonce;
+  std::optional<std::string> reference;
+  std::filesystem::path receipt_file;
+  std::filesystem::path draft_file;
+  uint32_t validity_seconds = 3600;
+};
+
+/// Adds --key-file, --wallet-seed-file, --nonce, --reference, --receipt, --draft and --valid-for.
+void add_operation_options(CLI::App& command, OperationOptions& options);
+
+/// Returns zeros without --reference.
+Result<ClientReference> parse_reference_option(const OperationOptions& options);
+/// Parses --amount, which must be positive.
+Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_count);
+
+/// Signs `operation` for `sender` and each cosigner, sends it and reports its outcome. With --draft, only writes it.
+Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
+                                    AccountId sender, const Operation& operation);
+
+/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to that of the first row.
+Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,
+                                          char decimal_separator, std::optional<AccountId> sender);
+
+}  // namespace proofledger

@@ -1,0 +1,66 @@
+#include "cli/transaction_review.hpp"
+
+#include <boost/json/value_from.hpp>
+
+#include "api/batch_json.hpp"
+#include "base/hex.hpp"
+#include "ledger/amount.hpp"
+#include "ledger/effects.hpp"
+#include "payout/spreadsheet_amount.hpp"
+
+namespace proofledger {
+namespace {
+
+Result<std::string> describe_posting(const Posting& posting, const WalletConnection* connection) {
+  std::string amount = fmt::format("{} minor units", posting.amount);
+  for (const std::optional<AccountId>& account_id : {posting.debited_account, posting.credited_account}) {
+    if (connection == nullptr || !account_id) continue;
+    const Result<std::optional<Currency>> result = connection->find_readable_currency(*account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(result);
+    if (const std::optional<Currency>& currency = *result) {
+      amount =
+          fmt::format("{} {}", format_amount(posting.amount, currency->decimal_count), get_currency_code(*currency));
+      break;
+    }
+  }
+  const auto format_party = [](const std::optional<AccountId>& account_id) {
+    return account_id ? fmt::format("wallet {}", *account_id) : "the issuer";
+  };
+  return fmt::format("{} from {} to {}", amount, format_party(posting.debited_account),
+                     format_party(posting.credited_account));
+}
+
+}  // namespace
+
+Result<CommandOutput> review_transaction(const TransactionDraft& draft, const WalletConnection* connection) {
+  const Transaction& transaction = draft.transaction;
+  CommandOutput output{.json = {{"digest", format_hex(compute_cosigned_digest(transaction, draft.chain_id))},
+                                {"sender", transaction.sender},
+                                {"nonce", std::to_string(transaction.nonce)},
+                                {"expiry_height", std::to_string(transaction.expiry_height)},
+                                {"operation", to_json(replace_cosignatures(transaction.operation, {}))}}};
+  boost::json::object& operation = output.json["operation"].as_object();
+  operation.erase("cosignatures");
+  operation.erase("legs");
+  output.text = format_members(output.json);
+
+  std::vector<Posting> postings;
+  visit_postings(transaction.sender, transaction.operation,
+                 [&](const Posting& posting) { postings.push_back(posting); });
+  boost::json::array descriptions;
+  for (const Posting& posting : postings) {
+    const Result<std::string> description = describe_posting(posting, connection);
+    PROOFLEDGER_RETURN_IF_ERROR(description);
+    output.text += fmt::format("- {}\n", *description);
+    descriptions.emplace_back(*description);
+  }
+  const std::vector<AccountId> missing_signers = draft.list_missing_signers();
+  output.text += missing_signers.empty()
+                     ? "All wallets have signed.\n"
+                     : fmt::format("Wallets that have yet to sign: {}\n", fmt::join(missing_signers, ", "));
+  output.json["postings"] = std::move(descriptions);
+  output.json["missing_signers"] = boost::json::value_from(missing_signers);
+  return output;
+}
+
+}  // namespace proofledger

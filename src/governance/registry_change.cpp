@@ -1,0 +1,94 @@
+#include "governance/registry_change.hpp"
+
+#include "api/registry_json.hpp"
+#include "governance/signed_file.hpp"
+
+namespace proofledger {
+
+BOOST_DESCRIBE_STRUCT(RegistryChangeFile, (), (chain_id, registry_change, handovers))
+
+namespace {
+
+constexpr uint32_t format_version = 1;
+
+/// A role for an account that does not exist yet would go to whoever is given that id.
+Status check_accounts(Client& client, std::span<const RoleAssignment> assignments, bool is_grant,
+                      uint32_t account_count) {
+  for (const auto& [role, account_id, currency] : assignments) {
+    if (account_id >= account_count) return make_error("unknown_account", "wallet {} does not exist", account_id);
+    if (role != Role::registrar) continue;
+    const Result<AccountProofAnswer> answer = client.prove_account(account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(answer);
+    if (answer->proof.account.is_registrar == is_grant) {
+      return make_error("registry_delta_invalid", "wallet {} is {} a registrar", account_id,
+                        is_grant ? "already" : "not");
+    }
+  }
+  return {};
+}
+
+Result<RegistryDraft> parse_file(std::string_view text, const std::shared_ptr<const ChainContext>& genesis) {
+  const Result<boost::json::value> json = parse_versioned_json(format_version, text);
+  PROOFLEDGER_RETURN_IF_ERROR(json);
+  const auto file = read_json<RegistryChangeFile>(*json, "change_file");
+  PROOFLEDGER_RETURN_IF_ERROR(file);
+  return derive_file_chain(genesis, file->chain_id, file->handovers).and_then([&](const auto& chain) {
+    RegistryDraft draft{*file, chain};
+    return verify_partial_signatures(chain->membership, draft.compute_digest(), file->registry_change.signatures)
+        .map([&] { return draft; });
+  });
+}
+
+}  // namespace
+
+Status RegistryDraft::add_signature(const SigningKey& key) {
+  return add_governance_signature(chain->membership, compute_digest(), key, file.registry_change.signatures);
+}
+
+Status RegistryDraft::merge_signatures(const RegistryDraft& other) {
+  return merge_change_signatures(compute_digest(), file.registry_change.signatures, other.compute_digest(),
+                                 other.file.registry_change.signatures);
+}
+
+Result<RegistryDraft> draft_registry_change(Client& client, RegistryDelta delta) {
+  if (delta == RegistryDelta()) return make_error("change_empty", "the options change nothing in the registry");
+  for (std::vector<RoleAssignment>* assignments : {&delta.grants, &delta.revocations}) {
+    std::ranges::sort(*assignments);
+    assignments->erase(std::ranges::unique(*assignments).begin(), assignments->end());
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(check_size_limits(ChangeRegistry{.delta = delta}));
+  const Result<RegistryAnswer> answer = client.prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
+  delta.epoch = chain->membership.epoch;
+  delta.sequence = answer->proof.registry.sequence;
+  PROOFLEDGER_RETURN_IF_ERROR(check_registry_delta(answer->proof.registry, delta));
+  PROOFLEDGER_RETURN_IF_ERROR(check_accounts(client, delta.grants, /*is_grant=*/true, answer->proof.account_count));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_accounts(client, delta.revocations, /*is_grant=*/false, answer->proof.account_count));
+  return RegistryDraft{{chain->chain_id, {.delta = delta}, encode_handovers(client.get_epochs(), delta.epoch)}, chain};
+}
+
+std::string format_change_file(const RegistryChangeFile& file) {
+  return format_versioned_json(format_version, write_json(file));
+}
+
+Result<RegistryDraft> load_registry_change_files(const std::vector<std::filesystem::path>& paths,
+                                                 const std::shared_ptr<const ChainContext>& genesis) {
+  return load_signed_files<RegistryDraft>("change file", paths,
+                                          [&](const std::string& text) { return parse_file(text, genesis); });
+}
+
+Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDraft& draft) {
+  const ChangeRegistry& change = draft.file.registry_change;
+  PROOFLEDGER_RETURN_IF_ERROR(
+      verify_governance_claim(draft.chain->membership, draft.compute_digest(), change.signatures));
+  Result<SubmissionResult> result = wallet.send_new_operation(change);
+  if (result || result.error().code != get_refusal_name(RefusalReason::not_authorized)) return result;
+  return make_error(
+      "change_stale",
+      "epoch {} has ended, or a change of sequence {}, perhaps this one, is applied already; see \"registry show\"",
+      change.delta.epoch, change.delta.sequence);
+}
+
+}  // namespace proofledger

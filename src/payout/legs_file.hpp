@@ -1,0 +1,30 @@
+#pragma once
+
+// The CSV file of one atomic transfer.
+
+#include <filesystem>
+#include <functional>
+
+#include "ledger/operation.hpp"
+
+namespace proofledger {
+
+struct LegRow {
+  size_t line_number = 0;
+  AccountId sender = 0;
+  AccountId recipient = 0;
+  std::string amount;
+  /// In upper case; empty if the file does not give it.
+  std::string currency;
+};
+
+/// Reads 1 to leg_count_max rows with the columns sender, recipient and amount, and optionally currency.
+Result<std::vector<LegRow>> read_legs_file(const std::filesystem::path& path);
+
+/// Converts each amount to minor units of the currency that `find_currency` returns for its row.
+/// `decimal_separator` is 0 if unknown.
+Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, std::span<const LegRow> rows,
+                                      char decimal_separator,
+                                      const std::function<Result<Currency>(const LegRow&)>& find_currency);
+
+}  // namespace proofledger
