@@ -49,7 +49,7 @@ class CurrencyTest(CurrencyCase):
         self.assertEqual([self.get_balance(wallet) for wallet in (10, 12, recipient)],
                          ["999898.50", "1000001.50", "15000"])
         entries = self.run_command("wallet", "statement", wallet=provider)["entries"]
-        self.assertEqual([(entry["kind"], entry["outcome"], entry["debit"]) for entry in entries[1:]],
+        self.assertEqual([(entry["kind"], entry["outcome"], entry.get("debit", "")) for entry in entries[1:]],
                          [("issue", "applied", ""), ("atomic_transfer", "applied", "15000"),
                           ("atomic_transfer", "insufficient_funds", "")])
         url = self.cluster.get_node("producer-0")["url"]
