@@ -7,25 +7,23 @@
 namespace proofledger {
 namespace {
 
-/// Returns the offset of `index` in the ascending `indexes`. The search has no branch that depends on the data.
-size_t find_offset(std::span<const uint32_t> indexes, uint32_t index) {
-  size_t offset = 0;
-  for (size_t size = indexes.size(); size > 1; size -= size / 2) {
-    offset += static_cast<size_t>(indexes[offset + (size / 2)] <= index) * (size / 2);
-  }
-  PROOFLEDGER_ASSERT(offset < indexes.size() && indexes[offset] == index, "the partial tree lacks node {}", index);
-  return offset;
+/// Moves `cursor` forward to the offset of `index` in `indexes`, and returns it. A segment needs one in at most
+/// about 32 nodes of a level, so this is faster than a binary search.
+size_t advance_cursor(std::span<const uint32_t> indexes, uint32_t index, size_t& cursor) {
+  cursor = std::ranges::find(indexes.subspan(cursor), index) - indexes.begin();
+  PROOFLEDGER_ASSERT(cursor < indexes.size(), "the partial tree lacks node {}", index);
+  return cursor;
 }
 
 }  // namespace
 
-const Hash& PartialTree::Level::get_node(uint32_t index) const {
-  return nodes[find_offset(indexes, index)];
+const Hash& PartialTree::Level::get_node(uint32_t index, size_t& cursor) const {
+  return nodes[advance_cursor(indexes, index, cursor)];
 }
 
-void PartialTree::Level::set_node(uint32_t index, const Hash& node) {
+void PartialTree::Level::set_node(uint32_t index, size_t& cursor, const Hash& node) {
   if (!indexes.empty() && index <= indexes.back()) {
-    nodes[find_offset(indexes, index)] = node;
+    nodes[advance_cursor(indexes, index, cursor)] = node;
   } else {
     indexes.push_back(index);
     nodes.push_back(node);
@@ -54,16 +52,17 @@ void PartialTree::update_paths(std::span<const uint32_t> leaf_indexes, std::span
   for (size_t width = leaf_count_, level_index = 0;; width = (width + 1) / 2, ++level_index) {
     Level& level = levels_[level_index];
     size_t parent_count = 0;
+    size_t cursor = 0;
     children.clear();
     for (size_t offset = 0; offset < indexes.size();) {
       const uint32_t parent = indexes[offset] / 2;
       for (const uint32_t child : {2 * parent, (2 * parent) + 1}) {
         if (offset < indexes.size() && indexes[offset] == child) {
-          level.set_node(child, children.emplace_back(nodes[offset++]));
+          level.set_node(child, cursor, children.emplace_back(nodes[offset++]));
         } else if (child < width && !siblings.empty()) {
-          level.set_node(child, children.emplace_back(siblings[sibling_offset++]));
+          level.set_node(child, cursor, children.emplace_back(siblings[sibling_offset++]));
         } else if (child < width) {
-          children.push_back(level.get_node(child));
+          children.push_back(level.get_node(child, cursor));
         }
       }
       indexes[parent_count++] = parent;
@@ -79,7 +78,8 @@ std::vector<Hash> PartialTree::create_multiproof(std::span<const uint32_t> index
   const std::vector<MerklePosition> positions = list_sibling_positions(leaf_count_, indexes);
   std::vector<Hash> siblings;
   siblings.reserve(positions.size());
-  for (const auto [level, index] : positions) siblings.push_back(levels_[level].get_node(index));
+  std::array<size_t, std::tuple_size_v<decltype(levels_)>> cursors{};
+  for (const auto [level, index] : positions) siblings.push_back(levels_[level].get_node(index, cursors[level]));
   return siblings;
 }
 

@@ -22,9 +22,10 @@ class PartialTree {
     std::vector<uint32_t> indexes;
     std::vector<Hash> nodes;
 
-    const Hash& get_node(uint32_t index) const;
+    // Both search from the offset `cursor` and advance it, so calls that share a cursor need ascending indexes.
+    const Hash& get_node(uint32_t index, size_t& cursor) const;
     /// `index` is known, or above all known ones.
-    void set_node(uint32_t index, const Hash& node);
+    void set_node(uint32_t index, size_t& cursor, const Hash& node);
   };
 
   /// Stores `leaves` and rehashes their paths. `siblings` is their multiproof, or empty if that is stored.
