@@ -24,7 +24,7 @@ struct ConsensusSettings {
   /// Longest time that a producer withholds a certificate from validators because the next proposal will carry it.
   Duration certificate_hold = 150ms;
   /// The share of a relay's uplink that proofs may take; all nodes must agree. It paces proposals with large proofs.
-  uint32_t relay_uplink_kbit_s = 4500;
+  uint32_t relay_uplink_kbit_s = 4200;
   /// 1 makes both upstreams of this validator push every proposal. It saves one fetch when an upstream goes silent, and
   /// is off because it doubles the traffic. Turn it on where links are fast and unmetered; see journal/fan-out.md.
   uint32_t redundant_push = 0;
