@@ -27,7 +27,7 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const TimePoint now = context_.holder.get_time();
   const BlockTree& tree = context_.tree;
   // A leader with almost no room left may see none, since it learns of finality at another time than this producer.
-  if (context_.get_tail_capacity() <= context_.settings.unproven_transfers_max / 8 || !context_.is_tip_executed() ||
+  if (context_.get_tail_capacity() <= context_.tail_size_max / 8 || !context_.is_tip_executed() ||
       context_.is_epoch_ending()) {
     full_tail_time_ = now;
   }

@@ -26,7 +26,7 @@ std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Me
 
 OrderingService::OrderingService(const Dependencies& dependencies)
     : holder_(dependencies.context),
-      lane_backlog_max_(std::clamp<size_t>(dependencies.settings.unproven_transfers_max / holder_.peers.get_count(), 1,
+      lane_backlog_max_(std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_.peers.get_count(), 1,
                                            block_transaction_count_max)),
       recovered_tip_(find_highest_block(dependencies.block_store, dependencies.final_height)),
       tree_(dependencies.pipeline.get_key(dependencies.pipeline.get_finalized_height())),
@@ -285,6 +285,14 @@ Status OrderingService::handle_block_order(uint32_t sender_index, BlockOrder ord
   tree_.add_manifest(std::move(order.manifest));
   holder_.request_update();
   return {};
+}
+
+void OrderingService::update_tail_limit() {
+  std::vector<uint32_t> thread_counts = holder_.chain->leader_candidates;
+  std::ranges::transform(thread_counts, thread_counts.begin(),
+                         [&](uint32_t index) { return holder_.peers.get_status(index).prover_thread_count; });
+  context_.tail_size_max =
+      compute_tail_size_max(context_.settings, holder_.chain->genesis.proof_profile, std::move(thread_counts));
 }
 
 void OrderingService::update_window(Height proven_height, Height final_height) {

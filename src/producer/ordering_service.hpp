@@ -70,6 +70,7 @@ class OrderingService {
   void resend_custody(uint32_t peer_index);
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
 
+  void update_tail_limit();
   /// The blocks up to `proven_height` have a proof and custody. `final_height` may be ahead of the pipeline.
   void update_window(Height proven_height, Height final_height);
   size_t get_lane_capacity() const;

@@ -12,9 +12,6 @@ Status validate_settings(const ProducerSettings& settings) {
     return make_error("config_invalid", "producer.merge_arity is {}, expected 0 or 2 to {}", settings.merge_arity,
                       merge_child_count_max);
   }
-  if (settings.unproven_transfers_max == 0) {
-    return make_error("config_invalid", "producer.unproven_transfers_max must be at least 1");
-  }
   if (settings.retention_archive_count < block_copy_count_min) {
     return make_error("config_invalid", "producer.retention_archive_count is {}, expected at least {}",
                       settings.retention_archive_count, block_copy_count_min);

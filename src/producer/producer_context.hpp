@@ -9,6 +9,7 @@
 #include "producer/block_clock.hpp"
 #include "producer/change_guard.hpp"
 #include "producer/settings.hpp"
+#include "producer/tail_limit.hpp"
 
 namespace proofledger {
 
@@ -26,6 +27,8 @@ struct ProducerContext {
   ChangeGuard& change_guard;
   const DelayMeter& delay_meter;
   Duration leader_timeout;
+  /// It follows the prover threads that the producers report.
+  uint64_t tail_size_max = compute_tail_size_max(settings);
 
   bool is_tip_executed() const { return pipeline.get_key(pipeline.get_executed_height()) == tree.get_tip(); }
 
@@ -42,7 +45,7 @@ struct ProducerContext {
   /// Returns how many more transactions the leader may order.
   uint64_t get_tail_capacity() const {
     if (pipeline.get_executed_height() - pipeline.get_finalized_height() >= tail_block_count_max) return 0;
-    return settings.unproven_transfers_max - std::min(settings.unproven_transfers_max, pipeline.count_transactions());
+    return tail_size_max - std::min(tail_size_max, pipeline.count_transactions());
   }
 
   /// Returns the shortest interval between two blocks that are not full.

@@ -375,6 +375,7 @@ void ProducerNode::update() {
 void ProducerNode::handle_tick() {
   peers_.update_silence(tick_interval);
   proving_.handle_tick();
+  ordering_.update_tail_limit();
   update();
   monitor_leader();
   monitor_degradation();
@@ -442,7 +443,7 @@ uint64_t ProducerNode::get_tail_limit(Height height) const {
   // again.
   if (height <= std::max(certified_height_, ordering_.get_inherited_height())) return UINT64_MAX;
   // This limit holds even if the leader ignores it. An honest one exceeds its own by one batch.
-  return options_.producer.unproven_transfers_max + block_transaction_count_max;
+  return ordering_.get_context().tail_size_max + block_transaction_count_max;
 }
 
 void ProducerNode::execute_blocks() {
@@ -478,7 +479,7 @@ void ProducerNode::finalize_blocks() {
   const Height last_height = std::min(pipeline_.get_committed_height(), ordering_.get_tree().get_durable_height());
   // Receipts need no index, so they wait for it only when its backlog takes as much memory as a full tail.
   const uint64_t index_backlog_max =
-      std::max(replay_transaction_count_max, has_current_state() ? options_.producer.unproven_transfers_max : 0);
+      std::max(replay_transaction_count_max, has_current_state() ? compute_tail_size_max(options_.producer) : 0);
   const uint64_t initial_count = finalized_transaction_count_;
   while (const BlockHeader* next = final_headers_.peek_header()) {
     if (next->height > last_height || clients_->get_index_backlog() > index_backlog_max) return;

@@ -23,7 +23,7 @@ NodeStatus ProducerNode::get_status() const {
         time_ms - std::min(time_ms, pipeline_.find_header(height)->timestamp_ms);
   }
   status.numbers["stake_total"] = holder_.chain->total_stake;
-  status.numbers["unproven_transfers_max"] = options_.producer.unproven_transfers_max;
+  status.numbers["unproven_transfers_max"] = ordering_.get_context().tail_size_max;
   status.numbers["admission_window_transfers"] = ordering_.get_window_size();
   status.numbers["attesting"] = can_attest() && has_history;
   status.numbers["attesting_new_blocks"] = can_attest();

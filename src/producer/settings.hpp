@@ -9,8 +9,13 @@ namespace proofledger {
 
 /// The table [producer] of a producer's configuration.
 struct ProducerSettings {
-  /// Ingress refuses transactions as overloaded while this many are accepted but not final.
-  uint64_t unproven_transfers_max = 5'000'000;
+  /// Ingress refuses transactions as overloaded while this many are accepted but not final; 0 derives the number from
+  /// the provers' rate and the proof profile.
+  uint64_t unproven_transfers_max = 0;
+  /// The memory budget that caps the derived number.
+  uint32_t tail_memory_max_mib = 16'384;
+  /// The lowest derived number: about 30 s of peak load. Not a configuration key; simulations lower it.
+  uint64_t derived_tail_size_min = 5'000'000;
   /// The delay that a backlog may add between admission and proof. Beyond it, the heaviest senders are refused. Minutes
   /// let a deep tail build up instead, behind which every sender waits. See journal/admission.md.
   Duration queue_delay_max = 400ms;
@@ -53,6 +58,7 @@ struct ProducerSettings {
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
     visit("unproven_transfers_max", unproven_transfers_max);
+    visit("tail_memory_max_mib", tail_memory_max_mib, 1, UINT32_MAX);
     visit("queue_delay_max_ms", queue_delay_max);
     visit("batch_interval_ms", batch_interval);
     visit("block_interval_ms", block_interval);

@@ -107,6 +107,20 @@ TEST(ProvingBacklogTest, SlowMergesKeepUpWithBlocksThatOutpaceProposals) {
   EXPECT_EQ(cluster.get_view(), 1);
 }
 
+TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
+  ClusterOptions options{.chain = {.proof_profile = find_proof_profile("stark").value()}};
+  options.settings.producer.tail_memory_max_mib = 1;
+  options.settings.producer.derived_tail_size_min = 400;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 200});
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_leader().get_number("unproven_transfers_max"), (1 << 20) / 576);
+  EXPECT_GT(cluster.get_leader().get_number("unfinalized_transfers"), 500);
+  cluster.finish(300s);
+  EXPECT_EQ(cluster.get_view(), 1);
+}
+
 TEST(ProvingBacklogTest, LargeProofsOnSlowRelayLinksCauseNoViewChange) {
   // The simulator limits each connection, so this is a share of a relay's 10 Mbit/s uplink.
   constexpr uint64_t bytes_per_second = 1'250'000 / 20;
