@@ -141,9 +141,7 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
         index == holder.self_index || (holder.peers.is_responsive(index) && status.view == view_ &&
                                        status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
-      candidates.push_back(
-          {index, status.prover_thread_count,
-           lessees.estimate_queue_time(index) + lessees.estimate_excess_delay(index, lease_duration_)});
+      candidates.push_back({index, status.prover_thread_count, lessees.estimate_start_delay(index, lease_duration_)});
     }
   }
   return candidates;

@@ -141,7 +141,7 @@ std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
     const bool is_suspected = !provers_[index].is_owned &&
                               !context_.peers.is_responsive(context_.chain->membership.provers[index].home_producer);
     return std::tuple(tracker_.is_late(index), is_suspected, !provers_[index].is_owned,
-                      tracker_.estimate_queue_time(index) + duration + tracker_.estimate_excess_delay(index, duration));
+                      duration + tracker_.estimate_start_delay(index, duration));
   };
   std::optional<uint32_t> best;
   for (uint32_t step = 0; step < provers_.size(); ++step) {

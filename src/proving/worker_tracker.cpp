@@ -15,6 +15,8 @@ constexpr Duration common_stall_max = 400ms;
 constexpr double noise_ratio = 1.1;
 constexpr double straggler_ratio = 1.5;
 constexpr double tolerated_ratio_max = 2;
+/// From this median slowdown on, workers are increasingly ranked by their outstanding work, and fully at 1 more.
+constexpr double contended_slowdown_min = 1.5;
 constexpr Duration probe_interval_min = 400ms;
 constexpr Duration probe_backoff_max = 30s;
 
@@ -171,6 +173,18 @@ Duration WorkerTracker::estimate_excess_delay(uint32_t worker_index, Duration du
   const double slowdown = workers_[worker_index].current_slowdown;
   if (slowdown <= noise_ratio * median_current_slowdown_) return {};
   return scale_duration(duration, (slowdown / median_current_slowdown_) - 1);
+}
+
+// If most workers are slower than the profile, their queue times expire before their queues do. Slowdowns lag behind
+// the queues, so ranking by them would give all work to one worker after the other. See journal/one-machine.md.
+Duration WorkerTracker::estimate_start_delay(uint32_t worker_index, Duration duration) const {
+  const Duration delay = estimate_queue_time(worker_index) + estimate_excess_delay(worker_index, duration);
+  const double weight = std::min(median_slowdown_ - contended_slowdown_min, 1.0);
+  if (weight <= 0) return delay;
+  Duration outstanding_time{};
+  for (const auto& [sequence, assignment] : workers_[worker_index].assignments)
+    outstanding_time += assignment.busy_time;
+  return delay + std::chrono::duration_cast<Duration>((outstanding_time - delay) * weight);
 }
 
 bool WorkerTracker::is_probe_due(uint32_t worker_index, bool has_backlog) const {

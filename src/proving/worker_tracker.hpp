@@ -49,6 +49,8 @@ class WorkerTracker {
   Duration estimate_delay(uint32_t worker_index, Duration duration) const;
   /// Returns how much more it adds than the median worker, as the work that the latter does in that time.
   Duration estimate_excess_delay(uint32_t worker_index, Duration duration) const;
+  /// Returns the delay by which workers are ranked for work of `duration`, in time at the profile's speed.
+  Duration estimate_start_delay(uint32_t worker_index, Duration duration) const;
 
   /// Returns true if the worker gets no work because it is late or slow, and should be measured again. With a backlog,
   /// its capacity is worth more than the delay of one block, so earlier lateness does not count.

@@ -57,6 +57,15 @@ TEST_F(WorkerTrackerTest, TimeoutFollowsUniformSlownessButNotOneWorker) {
   for (const uint32_t index : all_indexes) EXPECT_FALSE(tracker.is_straggler(index));
 }
 
+TEST_F(WorkerTrackerTest, UniformlySlowWorkersAreRankedByOutstandingWork) {
+  for (int count = 0; count < 10; ++count) complete_work(all_indexes, 240ms);
+  complete_work({0}, 450ms);
+  tracker.add_assignment(1, estimate);
+  run_for(100ms);
+  EXPECT_EQ(tracker.estimate_queue_time(1), 0s);
+  EXPECT_LT(tracker.estimate_start_delay(0, estimate.duration), tracker.estimate_start_delay(1, estimate.duration));
+}
+
 TEST_F(WorkerTrackerTest, OneTimeoutMovesAllAssignmentsOfItsWorker) {
   const auto first = tracker.add_assignment(0, estimate);
   run_for(150ms);

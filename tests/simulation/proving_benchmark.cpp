@@ -97,6 +97,8 @@ NodeSettings make_node_settings(const ProvingBenchmarkOptions& options) {
   NodeSettings settings{.producer = options.producer, .prover = {.thread_count = options.prover_thread_count}};
   settings.producer.segment_size = (settings.producer.segment_size + options.scale - 1) / options.scale;
   settings.producer.unproven_transfers_max /= options.scale;
+  settings.producer.tail_memory_max_mib /= options.scale;
+  settings.producer.derived_tail_size_min /= options.scale;
   settings.producer.block_size_max /= options.scale;
   // A relay here sends one copy of a proof, and one in a group of 20 sends nine.
   settings.consensus.relay_uplink_kbit_s /= 9;
@@ -154,6 +156,9 @@ class ProvingBenchmark {
     if (options_.fault == ProvingFault::slow_prover || options_.fault == ProvingFault::slow_and_paused_provers) {
       get_prover(leader_index_ + 5).host.settings.cpu_slowdown = 3;
     }
+    if (options_.fault == ProvingFault::contended_provers) {
+      for (uint32_t index = 0; index < prover_count; ++index) get_prover(index).host.settings.cpu_slowdown = 3;
+    }
     run_until("all producers are ready", [&] {
       return std::all_of(members_.begin(), members_.begin() + producer_count,
                          [](const ClusterMember& member) { return member.get_status().is_ready; });
@@ -177,6 +182,10 @@ class ProvingBenchmark {
     const std::vector<double> finality = compute_sorted_latencies(first_index, last_index, &Sample::finalized_count);
     report.finality_p50_ms = finality[finality.size() / 2];
     report.finality_p99_ms = finality[finality.size() * 99 / 100];
+    for (const Sample& sample : samples_) {
+      report.peak_tail_size =
+          std::max(report.peak_tail_size, (sample.ordered_count - sample.finalized_count) * options_.scale);
+    }
     const ProverTime total = sum_prover_time(0, 1);
     report.merge_overhead_percent = 100 * total.merge_seconds / total.segment_seconds;
     report.repeated_core_seconds =
@@ -253,6 +262,7 @@ class ProvingBenchmark {
     const uint64_t initial_finalized_count = samples_.back().finalized_count;
     const double initial_seconds = sum_prover_time(0, 1).get_total_seconds();
     const double initial_leader_seconds = sum_prover_time(leader_index_, producer_count).get_total_seconds();
+    const uint64_t initial_ordered_count = samples_.back().ordered_count;
     const uint64_t initial_count = samples_.back().proven_count;
     run_for(options_.duration / 4);
     start_fault();
@@ -270,7 +280,9 @@ class ProvingBenchmark {
         .finalized_rate =
             static_cast<double>((samples_.back().finalized_count - initial_finalized_count) * options_.scale) / seconds,
         .validator_mbit_s =
-            8e-6 * static_cast<double>(std::ranges::max(std::views::values(validator_byte_counts_))) / seconds};
+            8e-6 * static_cast<double>(std::ranges::max(std::views::values(validator_byte_counts_))) / seconds,
+        .ordered_rate =
+            static_cast<double>((samples_.back().ordered_count - initial_ordered_count) * options_.scale) / seconds};
   }
 
   /// Returns the milliseconds until `end_count` includes it, for each transaction that was ordered between the two

@@ -25,6 +25,8 @@ enum class ProvingFault : uint8_t {
   slow_link,
   /// The producers and provers of a failure domain without the leader.
   isolated_domain,
+  /// Each prover thread gets a third of a core.
+  contended_provers,
 };
 
 /// All counts and rates are those of the full-size deployment.
@@ -72,6 +74,10 @@ struct ProvingBenchmarkReport {
   double finalized_rate = 0;
   /// What the busiest validator received in the measured interval.
   double validator_mbit_s = 0;
+  /// Transfers that were ordered in the measured interval, per second. It is below the offered rate after refusals.
+  double ordered_rate = 0;
+  /// Most transfers that were ordered but not final, over the whole run.
+  uint64_t peak_tail_size = 0;
 };
 
 /// Throws CheckFailure unless every ordered transfer becomes final.

@@ -21,6 +21,7 @@ int run_program(int argc, const char* const* argv) {
                                                    {"paused-lessee", ProvingFault::paused_lessee},
                                                    {"idle-lessee", ProvingFault::idle_lessee},
                                                    {"slow-lessee", ProvingFault::slow_lessee},
+                                                   {"contended", ProvingFault::contended_provers},
                                                    {"slow-link", ProvingFault::slow_link},
                                                    {"isolated-domain", ProvingFault::isolated_domain}};
   ProvingBenchmarkOptions options;
@@ -43,7 +44,8 @@ int run_program(int argc, const char* const* argv) {
       ->check(CLI::Range(0, 4096));
   app.add_option("--merge-arity", producer.merge_arity, "Most children of a merge")->check(CLI::Range(2, 16));
   app.add_option("--block-interval-ms", block_interval_ms, "Interval between blocks")->check(CLI::Range(1, 1000));
-  app.add_option("--unproven-transfers-max", producer.unproven_transfers_max, "Limit of the tail");
+  app.add_option("--unproven-transfers-max", producer.unproven_transfers_max, "Limit of the tail; 0 derives it");
+  app.add_option("--tail-memory-max-mib", producer.tail_memory_max_mib, "Memory budget of the derived limit");
   app.add_option("--fault", fault_name, "Fault to inject")->check(CLI::IsMember(faults));
   app.add_option("--profile", options.profile_name, "Proof profile")
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
@@ -67,14 +69,15 @@ int run_program(int argc, const char* const* argv) {
     fmt::print(
         "seed,scale,rate,duration_ms,fault,block_interval_ms,segment_size,merge_arity,p50_ms,p99_ms,"
         "merge_overhead_percent,utilization_percent,goodput,repeated_core_seconds,leader_utilization_percent,"
-        "finality_p50_ms,finality_p99_ms,delayed_load_ms,finalized_rate,validator_mbit_s\n");
+        "finality_p50_ms,finality_p99_ms,delayed_load_ms,finalized_rate,validator_mbit_s,ordered_rate,peak_tail_"
+        "size\n");
   }
-  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{},{:.0f},{:.0f},{:.2f}\n",
+  fmt::print("{},{},{},{},{},{},{},{},{},{},{:.1f},{:.1f},{:.0f},{:.2f},{:.1f},{},{},{:.0f},{:.0f},{:.2f},{:.0f},{}\n",
              options.seed, options.scale, options.transfers_per_second, duration_ms, fault_name, block_interval_ms,
              producer.segment_size, producer.merge_arity, report.latency_p50_ms, report.latency_p99_ms,
              report.merge_overhead_percent, report.utilization_percent, report.goodput, report.repeated_core_seconds,
              report.leader_utilization_percent, report.finality_p50_ms, report.finality_p99_ms, report.delayed_load_ms,
-             report.finalized_rate, report.validator_mbit_s);
+             report.finalized_rate, report.validator_mbit_s, report.ordered_rate, report.peak_tail_size);
   return 0;
 }
 

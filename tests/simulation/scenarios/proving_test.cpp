@@ -15,6 +15,14 @@ TEST(ProvingTest, SlowProverDoesNotDelayBlocksAtPeakLoad) {
   EXPECT_LT(report.latency_p99_ms, 120);
 }
 
+// The provers complete about 78,000 transfers a second.
+TEST(ProvingTest, ProversThatShareTheirCoresKeepUpWithThreeQuartersOfTheirCapacity) {
+  const auto report = run_proving_benchmark(
+      {.transfers_per_second = 60'000, .warm_up_duration = 2s, .fault = ProvingFault::contended_provers});
+  EXPECT_GT(report.goodput, 57'000);
+  EXPECT_LT(report.latency_p99_ms, 600);
+}
+
 TEST(ProvingTest, FaultyWorkerDelaysOnlyTheBlocksThatItHasWorkOf) {
   using enum ProvingFault;
   for (const ProvingFault fault : {paused_prover, idle_lessee, slow_link, isolated_domain}) {
