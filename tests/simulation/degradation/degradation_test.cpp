@@ -71,6 +71,12 @@ const std::vector<HostFault> host_faults{
     make_lie("forging", "forge-proof"),
     make_lie("equivocating", "equivocate")};
 
+/// These leaders sign nothing invalid, and answer all probes.
+const std::vector<HostFault> leader_lies{make_lie("idle", "send-only-heartbeats"), make_lie("omitting_proposals", "omit-proposals"),
+ make_lie("omitting_leases", "omit-leases"), make_lie("censoring_a_lane", "censor-lane"), make_lie("splitting_heads", "split-heads"),
+ make_lie("misleading_one_holder", "mislead-one-holder"), make_lie("forging_transactions", "forge-transaction"),
+ make_lie("inventing_state", "invent-state"), make_lie("forking_privately", "order-private-forks"), make_lie("flooding_leases", "flood-leases")};
+
 const Victims leader{"leader", {0}};
 const Victims successor{"successor", {1}};
 const Victims leader_domain{"leader_domain", {0, 4, 8, 12}};
@@ -126,6 +132,8 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Peak, DegradationTest,
                                                           make_peak_victims(successor_domain)),
                                           testing::ValuesIn(host_faults)),
                          get_test_name);
+INSTANTIATE_TEST_SUITE_P(DISABLED_LeaderLies, DegradationTest,
+                         testing::Combine(testing::Values(leader, leader_domain), testing::ValuesIn(leader_lies)), get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,
                          testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
                                           testing::Values(make_link_fault(50), throttling,
