@@ -67,7 +67,7 @@ class ConsensusHost {
   virtual void cut_block() = 0;
   virtual void on_proposal_sent(const Vote& vote) = 0;
   /// Returns true if there are such blocks. It tells a stalled leader from slow proving.
-  virtual bool has_extension(const BlockReference& parent) const = 0;
+  virtual bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
   virtual Height get_durable_height() const = 0;
 };

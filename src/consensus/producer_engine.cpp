@@ -12,6 +12,8 @@ namespace {
 constexpr Duration tick_interval = 25ms;
 constexpr Duration status_interval = 100ms;
 constexpr Duration voter_report_interval = 1s;
+/// A proposal is overdue this fraction of leader_timeout after the leader's pacing allows it.
+constexpr int proposal_timeout_divisor = 5;
 
 constexpr int view_bit_count = 40;
 static_assert(view_floor_max < View{1} << view_bit_count);
@@ -223,8 +225,18 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     return pacemaker_.get_view() != 0 && follower_.get_certified_view() == pacemaker_.get_view();
   }
 
+  void monitor_progress() {
+    const TimePoint now = context_.get_time();
+    waiting_since_ = stall_detector_.measure_stall(follower_, host_, now);
+    const Duration timeout =
+        context_.settings.leader_timeout / proposal_timeout_divisor +
+        std::max(context_.settings.proposal_interval_min, context_.estimate_push_duration(extension_proof_count_max));
+    const std::optional<TimePoint> start_time = stall_detector_.measure_omission(follower_, host_, now);
+    if (start_time && now >= *start_time + timeout) suspect_leader("it does not propose proven blocks");
+  }
+
   void run_tick() {
-    if (is_view_certified()) waiting_since_ = stall_detector_.measure_stall(follower_, host_, context_.get_time());
+    if (is_view_certified()) monitor_progress();
     monitor_challenges();
     follower_.run_maintenance();
   }

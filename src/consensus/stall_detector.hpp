@@ -10,6 +10,9 @@ class StallDetector {
  public:
   /// Returns since when the leader owes a certificate, if it does. Call it periodically while a view is certified.
   std::optional<TimePoint> measure_stall(Follower& follower, ConsensusHost& host, TimePoint now);
+  /// Returns since when the leader could have proposed proven blocks while no ballot is open, if it can. That depends
+  /// on no validator, so it needs a much shorter timeout than a certificate. Call it as often as measure_stall().
+  std::optional<TimePoint> measure_omission(const Follower& follower, const ConsensusHost& host, TimePoint now);
 
  private:
   /// Runs while there is work, and restarts when `Milestone` changes.
@@ -33,6 +36,7 @@ class StallDetector {
   Stopwatch<Rank> round_stopwatch_;
   Stopwatch<std::pair<Height, std::optional<Height>>> certified_stopwatch_;
   Stopwatch<Height> final_stopwatch_;
+  Stopwatch<Rank> proposal_stopwatch_;
   /// The last commit tip above which a certificate has ordered blocks.
   std::optional<Height> ordered_parent_height_;
 };

@@ -6,15 +6,15 @@ namespace proofledger {
 namespace {
 
 constexpr Duration custody_timeout = 800ms;
-/// The data of a block is overdue after this fraction of leader_timeout.
-constexpr int data_timeout_divisor = 3;
+/// A step that waits for no disk, prover or validator is overdue after this fraction of leader_timeout.
+constexpr int message_timeout_divisor = 3;
 /// The timeouts that depend on transfers of batches grow by this many usual round trips, up to the maximum.
 constexpr int transfer_round_trip_count = 4;
 constexpr Duration transfer_duration_max = 8s;
 constexpr Duration ordering_timeout = 2s;
 constexpr Duration forward_timeout = 300ms;
 constexpr Duration forward_interval_max = 10s;
-constexpr Duration lane_timeout = 1200ms;
+constexpr Duration lane_timeout = 900ms;
 /// An honest leader takes batches round-robin. It has passed a lane over after this many for each holder.
 constexpr uint64_t passed_over_batch_count = 8;
 
@@ -23,7 +23,8 @@ constexpr uint64_t passed_over_batch_count = 8;
 LeaderMonitor::LeaderMonitor(const ProducerContext& context, const ActiveView& view)
     : context_(context), view_(view), lanes_(context.holder.peers.get_count()) {}
 
-std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<BlockKey>& leader_head) {
+std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<BlockKey>& leader_head,
+                                                          std::optional<Height> unleased_height) {
   const TimePoint now = context_.holder.get_time();
   const BlockTree& tree = context_.tree;
   // A leader with almost no room left may see none, since it learns of finality at another time than this producer.
@@ -48,9 +49,17 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const Duration block_wait =
       ordering_timer_.update(awaits_block ? std::optional(tree.get_final_height()) : std::nullopt, now);
 
-  is_data_overdue_ =
-      measure_data_wait(leader_head) > context_.leader_timeout / data_timeout_divisor + transfer_duration_;
+  const Duration message_timeout = context_.leader_timeout / message_timeout_divisor + transfer_duration_;
+  is_data_overdue_ = measure_data_wait(leader_head) > message_timeout;
+  const bool awaits_no_disk = awaits_custody && is_height_durable(available_height + 1);
+  are_chains_split_ =
+      split_timer_.update(awaits_no_disk ? std::optional(available_height) : std::nullopt, now) > message_timeout;
+  // An honest leader grants no lease to a producer whose disk lags.
+  const bool expects_lease = leader_head && unleased_height <= tree.get_durable_height();
+  const Duration lease_wait = lease_timer_.update(expects_lease ? unleased_height : std::nullopt, now);
   if (is_data_overdue_) return "no holder delivers the data of its block";
+  if (are_chains_split_) return "the holders have synced its blocks, but attest no common one";
+  if (lease_wait > message_timeout) return "it leaves provers idle while a block has no lease";
   if (custody_wait > custody_timeout + transfer_duration_) return "its blocks get no custody certificate";
   if (is_any_lane_stalled) return "it does not order a lane";
   const Duration block_interval_max = std::max(context_.settings.idle_block_interval, context_.get_block_interval());
@@ -58,6 +67,18 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   // An honest leader drops blocks when it takes over, and for producers that sign invalid transactions.
   if (rollback_count_ > 2 * lanes_.size()) return "it keeps dropping its own blocks";
   return std::nullopt;
+}
+
+bool LeaderMonitor::is_height_durable(Height height) const {
+  const PeerTable& peers = context_.holder.peers;
+  std::vector<CustodyAttestation> holders;
+  for (uint32_t index = 0; index < peers.get_count(); ++index) {
+    const HolderStatus& status = peers.get_status(index);
+    if (peers.has_current_state(index) && status.view == view_.view && status.durable_height >= height)
+      holders.push_back({.producer_index = index});
+  }
+  const ChainContext& chain = *context_.holder.chain;
+  return 3 * holders.size() > 2 * chain.leader_candidates.size() && check_custody_policy(chain.membership, holders);
 }
 
 Duration LeaderMonitor::measure_data_wait(const std::optional<BlockKey>& leader_head) {

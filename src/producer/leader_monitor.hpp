@@ -10,9 +10,12 @@ class LeaderMonitor {
   LeaderMonitor(const ProducerContext& context, const ActiveView& view);
 
   /// Returns why the leader should be replaced, if it should. Also forwards the batches that it has not ordered.
-  std::optional<std::string_view> find_stall(const std::optional<BlockKey>& leader_head);
+  /// `unleased_height` is that of a block which waits for its first lease.
+  std::optional<std::string_view> find_stall(const std::optional<BlockKey>& leader_head,
+                                             std::optional<Height> unleased_height);
   void count_rollback() { ++rollback_count_; }
-  bool is_data_overdue() const { return is_data_overdue_; }
+  /// Returns true if the leader has ordered blocks that it gives to too few holders for a custody certificate.
+  bool is_tail_withheld() const { return is_data_overdue_ || are_chains_split_; }
   /// Returns the holders that claim to have a block whose data is overdue.
   std::vector<uint32_t> list_withholders() const;
 
@@ -38,6 +41,8 @@ class LeaderMonitor {
     TimePoint forward_time;
   };
 
+  /// Returns true if most holders, and enough for a custody certificate, have synced some block at `height`.
+  bool is_height_durable(Height height) const;
   bool is_lane_stalled(uint32_t source_index);
   /// Returns for how long the data of the next block has been missing. No disk takes part in that time.
   Duration measure_data_wait(const std::optional<BlockKey>& leader_head);
@@ -47,7 +52,10 @@ class LeaderMonitor {
   StallTimer<Height> ordering_timer_;
   StallTimer<Height> custody_timer_;
   StallTimer<Height> data_timer_;
+  StallTimer<Height> split_timer_;
+  StallTimer<Height> lease_timer_;
   bool is_data_overdue_ = false;
+  bool are_chains_split_ = false;
   /// The time that links and queues add, whoever leads.
   Duration transfer_duration_{};
   std::vector<LaneState> lanes_;

@@ -18,8 +18,8 @@ constexpr Height custody_lag_max = 4;
 
 }  // namespace
 
-LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_data_withheld)
-    : context_(context), view_(view), is_data_withheld_(is_data_withheld), start_time_(context.holder.get_time()) {}
+LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_tail_withheld)
+    : context_(context), view_(view), is_tail_withheld_(is_tail_withheld), start_time_(context.holder.get_time()) {}
 
 std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips) {
   if (!has_selected_tail_) return select_tail(inherited_tips);
@@ -44,12 +44,14 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
   const Duration elapsed = context_.holder.get_time() - start_time_;
   if (is_awaiting_reports() && !have_holders_reported()) return std::nullopt;
 
+  // Withheld blocks are hardly locked, and nothing can be ordered above them, so they are not awaited. If they are
+  // locked, this view fails, and the next leader keeps them.
   Height inherited_height = base.height;
   Duration timeout = report_timeout;
   for (const BlockKey& inherited : inherited_tips) {
     const Linkage linkage = tree.find_linkage(inherited);
     timeout += ancestry_timeout;
-    if (linkage.state == Linkage::State::incomplete && elapsed < timeout) return linkage.key;
+    if (linkage.state == Linkage::State::incomplete && elapsed < timeout && !is_tail_withheld_) return linkage.key;
     if (linkage.state != Linkage::State::linked || linkage.key.height < base.height) continue;
     if (!tree.is_on_chain(inherited)) tree.select_tip(inherited);
     inherited_height = inherited.height;
@@ -66,9 +68,7 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (!tree.is_on_chain(certified)) tree.select_tip(certified);
     kept_height = certified.height;
   }
-  // Blocks without custody whose data is overdue are hardly locked, and nothing can be ordered above them. If they are
-  // locked, this view fails, and the next leader keeps them.
-  if (is_data_withheld_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
+  if (is_tail_withheld_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.
   tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, tree.get_durable_height()})));
   available_tail_height_ = kept_height;

@@ -13,8 +13,8 @@ class LeaderRole {
     Height ordered_height = 0;
   };
 
-  /// `is_data_withheld` says that the data of the previous leader's blocks was overdue when its view ended.
-  LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_data_withheld);
+  /// `is_tail_withheld` is the last verdict of the previous view's LeaderMonitor.
+  LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_tail_withheld);
 
   /// Selects the tail, and drops unprovable blocks from it. Returns a block whose manifest must be fetched first, if
   /// any. ConsensusHost explains `inherited_tips`.
@@ -42,7 +42,7 @@ class LeaderRole {
 
   const ProducerContext& context_;
   ActiveView view_;
-  bool is_data_withheld_;
+  bool is_tail_withheld_;
   TimePoint start_time_;
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;

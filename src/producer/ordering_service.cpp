@@ -82,14 +82,14 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 
 void OrderingService::start_view(const ActiveView& view) {
   failed_view_count_ = view_ && !inherited_tips_.empty() ? failed_view_count_ + 1 : 0;
-  const bool is_data_withheld = monitor_ && monitor_->is_data_overdue();
+  const bool is_tail_withheld = monitor_ && monitor_->is_tail_withheld();
   view_ = view;
   leader_.reset();
   monitor_.reset();
   writer_.get_fork_meter() = {};
   fetcher_.set_leader(view.leader);
   if (view.leader == holder_.self_index) {
-    leader_.emplace(context_, view, is_data_withheld);
+    leader_.emplace(context_, view, is_tail_withheld);
   } else {
     monitor_.emplace(context_, view);
     custody_.resend_attestations(view.leader);
@@ -167,10 +167,10 @@ void OrderingService::update_data() {
   custody_.update();
 }
 
-std::optional<std::string_view> OrderingService::find_leader_stall() {
+std::optional<std::string_view> OrderingService::find_leader_stall(std::optional<Height> unleased_height) {
   if (monitor_ && clock_.is_leader_backdating(view_->view)) return "its blocks have timestamps in the past";
   if (is_fork_limit_exceeded()) return "it abandons more data than it finalizes";
-  return monitor_ ? monitor_->find_stall(find_leader_head()) : std::nullopt;
+  return monitor_ ? monitor_->find_stall(find_leader_head(), unleased_height) : std::nullopt;
 }
 
 void OrderingService::restore_forks() {

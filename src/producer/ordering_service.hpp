@@ -47,7 +47,7 @@ class OrderingService {
   /// Returns the height of the highest inherited block on the chain whose data is here or in custody, or 0.
   Height get_inherited_height() const;
   /// Returns why the leader should be replaced, if it should.
-  std::optional<std::string_view> find_leader_stall();
+  std::optional<std::string_view> find_leader_stall(std::optional<Height> unleased_height);
   /// See LeaderMonitor.
   std::vector<uint32_t> list_withholders() const {
     return monitor_ ? monitor_->list_withholders() : std::vector<uint32_t>();

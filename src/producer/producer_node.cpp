@@ -384,7 +384,7 @@ void ProducerNode::handle_tick() {
 void ProducerNode::monitor_leader() {
   // A producer that is catching up cannot tell whose fault a stall is.
   if (!pipeline_.has_state() || is_replaying()) return;
-  if (const auto reason = ordering_.find_leader_stall()) {
+  if (const auto reason = ordering_.find_leader_stall(proving_.find_unleased_height())) {
     consensus_->suspect_leader(*reason);
   } else if (!is_leading_ && proving_.is_leader_stalling()) {
     consensus_->suspect_leader("it does not have the oldest block proven");

@@ -54,7 +54,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_proposal_verified(const Vote& vote) override { ordering_.get_releases().handle_proposal(vote); }
   void on_proposal_sent(const Vote& vote) override;
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
-  bool has_extension(const BlockReference& parent) const override { return proving_.has_extension(parent); }
+  bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const override {
+    return proving_.has_extension(parent, order_tip);
+  }
 
   bool has_caught_up() const override;
   std::optional<TimeRange> find_clock_range() const override {

@@ -152,6 +152,17 @@ std::optional<ChainExtension> ProvingService::find_extension(const BlockReferenc
   return extensions_.find_extension(parent, get_proven_height(), order_tip);
 }
 
+std::optional<Height> ProvingService::find_unleased_height() const {
+  const Height height = std::max(get_proven_height(), leased_height_) + 1;
+  // A process that has seen no grant may have started after this block's.
+  if (leased_height_ == 0 || provers_.count_owned_threads() == 0 || worker_.has_leases() ||
+      table_.get_lessees().is_late(context_.holder.self_index) || !context_.is_provable(height) ||
+      table_.has_leases_above(height - 1) || context_.proofs.find_piece(context_.get_block(height), 0)) {
+    return std::nullopt;
+  }
+  return height;
+}
+
 bool ProvingService::is_leader_stalling() const {
   const std::optional<TimePoint> answer_time = probe_.get_answer_time();
   if (!answer_time || !context_.is_provable(get_proven_height() + 1)) return false;

@@ -40,9 +40,11 @@ class ProvingService {
   std::optional<ChainExtension> find_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip);
   ExtensionBuilder& get_extensions() { return extensions_; }
   const ExtensionBuilder& get_extensions() const { return extensions_; }
-  bool has_extension(const BlockReference& parent) const {
-    return extensions_.build_extension(parent, get_proven_height()).has_value();
+  bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const {
+    return extensions_.build_extension(parent, get_proven_height(), order_tip).has_value();
   }
+  /// Returns the height of the first block without a lease, if this producer's provers are idle.
+  std::optional<Height> find_unleased_height() const;
   /// Every block up to this height is final or has a proof here.
   Height get_proven_height() const { return std::max(proven_height_, context_.pipeline.get_finalized_height()); }
   /// Returns the height up to which no lease of this producer needs the state tree any more.

@@ -78,7 +78,9 @@ class FakeProducer final : public Node, private ConsensusHost {
   std::optional<ChainExtension> find_extension(const BlockReference& parent,
                                                const std::optional<BlockKey>& order_tip) override;
   Height get_durable_height() const override { return final_height_; }
-  bool has_extension(const BlockReference& parent) const override { return build_extension(parent).has_value(); }
+  bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& /*order_tip*/) const override {
+    return build_extension(parent).has_value();
+  }
   std::optional<ChainExtension> build_extension(const BlockReference& parent,
                                                 const std::optional<BlockKey>& order_tip = {}) const;
 

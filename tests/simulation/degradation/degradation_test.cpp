@@ -50,6 +50,9 @@ const HostFault partition{.name = "partitioned", .inject_together = [](auto& clu
                             cluster.partition_gradually(hosts, 100ms);
                           }};
 const HostFault withholding = make_lie("withholding", "withhold-data");
+const HostFault proposal_omission = make_lie("omitting_proposals", "omit-proposals");
+const HostFault lease_omission = make_lie("omitting_leases", "omit-leases");
+const HostFault head_splitting = make_lie("splitting_heads", "split-heads");
 const HostFault slow_jobs{"slow_jobs", [](auto&, auto& host) { host.settings.job_duration = {5ms, 15ms}; }};
 const HostFault high_latency{"high_latency", [](auto& cluster, auto& host) { cluster.add_latency(host, 100ms); }};
 
@@ -72,10 +75,16 @@ const std::vector<HostFault> host_faults{
     make_lie("equivocating", "equivocate")};
 
 /// These leaders sign nothing invalid, and answer all probes.
-const std::vector<HostFault> leader_lies{make_lie("idle", "send-only-heartbeats"), make_lie("omitting_proposals", "omit-proposals"),
- make_lie("omitting_leases", "omit-leases"), make_lie("censoring_a_lane", "censor-lane"), make_lie("splitting_heads", "split-heads"),
- make_lie("misleading_one_holder", "mislead-one-holder"), make_lie("forging_transactions", "forge-transaction"),
- make_lie("inventing_state", "invent-state"), make_lie("forking_privately", "order-private-forks"), make_lie("flooding_leases", "flood-leases")};
+const std::vector<HostFault> leader_lies{make_lie("idle", "send-only-heartbeats"),
+                                         proposal_omission,
+                                         lease_omission,
+                                         make_lie("censoring_a_lane", "censor-lane"),
+                                         head_splitting,
+                                         make_lie("misleading_one_holder", "mislead-one-holder"),
+                                         make_lie("forging_transactions", "forge-transaction"),
+                                         make_lie("inventing_state", "invent-state"),
+                                         make_lie("forking_privately", "order-private-forks"),
+                                         make_lie("flooding_leases", "flood-leases")};
 
 const Victims leader{"leader", {0}};
 const Victims successor{"successor", {1}};
@@ -118,7 +127,8 @@ std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamTyp
 INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
                          testing::Values(std::tuple(leader, make_link_fault(75)), std::tuple(leader, throttling),
                                          std::tuple(leader, withholding), std::tuple(leader_domain, isolation),
-                                         std::tuple(successor_domain, isolation),
+                                         std::tuple(leader, proposal_omission), std::tuple(leader, lease_omission),
+                                         std::tuple(leader, head_splitting), std::tuple(successor_domain, isolation),
                                          std::tuple(successor_domain, make_disk_fault(5s))),
                          get_test_name);
 // These take ten minutes of CPU time. Run them with --gtest_also_run_disabled_tests.
@@ -133,7 +143,9 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Peak, DegradationTest,
                                           testing::ValuesIn(host_faults)),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_LeaderLies, DegradationTest,
-                         testing::Combine(testing::Values(leader, leader_domain), testing::ValuesIn(leader_lies)), get_test_name);
+                         testing::Combine(testing::Values(leader, leader_domain, make_peak_victims(leader)),
+                                          testing::ValuesIn(leader_lies)),
+                         get_test_name);
 INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,
                          testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
                                           testing::Values(make_link_fault(50), throttling,
