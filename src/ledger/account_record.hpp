@@ -17,8 +17,7 @@ struct alignas(64) AccountRecord {
   uint8_t is_frozen : 1 = 0;
   uint8_t unused_flags : 6 = 0;
   uint32_t has_nonce_set : 1 = 0;
-  /// Belongs to AccountStore. In a current record, the index of its finalized version, or 0 if it is unmodified. In
-  /// that version, the number of unfinalized modifications.
+  /// Belongs to VersionLog.
   uint32_t store_value : 31 = 0;
   uint64_t salt = 0;
 };

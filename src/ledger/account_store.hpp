@@ -1,8 +1,8 @@
 #pragma once
 
 #include "ledger/executor.hpp"
-#include "ledger/flat_array.hpp"
 #include "ledger/transition.hpp"
+#include "ledger/version_log.hpp"
 
 namespace proofledger {
 
@@ -29,16 +29,14 @@ inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
   return {executed.block->descriptor, executed.block->transactions, executed.results.results};
 }
 
-/// All accounts and the registry in two versions: current and finalized. Only an account with unfinalized modifications
-/// has a second record. There is no undo log: a transaction and its result determine the inverse change.
+/// All accounts and the registry in two versions: current and finalized. A rollback can stop at any transaction,
+/// because a transaction and its result determine the inverse change.
 class AccountStore {
  public:
-  AccountStore() { finalized_records_.resize(1); }
-
   /// Appends finalized accounts. There must be no unfinalized transaction.
   void append_accounts(std::span<const Account> accounts);
   /// Sets both versions. There must be no unfinalized transaction.
-  void set_registry(const Registry& registry) { registry_ = finalized_registry_ = registry; }
+  void set_registry(const Registry& registry) { registry_ = registry; }
 
   // The next two take context.account_count from the store.
   /// Returns why `transaction` would be skipped in the current state.
@@ -49,41 +47,39 @@ class AccountStore {
   void apply(ExecutedSpan executed);
   /// Undoes the most recently applied transactions, which must be unfinalized.
   void revert(ExecutedSpan executed);
-  /// Advances the finalized version by the oldest unfinalized transactions.
-  void finalize(ExecutedSpan executed);
+  /// Advances the finalized version through the block at `height`, all of whose transactions must be applied.
+  void finalize(Height height) { versions_.finalize_through(height); }
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(records_.size()); }
-  uint32_t get_finalized_account_count() const { return finalized_account_count_; }
+  uint32_t get_finalized_account_count() const {
+    const VersionLog::GlobalState* state = versions_.find_finalized_state();
+    return state != nullptr ? state->account_count : get_account_count();
+  }
   /// `account_id` must exist in the requested version. The next non-const call invalidates the reference.
   const AccountRecord& get_record(AccountId account_id) const { return records_[account_id]; }
   const AccountRecord& get_finalized_record(AccountId account_id) const {
-    const AccountRecord& record = records_[account_id];
-    return record.store_value == 0 ? record : finalized_records_[record.store_value];
+    return versions_.get_finalized_record(account_id);
   }
   const Registry& get_registry() const { return registry_; }
-  const Registry& get_finalized_registry() const { return finalized_registry_; }
+  const Registry& get_finalized_registry() const {
+    const VersionLog::GlobalState* state = versions_.find_finalized_state();
+    return state != nullptr ? state->registry : registry_;
+  }
   const NonceTable& get_nonce_table() const { return nonce_table_; }
-  void prefetch_both_versions(std::span<const Transaction> transactions) const;
+  const VersionLog& get_versions() const { return versions_; }
 
  private:
   StateReader make_reader() const;
   auto make_writer();
   void apply_transaction(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor);
-  /// Counts a modification that is about to happen. The first one saves the finalized version.
-  void add_modification(AccountId account_id);
-  /// Uncounts a modification that was reverted or finalized. The last one releases the finalized version.
-  void remove_modification(AccountId account_id);
+  void prefetch_records(std::span<const Transaction> transactions) const;
   /// Is called for each `index` of a forward pass.
   void prefetch_ahead(std::span<const Transaction> transactions, size_t index) const;
 
   FlatArray<AccountRecord> records_;
-  /// Index 0 is unused.
-  FlatArray<AccountRecord> finalized_records_;
-  std::vector<uint32_t> free_finalized_indexes_;
   NonceTable nonce_table_;
   Registry registry_;
-  Registry finalized_registry_;
-  uint32_t finalized_account_count_ = 0;
+  VersionLog versions_{records_, nonce_table_};
 };
 
 }  // namespace proofledger

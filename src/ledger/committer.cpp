@@ -82,7 +82,7 @@ class CursorCommitter final : public Committer {
     move_cursor(std::max(cursor_, Position{height + 1, 0}));
     for (; finalized_header_.height < height; tail_.pop_front()) {
       const TailBlock& block = tail_.front();
-      store_.finalize(get_executed_span(*block.executed));
+      store_.finalize(block.committed->header.height);
       finalized_tree_.apply_update(block.finalized_update);
       finalized_header_ = block.committed->header;
     }

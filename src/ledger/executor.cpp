@@ -67,9 +67,8 @@ class SequentialExecutor final : public Executor {
     PROOFLEDGER_ASSERT(height <= get_executed_height(), "finalized height {} is above executed height {}", height,
                        get_executed_height());
     for (; finalized_height_ < height; ++finalized_height_) {
-      const ExecutedSpan executed = get_executed_span(*tail_.front());
-      if (snapshot_) snapshot_->save_overwritten_accounts(executed);
-      store_.finalize(executed);
+      if (snapshot_) snapshot_->save_overwritten_accounts();
+      store_.finalize(finalized_height_ + 1);
       finalized_membership_ = tail_.front()->next_membership;
       tail_.pop_front();
     }

@@ -17,33 +17,17 @@ PinnedState::PinnedState(const AccountStore& store, const CurrencyTotals& supply
       buckets_(account_count_ / bucket_account_count + 1),
       totals_(std::make_shared<Totals>(Totals{.expected = supply})) {}
 
-void PinnedState::save_overwritten_accounts(ExecutedSpan executed) {
-  for (size_t begin = 0; begin < executed.transactions.size(); begin += prefetch_batch_size) {
-    const ExecutedSpan batch =
-        executed.get_subspan(begin, std::min(begin + prefetch_batch_size, executed.transactions.size()));
-    store_.prefetch_both_versions(batch.transactions);
-    batch.visit_outcomes([this](const Transaction& transaction, Outcome outcome) {
-      visit_modified_accounts(transaction, outcome, [this](AccountId account_id) {
-        prefetch_address(&saved_bits_[std::min(account_id, account_count_) / 64]);
-      });
-    });
-    batch.visit_outcomes([this](const Transaction& transaction, Outcome outcome) {
-      bool changes_only_counters = true;
-      visit_attribute_changes(transaction, [&](AccountId, Attribute) { changes_only_counters = false; });
-      visit_modified_accounts(transaction, outcome,
-                              [&](AccountId account_id) { save_account(account_id, changes_only_counters); });
-    });
-  }
+void PinnedState::save_overwritten_accounts() {
+  store_.get_versions().visit_oldest_block(std::bind_front(&PinnedState::save_account, this));
 }
 
-void PinnedState::save_account(AccountId account_id, bool changes_only_counters) {
+void PinnedState::save_account(AccountId account_id, const AccountRecord& record, bool has_attribute_change) {
   if (account_id < next_account_id_ || account_id >= account_count_) return;
   uint64_t& word = saved_bits_[account_id / 64];
   const uint64_t bit = uint64_t{1} << (account_id % 64);
-  if (changes_only_counters && (word & bit) != 0) return;
+  if (!has_attribute_change && (word & bit) != 0) return;
   word |= bit;
-  const AccountRecord& record = store_.get_finalized_record(account_id);
-  if (changes_only_counters && !record.has_nonce_set) {
+  if (!has_attribute_change && !record.has_nonce_set) {
     buckets_[account_id / bucket_account_count].push_back({account_id, record.balance, record.nonce_value});
   } else if (!saved_accounts_.contains(account_id)) {
     saved_accounts_.emplace(account_id, export_account(account_id));

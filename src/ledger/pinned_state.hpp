@@ -15,8 +15,8 @@ class PinnedState {
   /// `store` must outlive this object. Reading the last account aborts unless the balances sum to `supply`.
   PinnedState(const AccountStore& store, const CurrencyTotals& supply);
 
-  /// Must be called before the store finalizes `executed`.
-  void save_overwritten_accounts(ExecutedSpan executed);
+  /// Must be called before the store finalizes its oldest block.
+  void save_overwritten_accounts();
   /// Copies the next at most `count_max` accounts.
   AccountChunkReader copy_accounts(uint32_t count_max);
 
@@ -44,7 +44,7 @@ class PinnedState {
   };
 
   static std::vector<Account> expand_chunk(Chunk chunk);
-  void save_account(AccountId account_id, bool changes_only_counters);
+  void save_account(AccountId account_id, const AccountRecord& record, bool has_attribute_change);
   Account export_account(AccountId account_id) const;
 
   const AccountStore& store_;
