@@ -230,6 +230,20 @@ class RangeLister {
 
 }  // namespace
 
+NonceNode* NonceTree::PageCache::find_page(Nonce nonce) const {
+  NonceNode* node = slots_ ? get_slot(nonce) : nullptr;
+  return node != nullptr && node->label.contains(nonce) ? node : nullptr;
+}
+
+void NonceTree::PageCache::add_page(NonceNode& node) {
+  if (!slots_ && ++miss_count_ >= miss_count_min) slots_ = std::make_unique<Slots>();
+  if (slots_) get_slot(node.label.first) = &node;
+}
+
+void NonceTree::PageCache::remove_page(Nonce nonce) {
+  if (slots_) get_slot(nonce) = nullptr;
+}
+
 bool NonceTree::is_complete() const {
   return !has_omitted_subtree(root_);
 }
@@ -241,8 +255,10 @@ bool NonceTree::is_nonce_revealed(Nonce nonce) const {
 
 bool NonceTree::is_any_nonce_used(NonceRange range) const {
   if (range.first != range.last) return has_used_nonce(root_.get(), range);
-  const bool is_cached = cache_.page != nullptr && cache_.page->label.contains(range.first);
-  return has_used_nonce(is_cached ? cache_.page : find_covering_node(root_.get(), range.first), range);
+  if (const NonceNode* node = cache_.find_page(range.first)) {
+    return (node->page[(range.first - node->label.first) / 64] >> (range.first % 64) & 1) != 0;
+  }
+  return has_used_nonce(find_covering_node(root_.get(), range.first), range);
 }
 
 std::optional<Nonce> NonceTree::find_lowest_unused_nonce() const {
@@ -273,9 +289,12 @@ bool NonceTree::fits_full_tree(NonceRange range) const {
 }
 
 bool NonceTree::try_insert_in_page(Nonce nonce) {
-  NonceNode*& node = cache_.page;
-  if (node == nullptr || !node->label.contains(nonce)) node = find_unshared_page(root_, nonce);
-  if (node == nullptr) return false;
+  NonceNode* node = cache_.find_page(nonce);
+  if (node == nullptr) {
+    node = find_unshared_page(root_, nonce);
+    if (node == nullptr) return false;
+    cache_.add_page(*node);
+  }
   uint64_t& word = node->page[(nonce - node->label.first) / 64];
   const uint64_t old_word = std::exchange(word, word | (uint64_t{1} << (nonce % 64)));
   if (word != UINT64_MAX || !is_page_uniform(node->page, UINT64_MAX)) return true;
@@ -285,12 +304,13 @@ bool NonceTree::try_insert_in_page(Nonce nonce) {
 
 void NonceTree::insert_nonces(NonceRange range) {
   if (range.first == range.last && try_insert_in_page(range.first)) return;
-  cache_.page = nullptr;
+  // An insertion frees no page outside its range, and shares no node.
+  range.first == range.last ? cache_.remove_page(range.first) : cache_.clear();
   RangeInverter(leaf_count_).invert_range(root_, range);
 }
 
 void NonceTree::erase_nonces(NonceRange range) {
-  cache_.page = nullptr;
+  cache_.clear();
   RangeInverter(leaf_count_).invert_range(root_, range);
 }
 

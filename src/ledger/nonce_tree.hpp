@@ -55,20 +55,37 @@ class NonceTree {
   Listing list_ranges(Nonce first_nonce, size_t range_count_max) const;
 
  private:
-  /// The page of the last insertion, as long as no node on its path is shared or has a digest. A lane delivers a busy
-  /// account's nonces nearly in order, so most of them need no descent. A copy shares the nodes, and so resets both
-  /// sides.
-  struct PageCache {
+  /// The pages of recent insertions, as long as no node on their paths is shared or has a digest. Most nonces of a busy
+  /// account then need no descent. A copy shares the nodes, and so clears both sides.
+  class PageCache {
+   public:
     PageCache() = default;
-    // NOLINTNEXTLINE(bugprone-copy-constructor-mutates-argument): the original's page becomes shared too.
-    PageCache(const PageCache& other) noexcept { other.page = nullptr; }
-    // NOLINTNEXTLINE(performance-unnecessary-value-param): the copy resets the original.
+    PageCache(const PageCache& other) noexcept { other.clear(); }
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): the copy clears the original.
     PageCache& operator=(PageCache /*other*/) noexcept {
-      page = nullptr;
+      clear();
       return *this;
     }
 
-    mutable NonceNode* page = nullptr;
+    NonceNode* find_page(Nonce nonce) const;
+    void add_page(NonceNode& node);
+    void remove_page(Nonce nonce);
+    void clear() const noexcept {
+      slots_.reset();
+      miss_count_ = 0;
+    }
+
+   private:
+    /// Covers the nonces of a full block from one sender.
+    static constexpr size_t slot_count = 128;
+    /// A tree with fewer insertions since the last clear() allocates no slots.
+    static constexpr uint32_t miss_count_min = 256;
+    using Slots = std::array<NonceNode*, slot_count>;
+
+    NonceNode*& get_slot(Nonce nonce) const { return (*slots_)[(nonce >> nonce_page_level) % slot_count]; }
+
+    mutable std::unique_ptr<Slots> slots_;
+    mutable uint32_t miss_count_ = 0;
   };
 
   /// Returns false, and leaves the nonces unchanged, if the insertion changes the tree's shape or a shared node.

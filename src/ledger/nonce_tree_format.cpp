@@ -84,7 +84,7 @@ Result<NonceTree> NonceTree::decode_nodes(ByteSpan bytes) {
 }
 
 Bytes NonceTree::encode_nodes(std::vector<NonceRange> revealed_ranges) const {
-  cache_.page = nullptr;
+  cache_.clear();
   Writer writer;
   Writer buffer;
   writer.write(leaf_count_);
@@ -93,7 +93,7 @@ Bytes NonceTree::encode_nodes(std::vector<NonceRange> revealed_ranges) const {
 }
 
 Hash NonceTree::compute_root() const {
-  cache_.page = nullptr;
+  cache_.clear();
   Writer buffer;
   return hash_values(root_domain, leaf_count_, root_->label, compute_digest(*root_, buffer));
 }

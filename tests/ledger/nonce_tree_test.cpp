@@ -62,11 +62,21 @@ TEST(NonceTreeTest, MatchesARangeListAndHasOneFormForEachSet) {
   }
 }
 
-TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
+struct InsertionPattern {
+  size_t page_count = 0;
+  /// The nonces are shuffled in windows of this size.
+  int window_size = 0;
+  /// Mean number of insertions between two copies, and likewise for the other actions that clear the page cache.
+  uint64_t action_interval = 0;
+};
+
+void check_insertions(const InsertionPattern& pattern) {
   std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
-  std::vector<Nonce> nonces(4 * page_size);
+  std::vector<Nonce> nonces(pattern.page_count * page_size);
   std::iota(nonces.begin(), nonces.end(), 1);
-  for (auto first = nonces.begin(); first != nonces.end(); first += 64) std::shuffle(first, first + 64, random);
+  for (auto first = nonces.begin(); first != nonces.end(); first += pattern.window_size) {
+    std::shuffle(first, first + pattern.window_size, random);
+  }
   NonceTree tree = build_tree(std::array{NonceRange{0, 0}});
   std::vector<std::pair<NonceTree, std::vector<NonceRange>>> copies;
   Nonce next_nonce = 1;
@@ -78,7 +88,7 @@ TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
     insert_nonces(next_nonce, ranges, {nonce, nonce});
     std::vector<NonceRange> expected = ranges;
     expected.insert(expected.begin(), {0, next_nonce - 1});
-    const uint64_t action = random() % 12;
+    const uint64_t action = random() % pattern.action_interval;
     if (action == 0) {
       copies.emplace_back(tree, expected);
     } else if (action == 1) {
@@ -91,6 +101,14 @@ TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
     }
   }
   for (const auto& [copy, expected] : copies) ASSERT_EQ(copy.list_ranges(0, SIZE_MAX).used_ranges, expected);
+}
+
+TEST(NonceTreeTest, InsertionsIntoOnePageRespectCopiesDigestsAndErasures) {
+  check_insertions({.page_count = 4, .window_size = 64, .action_interval = 12});
+}
+
+TEST(NonceTreeTest, InsertionsIntoCachedPagesRespectCopiesDigestsAndErasures) {
+  check_insertions({.page_count = 160, .window_size = 2048, .action_interval = 3000});
 }
 
 TEST(NonceTreeTest, HasRoomForAnyOrderWithinAWindowOf33Million) {
