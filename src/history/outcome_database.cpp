@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/db.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -10,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/thread_priority.hpp"
 #include "base/time.hpp"
 #include "history/nonce_rows.hpp"
 #include "history/outcome_keys.hpp"
@@ -67,6 +69,12 @@ class PruningFilter final : public rocksdb::CompactionFilter {
   const std::atomic<Height>& pruned_height_;
 };
 
+/// RocksDB's own lower priority is nice 19, at which other programs could starve the compactions.
+class CompactionPriorityListener final : public rocksdb::EventListener {
+ public:
+  void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override { lower_thread_priority(); }
+};
+
 /// Returns false for failures that discarding the index would not cure, such as a full disk or a held lock.
 bool is_corruption(const rocksdb::Status& status) {
   return !status.ok() && (!status.IsIOError() || status.IsPathNotFound());
@@ -98,6 +106,7 @@ rocksdb::Options make_options(const rocksdb::CompactionFilter& filter) {
   options.target_file_size_base = size_t{256} << 20;
   // Three compactions at a time, so that small ones continue during one that takes hours.
   options.max_background_jobs = 4;
+  options.listeners.push_back(std::make_shared<CompactionPriorityListener>());
   options.bytes_per_sync = size_t{1} << 20;
   // Otherwise a look-up that holds the last reference to compacted tables deletes their files.
   options.avoid_unnecessary_blocking_io = true;

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/thread_priority.hpp"
 #include "history/outcome_database.hpp"
 
 namespace proofledger {
@@ -124,6 +125,7 @@ class BufferedOutcomeIndex {
   void start_ingestion() {
     if (ingestion_.valid()) ingestion_.get();
     ingestion_ = std::async(std::launch::async, [this, batch = std::exchange(batch_, {})]() mutable {
+      lower_thread_priority();
       const Blocks blocks = std::move(batch);
       database_->ingest_blocks(blocks);
       update_buffer([&](Buffer& buffer) {
