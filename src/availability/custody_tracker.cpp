@@ -37,7 +37,8 @@ void CustodyTracker::attest_durable_blocks() {
   while (++height <= std::min(tree_.get_durable_height(), attested_height_max_)) {
     const BlockKey& key = tree_.get_key(height);
     const OrderedBlockPtr& data = tree_.find_entry(key)->data;
-    if (!data || std::ranges::any_of(data->block->transactions, find_membership_change)) {
+    if (!data || (data->governance_change_count != 0 &&
+                  std::ranges::any_of(data->block->transactions, find_membership_change))) {
       change_height_ = std::max(change_height_, height);
     }
     list.entries.push_back({key, context_.key.sign(hash_custody_claim(*context_.chain, key).bytes)});

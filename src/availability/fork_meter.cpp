@@ -9,9 +9,8 @@ namespace {
 uint64_t estimate_stored_size(const OrderedBlock& block) {
   constexpr uint64_t header_size = 256;
   constexpr uint64_t transaction_size = 160;
-  const std::vector<Transaction>& transactions = block.block->transactions;
-  return header_size * (1 + block.batches.size()) + transaction_size * sum_weights(transactions) +
-         membership_change_size_max * count_governance_changes(transactions);
+  return header_size * (1 + block.batches.size()) + transaction_size * block.weight +
+         membership_change_size_max * block.governance_change_count;
 }
 
 }  // namespace

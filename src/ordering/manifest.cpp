@@ -77,6 +77,8 @@ OrderedBlockPtr create_block(const BlockKey& parent, uint64_t timestamp_ms, std:
     transaction_hashes.insert(transaction_hashes.end(), hashed->transaction_hashes.begin(),
                               hashed->transaction_hashes.end());
     batch_hashes.push_back(hashed->hash);
+    ordered->weight += hashed->weight;
+    ordered->governance_change_count += hashed->governance_change_count;
     ordered->batches.push_back(
         {hashed->hash, batch.position, batch.signature, static_cast<uint32_t>(batch.transactions.size())});
   }

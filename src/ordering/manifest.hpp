@@ -36,6 +36,9 @@ struct OrderedBlock {
     uint32_t transaction_count = 0;
   };
   std::vector<BatchEntry> batches;
+  /// The sums of the batches' values, so that nobody reads the transactions for them.
+  uint64_t weight = 0;
+  size_t governance_change_count = 0;
 
   Manifest get_manifest() const;
   /// Returns copies of the batches.

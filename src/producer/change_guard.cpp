@@ -28,7 +28,9 @@ ChangeGuard::ChainCheck ChangeGuard::check_chain(Height settled_height, View vie
   for (; height < tree_.get_tip().height; ++height) {
     const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height + 1));
     if (entry == nullptr || !entry->data) break;
-    if (has_unsafe_change(entry->data->block->transactions) && try_refuse_block(view)) return {height, true};
+    const bool is_unsafe =
+        entry->data->governance_change_count != 0 && has_unsafe_change(entry->data->block->transactions);
+    if (is_unsafe && try_refuse_block(view)) return {height, true};
     accepted_tip_ = tree_.get_key(height + 1);
   }
   return {height, false};
