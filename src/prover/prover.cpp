@@ -19,6 +19,8 @@ struct ProducerQueue {
   StepQueue steps;
   /// Includes the steps of earlier links.
   uint32_t running_count = 0;
+  /// The virtual time of start-time fair queuing: it advances by the duration of each step.
+  Duration service_time{};
 };
 
 /// Running steps keep it alive across a hand-over.
@@ -165,12 +167,13 @@ class Prover final : public Node {
     }
   }
 
-  /// Returns the waiting producer that is farthest below its share of the threads. Ties are served round-robin. Shares
-  /// count running steps, so long jobs and low heights gain a producer nothing.
+  /// Returns the waiting producer that is farthest below its share of the threads. Shares count running steps, so long
+  /// jobs and low heights gain a producer nothing. Ties, as always with one thread, go to the lowest service time.
   std::optional<uint32_t> select_producer() const {
     const uint32_t home_index = epoch_->chain->membership.provers[prover_index_].home_producer;
     const auto compute_usage = [&](uint32_t index) {
-      return queues_[index].running_count * (index == home_index ? 1 : home_share_factor);
+      return std::pair(queues_[index].running_count * (index == home_index ? 1 : home_share_factor),
+                       get_service_time(index));
     };
     std::optional<uint32_t> selected;
     for (size_t step = 1; step <= queues_.size(); ++step) {
@@ -183,14 +186,21 @@ class Prover final : public Node {
     return selected;
   }
 
+  /// An idle producer saves up no time.
+  Duration get_service_time(uint32_t producer_index) const {
+    return std::max(queues_[producer_index].service_time, last_service_time_);
+  }
+
   void start_step(uint32_t producer_index) {
+    last_service_time_ = queues_[producer_index].service_time = get_service_time(producer_index);
     auto step = std::make_shared<const Step>(queues_[producer_index].steps.take_next_step());
     ++running_count_;
     ++queues_[producer_index].running_count;
     running_segment_count_ += step->kind == StepKind::segment;
     run_job(
         workers_, [epoch = epoch_, step] { return run_step(*epoch, *step); },
-        [this, step, producer_index](Result<StepOutput> output) {
+        [this, step, producer_index, start_time = runtime_.scheduler.get_time()](Result<StepOutput> output) {
+          queues_[producer_index].service_time += runtime_.scheduler.get_time() - start_time;
           finish_step(producer_index, *step, std::move(output));
         });
   }
@@ -232,6 +242,8 @@ class Prover final : public Node {
   std::vector<ProducerQueue> queues_;
   bool is_draining_ = false;
   uint32_t last_served_index_ = 0;
+  /// The service time at which the last step started.
+  Duration last_service_time_{};
   uint32_t running_count_ = 0;
   uint32_t running_segment_count_ = 0;
   std::map<std::string, uint64_t> counters_{{"rejected_jobs_total", 0},
