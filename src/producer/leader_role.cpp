@@ -15,6 +15,8 @@ constexpr Duration order_ahead_duration = 450ms;
 constexpr int64_t order_ahead_count_min = 2;
 constexpr int64_t order_ahead_count_max = 16;
 constexpr Height custody_lag_max = 4;
+/// A faulty leader can leave its successor thousands of blocks that no other holder has.
+constexpr Height kept_uncertified_count_max = 256;
 
 }  // namespace
 
@@ -70,7 +72,8 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
   }
   if (is_tail_withheld_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.
-  tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, tree.get_durable_height()})));
+  const Height stored_height = std::min(tree.get_durable_height(), kept_height + kept_uncertified_count_max);
+  tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, stored_height})));
   available_tail_height_ = kept_height;
   has_selected_tail_ = true;
   return std::nullopt;
