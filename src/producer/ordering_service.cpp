@@ -9,9 +9,19 @@ namespace {
 /// A holder accepts this many times a lane's own limit from it, because it may execute later than the sender does.
 constexpr size_t pooled_backlog_factor = 4;
 
-std::optional<BlockKey> find_highest_block(const BlockStore& store, Height final_height) {
+std::set<BlockKey> list_stored_blocks(const BlockStore& store, Height final_height) {
   const std::vector<BlockKey> keys = store.list_blocks(final_height + 1);
-  return keys.empty() ? std::nullopt : std::optional(keys.back());
+  return {keys.begin(), keys.end()};
+}
+
+/// Returns the highest of `blocks` that may extend the final height, and erases the abandoned forks above it.
+std::optional<BlockKey> select_recovered_tip(std::set<BlockKey>& blocks, const BlockTree& tree) {
+  while (!blocks.empty() && tree.find_linkage(*blocks.rbegin()).state == Linkage::State::rejected) {
+    for (BlockKey key = *blocks.rbegin(); blocks.erase(key) != 0 && tree.find_entry(key) != nullptr;) {
+      key = tree.find_entry(key)->manifest.get_parent_key();
+    }
+  }
+  return blocks.empty() ? std::nullopt : std::optional(*blocks.rbegin());
 }
 
 std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Membership& next) {
@@ -28,7 +38,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
     : holder_(dependencies.context),
       lane_backlog_max_(std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_.peers.get_count(), 1,
                                            block_transaction_count_max)),
-      recovered_tip_(find_highest_block(dependencies.block_store, dependencies.final_height)),
+      recovered_blocks_(list_stored_blocks(dependencies.block_store, dependencies.final_height)),
       tree_(dependencies.pipeline.get_key(dependencies.pipeline.get_finalized_height())),
       pool_(holder_.peers.get_count()),
       evidence_store_(holder_.runtime, *holder_.chain, dependencies.evidence_directory),
@@ -38,7 +48,8 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                 .pool = pool_,
                 .store = dependencies.block_store,
                 .writer = writer_,
-                .stored_height = recovered_tip_ ? recovered_tip_->height : dependencies.final_height}),
+                .stored_height =
+                    recovered_blocks_.empty() ? dependencies.final_height : recovered_blocks_.rbegin()->height}),
       server_(holder_, dependencies.block_store, tree_),
       exchange_({.context = holder_,
                  .pool = pool_,
@@ -130,7 +141,7 @@ bool OrderingService::is_fork_limit_exceeded() {
 
 void OrderingService::update_tip() {
   if (leader_) {
-    recovered_tip_.reset();
+    recovered_blocks_.clear();
     followed_head_ = {};
     missing_manifest_ = leader_->update_tip(inherited_tips_);
     if (!is_leading()) return;
@@ -143,8 +154,8 @@ void OrderingService::update_tip() {
     return;
   }
   std::optional<BlockKey> head = find_leader_head();
-  if (head) recovered_tip_.reset();
-  if (!head) head = recovered_tip_;
+  if (head) recovered_blocks_.clear();
+  if (!head) head = select_recovered_tip(recovered_blocks_, tree_);
   // One holder cannot replace the leader, so it also stops storing the forks. It still fetches the final blocks.
   if (!head || is_fork_limit_exceeded()) {
     followed_head_ = {};

@@ -112,8 +112,8 @@ class OrderingService {
   const HolderContext& holder_;
   /// Most transactions of this producer's lane that may wait to be ordered.
   size_t lane_backlog_max_;
-  /// The highest block that was on disk at the start. It is followed until a leader announces its head.
-  std::optional<BlockKey> recovered_tip_;
+  /// The blocks that were on disk at the start. The highest is followed until a leader announces its head.
+  std::set<BlockKey> recovered_blocks_;
   BlockTree tree_;
   BatchPool pool_;
   EvidenceStore evidence_store_;

@@ -48,5 +48,32 @@ TEST(ViewChangeTest, HolderResumesFetchingAHeadThatTheNextLeaderKeeps) {
   cluster.finish();
 }
 
+// A halt recovery warns of missing data unless a holder reports these blocks.
+TEST(ViewChangeTest, RestartedHolderLoadsItsTailBelowAnAbandonedFork) {
+  SimulatedCluster cluster;
+  cluster.wait_until_ready();
+  ClusterMember& holder = cluster.get_member(make_producer_id(2));
+  cluster.get_member(make_producer_id(1)).restart("order-private-forks");
+  cluster.wait_until_ready();
+  cluster.get_leader().restart();
+  cluster.start_load();
+  cluster.wait_until("the holder has left a fork", [&] { return holder.get_number("dropped_blocks_total") > 5000; });
+  cluster.get_leader().restart();
+  cluster.run_for(2s);
+
+  for (const ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::validator) member.host.crash();
+  }
+  cluster.run_for(300ms);
+  const Height available_height = holder.get_number("available_height");
+  ASSERT_GT(available_height, cluster.get_finalized_height());
+  cluster.stop_load();
+  cluster.run_for(20ms);
+  for (const ClusterMember& member : cluster.get_members()) member.host.crash();
+  holder.restart();
+  cluster.wait_until("the holder has its tail",
+                     [&] { return holder.get_number("executed_height") >= available_height; });
+}
+
 }  // namespace
 }  // namespace proofledger
