@@ -210,7 +210,9 @@ void ClusterChecker::check_headers(const ClusterMember& member, const HeaderStor
   if (member.get_id().role == NodeRole::producer)
     skippable_height = std::max(skippable_height, store.get_pruned_height());
   // A producer that skips headers restores them later. It also skips those that its source has pruned.
-  const bool may_have_gap = member.has_lost_data() || std::max(last_height, ledger_.get_height()) >
+  // Its target is a certificate, which can precede every stored header, but not the first vote.
+  const Height target_height_max = durable_blocks_.empty() ? 0 : durable_blocks_.rbegin()->height;
+  const bool may_have_gap = member.has_lost_data() || std::max(last_height, target_height_max) >
                                                           deployment_.settings.consensus.header_skip_lag_min;
   for (; progress.height < last_height; ++progress.height) {
     const auto header = store.read_header(progress.height + 1);
