@@ -63,10 +63,14 @@ class TransferSigner {
 
   /// The reference holds `index` and a random id of the run, so no two transfers are the same payment.
   Transaction make_transfer(const PlannedTransfer& transfer, uint64_t index) const;
+  /// Turns a transfer into three legs: to the provider, from the provider to the recipient, and a fee.
+  static void convert_to_exchange(Transaction& transfer);
+  /// Adds the provider's cosignatures too.
   void sign_transfers(std::span<Transaction> transactions) const;
 
  private:
   TransferSigner(const BenchContext& context, Height expiry_height);
+  void cosign_exchanges(std::span<Transaction> transactions) const;
 
   Hash chain_id_;
   KeySeed wallet_seed_;

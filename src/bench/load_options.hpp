@@ -32,6 +32,8 @@ struct LoadOptions {
   /// If positive, the hot wallet's transfers are held back until the next multiple of this time.
   uint64_t burst_interval_ms = 0;
   Surge surge;
+  /// If positive, one in this many transactions is an exchange.
+  uint32_t exchange_interval = 0;
 
   uint64_t get_surge_rate(uint64_t second) const {
     return second >= surge.start_second && second - surge.start_second < surge.second_count ? surge.rate : 0;

@@ -35,6 +35,7 @@ LoadPipeline::LoadPipeline(const BenchContext& context, ShardTraffic traffic, Tr
     : context_(context),
       signer_(signer),
       reorders_nonces_(options.nonce_window_size > 1),
+      exchange_interval_(options.exchange_interval),
       unstarted_block_count_(traffic.get_block_count()),
       traffic_(std::move(traffic)),
       nonces_(context.wallet_count, [this](const auto& wallets) { return read_accounts(wallets); }),
@@ -79,6 +80,9 @@ LoadPipeline::PlannedBlock LoadPipeline::plan_block() {
       std::vector<Transaction> transactions;
       for (const DrawnTransfer& entry : entries)
         transactions.push_back(signer_.make_transfer(entry.transfer, entry.transfer.nonce));
+      for (size_t offset = 0; exchange_interval_ != 0 && offset < transactions.size(); ++offset) {
+        if ((start + offset) % exchange_interval_ == 0) TransferSigner::convert_to_exchange(transactions[offset]);
+      }
       signer_.sign_transfers(transactions);
       std::vector<Submission> submissions(entries.size());
       for (size_t offset = 0; offset < entries.size(); ++offset)

@@ -38,6 +38,7 @@ class LoadPipeline {
   const BenchContext& context_;
   const TransferSigner signer_;
   const bool reorders_nonces_;
+  const uint32_t exchange_interval_;
   uint64_t unstarted_block_count_;
   std::deque<std::future<PlannedBlock>> blocks_;
   /// The slices of the block that was last taken from blocks_.

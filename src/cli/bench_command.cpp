@@ -39,6 +39,7 @@ struct BenchOptions {
   uint64_t nonce_window_size = 1;
   uint64_t burst_interval_ms = 0;
   Surge surge;
+  uint32_t exchange_interval = 0;
   std::string protocol = "binary";
   std::optional<uint64_t> start_time_ms;
   std::optional<uint32_t> failure_domain;
@@ -87,7 +88,8 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
                    .shard = options.shard,
                    .nonce_window_size = options.nonce_window_size,
                    .burst_interval_ms = options.burst_interval_ms,
-                   .surge = options.surge};
+                   .surge = options.surge,
+                   .exchange_interval = options.exchange_interval};
   if (options.start_time_ms) load.start_time.emplace(std::chrono::milliseconds(*options.start_time_ms));
   std::cerr << fmt::format("sending {} transfers/s for {} s among {} wallets, seed {}, shard {}/{}\n", load.rate,
                            load.second_count, context.wallet_count, load.seed, load.shard.index, load.shard.count);
@@ -101,6 +103,7 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
                           {"traffic",
                            {{"nonce_window", load.nonce_window_size},
                             {"burst_ms", load.burst_interval_ms},
+                            {"exchange_every", load.exchange_interval},
                             {"surge_rate", load.surge.rate},
                             {"surge_start", load.surge.start_second},
                             {"surge_transfers", load.count_surge_transfers()},
@@ -256,6 +259,9 @@ void add_traffic_options(CLI::App& command, BenchOptions& options, CLI::Option* 
       ->needs(rate);
   add_integer_option(command, "--burst-ms", options.burst_interval_ms, 1, 10'000,
                      "Send the hot wallet's transfers in bursts this many milliseconds apart")
+      ->needs(rate);
+  add_integer_option(command, "--exchange-every", options.exchange_interval, 1, 1000,
+                     "Make one in N transactions an atomic transfer of three legs through wallet 1")
       ->needs(rate);
   CLI::Option* surge = add_integer_option(command, "--surge-rate", options.surge.rate, 1, 5'000'000,
                                           "Additional transfers per second during a surge")

@@ -145,7 +145,8 @@ class Prover final : public Node {
     const auto* witness = std::get_if<SegmentWitness>(&job.input);
     if (witness == nullptr || job.segment_count > thread_count_ || running_count_ > thread_count_ / 4) return;
     const size_t size_max = compute_segment_size_max(epoch_->chain->genesis.proof_profile);
-    const auto count_min = static_cast<uint32_t>((witness->transactions.size() + size_max - 1) / size_max);
+    const auto count_min = std::min(
+        job.segment_count, static_cast<uint32_t>((sum_weights(witness->transactions) + size_max - 1) / size_max));
     job.segment_count = std::clamp(thread_count_ - running_count_, count_min, job.segment_count);
   }
 

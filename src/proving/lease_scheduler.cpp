@@ -87,27 +87,37 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
     if (!candidate || (!is_oldest && !has_capacity(*candidate))) return;
     if (lessees.size() == late_count && !should_repeat(candidate->producer_index)) return;
     lessees.push_back(candidate->producer_index);
-    leases.push_back({range, candidate->producer_index,
-                      context_.costs.select_segment_size(range.get_size(), candidate->thread_count)});
+    leases.push_back(copy_lease(key.height, range, *candidate));
     table_.add_lease(key, leases.back());
     repeated_transaction_count_ += range.get_size();
   }
 }
 
+Lease LeaseScheduler::copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const {
+  Lease lease{.range = range,
+              .producer_index = candidate.producer_index,
+              .extra_weight = context_.get_extra_weight(height, range)};
+  lease.segment_size = context_.costs.select_segment_size(lease.get_weight(), candidate.thread_count);
+  return lease;
+}
+
 Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const {
   const CostModel& costs = context_.costs;
   const WorkerTracker& lessees = table_.get_lessees();
+  const Height height = block.descriptor.height;
   // Segments shorter than the queue before them would only add merges.
   const uint32_t segment_size_min = has_backlog_
                                         ? costs.get_segment_size()
                                         : costs.fit_segment_size(lessees.estimate_queue_time(candidate.producer_index));
   const auto make_lease = [&](uint64_t segment_count, uint32_t segment_size) {
     segment_size = std::max(segment_size, segment_size_min);
-    const auto size = static_cast<uint32_t>(std::min<uint64_t>(gap.get_size(), segment_count * segment_size));
-    return Lease{{gap.begin, gap.begin + size}, candidate.producer_index, segment_size};
+    const ProofRange range = context_.select_prefix(height, gap, segment_count * segment_size);
+    return Lease{range, candidate.producer_index, segment_size, /*is_probe=*/false,
+                 context_.get_extra_weight(height, range)};
   };
   // For a small block, more lessees would save less than their round trip and the merge of their proofs.
-  const uint64_t block_size = get_full_range(block).end;
+  const uint64_t block_size =
+      std::max<uint64_t>(get_full_range(block).end, context_.pipeline.get_block(height).ordered->weight);
   if (2 * block_size <= uint64_t{candidate.thread_count} * costs.get_segment_size()) {
     return make_lease(candidate.thread_count, costs.select_segment_size(block_size, candidate.thread_count));
   }
@@ -116,8 +126,9 @@ Lease LeaseScheduler::create_lease(const Block& block, const ProofRange& gap, co
     if (other.producer_index != candidate.producer_index && !lessees.is_late(other.producer_index))
       groups.push_back({other.delay, other.thread_count});
   }
-  const Duration finish_time = compute_finish_time(std::move(groups), costs.estimate_busy_time(gap.get_size(), 1),
-                                                   costs.get_segment_duration_min());
+  const Duration finish_time = compute_finish_time(
+      std::move(groups), costs.estimate_busy_time(gap.get_size() * block_size / get_full_range(block).end, 1),
+      costs.get_segment_duration_min());
   return make_lease(candidate.thread_count, costs.fit_segment_size(finish_time - candidate.delay));
 }
 
@@ -125,8 +136,8 @@ void LeaseScheduler::add_probes(const BlockKey& block, std::vector<Lease>& lease
   const ProofRange range = leases.back().range;
   for (const Candidate& candidate : list_candidates(block.height)) {
     if (!table_.get_lessees().is_probe_due(candidate.producer_index, has_backlog_)) continue;
-    const uint32_t segment_size = context_.costs.select_segment_size(range.get_size(), candidate.thread_count);
-    leases.push_back({range, candidate.producer_index, segment_size, /*is_probe=*/true});
+    leases.push_back(copy_lease(block.height, range, candidate));
+    leases.back().is_probe = true;
     table_.add_lease(block, leases.back());
   }
 }

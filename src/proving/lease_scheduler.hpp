@@ -30,6 +30,7 @@ class LeaseScheduler {
   /// Repeats the leases of `range` if all their lessees are late.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
   /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.
+  Lease copy_lease(Height height, const ProofRange& range, const Candidate& candidate) const;
   Lease create_lease(const Block& block, const ProofRange& gap, const Candidate& candidate) const;
   /// Adds a copy of the last of `leases` for each producer whose probe is due.
   void add_probes(const BlockKey& block, std::vector<Lease>& leases);

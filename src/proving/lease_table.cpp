@@ -18,12 +18,12 @@ void LeaseTable::add_lease(const BlockKey& block, const Lease& lease) {
   const auto first = std::ranges::find(records, lease.range, [](const Record& record) { return record.lease.range; });
   const Duration grace_period = first == records.end() ? Duration() : now - first->grant_time;
   records.push_back({lease, now, lessees_.add_assignment(index, estimate, grace_period)});
-  leased_counts_[index] += lease.range.get_size();
+  leased_counts_[index] += lease.get_weight();
   ++record_count_;
 }
 
 WorkEstimate LeaseTable::estimate_lease(const Lease& lease) const {
-  const uint32_t size = lease.range.get_size();
+  const uint32_t size = lease.get_weight();
   return context_.costs.estimate_work({size, context_.costs.count_segments(size, lease.segment_size)},
                                       get_thread_count(lease.producer_index));
 }
@@ -68,8 +68,8 @@ void LeaseTable::start_view() {
     for (Record& record : records) {
       // The timeout of record.assignment may include the time for leases that were dropped above.
       const uint32_t index = record.lease.producer_index;
-      const Duration remaining_duration = context_.costs.estimate_range(
-          record.lease.range.get_size(), get_leased_count(index), get_thread_count(index));
+      const Duration remaining_duration =
+          context_.costs.estimate_range(record.lease.get_weight(), get_leased_count(index), get_thread_count(index));
       record.expiry_time =
           std::min(record.expiry_time, context_.holder.get_time() + 2 * lessees_.get_timeout(remaining_duration));
     }
@@ -102,7 +102,7 @@ void LeaseTable::retire_lease(const Record& record, bool is_delivered) {
   } else {
     lessees_.cancel_assignment(record.assignment);
   }
-  leased_counts_[record.lease.producer_index] -= record.lease.range.get_size();
+  leased_counts_[record.lease.producer_index] -= record.lease.get_weight();
   --record_count_;
 }
 

@@ -34,7 +34,7 @@ class LeaseTable {
   /// In order of their grant. Valid until the table changes.
   std::span<const Record> get_records(const BlockKey& block) const;
   bool has_leases_above(Height height) const { return !records_.empty() && records_.rbegin()->first.height > height; }
-  /// Returns the number of transactions in the outstanding leases of a producer.
+  /// Returns the weight of the outstanding leases of a producer.
   uint64_t get_leased_count(uint32_t producer_index) const { return leased_counts_[producer_index]; }
   WorkEstimate estimate_lease(const Lease& lease) const;
   const WorkerTracker& get_lessees() const { return lessees_; }

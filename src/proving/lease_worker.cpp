@@ -62,7 +62,9 @@ void LeaseWorker::update() {
 void LeaseWorker::start_task(const TaskKey& key, Task& task) {
   task.id = context_.provers.create_task();
   task.start_time = context_.holder.get_time();
-  const uint32_t segment_count = context_.costs.count_segments(key.range.get_size(), task.segment_size);
+  const uint32_t segment_count = std::min(
+      key.range.get_size(),
+      context_.costs.count_segments(context_.get_range_weight(key.block.height, key.range), task.segment_size));
   prove_range(key, task.id, key.range, context_.provers.plan_jobs(segment_count, task.segment_size),
               [this, key, id = task.id](Result<Proof> proof) {
                 if (is_running(key, id)) finish_task(key, std::move(proof));

@@ -21,10 +21,14 @@ struct ProofRange {
 struct Lease {
   ProofRange range;
   uint32_t producer_index = 0;
-  /// Most transactions in one segment of the range. The lessee keeps it within its own limits.
+  /// The mean weight of a segment of the range. The lessee keeps it within its own limits.
   uint32_t segment_size = 0;
   /// A copy of another lease, which measures the lessee. It runs to its end even if the range is proven meanwhile.
   bool is_probe = false;
+  /// ProvingContext::get_extra_weight() of the range, for producers that lack the block.
+  uint16_t extra_weight = 0;
+
+  uint32_t get_weight() const { return range.get_size() + extra_weight; }
 };
 
 /// The leader of `view` sends its leases to all producers, so that any successor knows them.

@@ -51,7 +51,7 @@ void ProverPool::submit_job(TaskId task, JobInput input, uint32_t segment_count,
   if (get_extent(input).front().first < context_.chain->base_header.height) return;
   const auto* witness = std::get_if<SegmentWitness>(&input);
   const WorkSize size = witness != nullptr
-                            ? WorkSize{witness->transactions.size(), segment_count}
+                            ? WorkSize{sum_weights(witness->transactions), segment_count}
                             : WorkSize{0, static_cast<uint32_t>(std::get<MergeInput>(input).children.size())};
   const uint64_t job_id = ++job_count_;
   Job& job = jobs_[job_id];

@@ -17,6 +17,31 @@ struct ProvingContext {
   /// `height` is that of a block in the tail.
   const Block& get_block(Height height) const { return *pipeline.get_block(height).ordered->block; }
 
+  /// Returns how much the weight of `range` exceeds its size. All costs of proving are in units of weight.
+  uint16_t get_extra_weight(Height height, const ProofRange& range) const {
+    if (has_unit_weights(height)) return 0;
+    const auto transactions = std::span(get_block(height).transactions).subspan(range.begin, range.get_size());
+    return static_cast<uint16_t>(sum_weights(transactions) - range.get_size());
+  }
+  uint32_t get_range_weight(Height height, const ProofRange& range) const {
+    return range.get_size() + get_extra_weight(height, range);
+  }
+
+  /// Returns the shortest prefix of `range` that has `weight`, or all of it.
+  ProofRange select_prefix(Height height, const ProofRange& range, uint64_t weight) const {
+    if (has_unit_weights(height))
+      return {range.begin, static_cast<uint32_t>(std::min<uint64_t>(range.end, range.begin + weight))};
+    const std::vector<Transaction>& transactions = get_block(height).transactions;
+    ProofRange prefix{range.begin, range.begin};
+    for (uint64_t sum = 0; prefix.end < range.end && sum < weight; ++prefix.end)
+      sum += get_weight(transactions[prefix.end].operation);
+    return prefix;
+  }
+
+  bool has_unit_weights(Height height) const {
+    return pipeline.get_block(height).ordered->weight <= get_block(height).transactions.size();
+  }
+
   /// Returns true if `height` is executed and in the current epoch.
   bool is_provable(Height height) const {
     return height > holder.chain->base_header.height && height <= pipeline.get_executed_height();

@@ -129,7 +129,7 @@ Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& gra
   }
   for (const Lease& lease : grant.leases) {
     if (lease.producer_index >= context_.holder.peers.get_count() || lease.range.begin >= lease.range.end ||
-        lease.range.end > block_transaction_count_max) {
+        lease.range.end > block_transaction_count_max - lease.extra_weight) {
       return make_error("lease_invalid", "lease of transactions {} to {} to producer {} is out of range",
                         lease.range.begin, lease.range.end, lease.producer_index);
     }
@@ -166,8 +166,8 @@ std::optional<Height> ProvingService::find_unleased_height() const {
 bool ProvingService::is_leader_stalling() const {
   const std::optional<TimePoint> answer_time = probe_.get_answer_time();
   if (!answer_time || !context_.is_provable(get_proven_height() + 1)) return false;
-  const uint32_t transaction_count = context_.get_block(get_proven_height() + 1).descriptor.transaction_count;
-  const Duration expected = context_.costs.estimate_range(transaction_count, 0, provers_.count_connected_threads());
+  const uint64_t weight = context_.pipeline.get_block(get_proven_height() + 1).ordered->weight;
+  const Duration expected = context_.costs.estimate_range(weight, 0, provers_.count_connected_threads());
   const Duration timeout = table_.get_lessees().get_timeout(expected);
   return context_.holder.get_time() - *answer_time > stall_lease_round_count * timeout &&
          worker_.get_longest_running_time() < timeout;

@@ -117,6 +117,13 @@ class CurrencyTest(CurrencyCase):
         wallet = self.run_command("wallet", "open", registrar=41, public_key=public_key, currency="EUR")["wallet"]
         self.assertEqual(self.run_command("supply", "issue", wallet=wallet, amount="3")["sender"], 40)
 
+    def test_load_with_exchanges_applies_over_both_protocols(self):
+        for protocol in ("binary", "http"):
+            report = self.run_command("bench", rate=300, seconds=1, wallets=8, exchange_every=3, protocol=protocol)
+            self.assertEqual(report["outcomes"], {"applied": 300})
+        entries = self.run_command("wallet", "statement", wallet=1)["entries"]
+        self.assertEqual(sum(entry["kind"] == "atomic_transfer" for entry in entries), 200)
+
     def test_bad_legs_name_their_cause(self):
         cases = [(LEG_COLUMNS, 17 * [[50, 51, "1"]], "too_many_legs"), (LEG_COLUMNS, [], "csv_invalid"),
                  (LEG_COLUMNS, [[50, 51, "1"], [50, 51, "0"]], "amount_invalid"),

@@ -57,6 +57,17 @@ TEST_F(LeaseSchedulerTest, AvoidsAProducerWhoseLeaseTakesLongerThanExpected) {
   EXPECT_THAT(schedule_block(1), ElementsAre(Pair(1, 1)));
 }
 
+TEST_F(LeaseSchedulerTest, SpreadsABlockByTheWeightOfItsTransactions) {
+  std::vector<Transaction> transactions(120, {.operation = AtomicTransfer{.legs = std::vector<Leg>(16)}});
+  append_batches({hash_batch({.transactions = transactions})});
+  scheduler.update(0);
+  ASSERT_EQ(leases.size(), 4);
+  for (const Lease& lease : leases) {
+    EXPECT_EQ(lease.range.get_size(), 30);
+    EXPECT_EQ(table.get_leased_count(lease.producer_index), 30 * 16);
+  }
+}
+
 TEST_F(LeaseSchedulerTest, SpreadsEachBlockAsOneWave) {
   const auto one_wave = ElementsAre(Pair(0, 16), Pair(1, 16), Pair(2, 16), Pair(3, 16));
   EXPECT_THAT(schedule_block(64 * 30), one_wave);

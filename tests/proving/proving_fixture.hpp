@@ -15,6 +15,10 @@ class ProvingFixture : public HolderFixture {
     for (uint32_t index = 0; index < transaction_count; index += 100) {
       batches.push_back(make_test_batch(chain, 0, batch_count++, std::min(transaction_count - index, 100U)));
     }
+    return append_batches(batches);
+  }
+
+  OrderedBlockPtr append_batches(const std::vector<BatchPtr>& batches) {
     OrderedBlockPtr block = create_block(pipeline.get_key(pipeline.get_executed_height()), 0, batches);
     pipeline.execute_block(block);
     pipeline.commit_through(pipeline.get_executed_height());
