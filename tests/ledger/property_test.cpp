@@ -22,7 +22,7 @@ void perform_random_step(RandomLedger& random) {
     case 1:
       return ledger.finalize(height);
     default:
-      return random.append_random_block();
+      random.append_random_block();
   }
 }
 
@@ -51,12 +51,49 @@ bool matches_model(const ReferenceModel& model, AccountId account_id, const std:
   return account_id < model.get_account_count() ? account && model.is_consistent_with(account_id, *account) : !account;
 }
 
+TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
+  using enum Outcome;
+  std::map<std::string_view, std::set<Outcome>> outcomes;
+  std::set<SkipReason> skip_reasons;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    RandomLedger random(seed, 3 + seed % 8);
+    for (int block_index = 0; block_index < 30; ++block_index) {
+      const ExecutedBlockPtr executed = random.append_random_block();
+      for (size_t index = 0; const ExecutionResult& result : executed->results.results) {
+        const std::string_view kind = operation_kind_names.at(executed->block->transactions[index++].operation.index());
+        std::visit(Overloaded{[&](Outcome outcome) { outcomes[kind].insert(outcome); },
+                              [&](SkipReason reason) { skip_reasons.insert(reason); }},
+                   result);
+      }
+    }
+  }
+  // account_limit_reached needs 2^32 - 1 accounts.
+  const decltype(outcomes) expected_outcomes{
+      {"transfer",
+       {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen}},
+      {"open_account", {applied, not_registrar, unknown_currency}},
+      {"rotate_key", {applied}},
+      {"cancel_nonces", {applied}},
+      {"salt_accounts", {applied}},
+      {"atomic_transfer",
+       {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen,
+        unknown_account, wrong_cosigner_key}},
+      {"issue", {applied, unknown_recipient, not_issuer, sender_frozen, recipient_frozen, supply_limit_reached}},
+      {"redeem", {applied, insufficient_funds, not_issuer, sender_frozen, unknown_account, wrong_cosigner_key}},
+      {"set_frozen", {applied, not_compliance_authority, unknown_account, unchanged}},
+      {"change_registry", {applied, unknown_account}}};
+  EXPECT_EQ(outcomes, expected_outcomes);
+  EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(get_last_enumerator(SkipReason{})) + 1);
+}
+
 TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {
   check_random_histories({}, [](RandomLedger& random) {
     const Executor& executor = *random.get_ledger().executor;
     const ReferenceModel& executed = random.get_model(executor.get_executed_height());
     const ReferenceModel& finalized = random.get_model(executor.get_finalized_height());
     RC_ASSERT(executor.get_account_count() == executed.get_account_count());
+    RC_ASSERT(executor.get_executed_registry() == executed.get_registry());
+    RC_ASSERT(executor.get_finalized_registry() == finalized.get_registry());
     for (AccountId account_id = 0; account_id <= executed.get_account_count(); ++account_id) {
       RC_ASSERT(matches_model(executed, account_id, executor.find_executed_account(account_id)));
       RC_ASSERT(matches_model(finalized, account_id, executor.find_finalized_account(account_id)));
@@ -113,6 +150,12 @@ void check_account_proof(RandomLedger& random) {
   const AccountProof proof = ledger.committer->prove_finalized_account(account_id, /*first_nonce=*/0);
   RC_ASSERT(model.is_consistent_with(account_id, proof.account));
   RC_ASSERT(verify_account_proof(proof, model.compute_state_root()).has_value());
+
+  RegistryProof registry_proof{model.get_registry(), model.get_account_count(), model.compute_tree_root()};
+  const Hash state_root = model.compute_state_root();
+  RC_ASSERT(verify_registry_proof(registry_proof, random.get_chain().genesis, state_root).has_value());
+  registry_proof.registry.currencies.back().supply ^= 1;
+  RC_ASSERT(!verify_registry_proof(registry_proof, random.get_chain().genesis, state_root).has_value());
 }
 
 TEST(LedgerProperty, AccountProofsLeadToTheFinalizedRoot) {

@@ -2,15 +2,19 @@
 
 #include <rapidcheck.h>
 
+#include "ledger/effects.hpp"
+
 namespace proofledger {
 namespace {
 
 constexpr CurrencyCode second_currency{'E', 'U', 'R'};
-constexpr CurrencyCode unknown_currency{'X', 'X', 'X'};
+/// Not in the genesis.
+constexpr CurrencyCode new_currency{'X', 'X', 'X'};
 
 TestChainOptions make_chain_options(std::span<const Account> accounts) {
-  return make_test_chain_options(
-      accounts, {.validator_count = 1, .currencies = {{.code = second_currency}, {.code = test_currency}}});
+  return make_test_chain_options(accounts, {.validator_count = 1,
+                                            .governance_key_count = 3,
+                                            .currencies = {{.code = second_currency}, {.code = test_currency}}});
 }
 
 }  // namespace
@@ -21,7 +25,7 @@ RandomLedger::RandomLedger(uint64_t seed, uint32_t account_count)
       initial_accounts_(draw_accounts(account_count)),
       chain_(make_chain_options(initial_accounts_)),
       ledger_(chain_.get_context(), initial_accounts_) {
-  models_.emplace_back(initial_accounts_, std::set{test_currency, second_currency});
+  models_.emplace_back(initial_accounts_, get_chain());
 }
 
 std::vector<Account> RandomLedger::draw_accounts(uint32_t account_count) {
@@ -59,37 +63,123 @@ PublicKey RandomLedger::draw_public_key() {
   return keys_[draw_integer<size_t>(0, keys_.size() - 1)].get_public_key();
 }
 
-Operation RandomLedger::draw_operation(const ReferenceModel& model, Nonce nonce) {
-  if (draw_chance(20)) {
-    const std::array currencies{test_currency, test_currency, second_currency, unknown_currency};
-    return OpenAccount{draw_public_key(), currencies[draw_integer<size_t>(0, currencies.size() - 1)]};
+const SigningKey& RandomLedger::draw_signing_key(const ReferenceModel& model, AccountId account_id) {
+  if (account_id >= model.get_account_count() || draw_chance(5)) return keys_.front();
+  return *std::ranges::find(keys_, model.get_account(account_id).key, &SigningKey::get_public_key);
+}
+
+CurrencyCode RandomLedger::draw_currency() {
+  const std::array currencies{test_currency, test_currency, test_currency, second_currency, new_currency};
+  return currencies[draw_integer<size_t>(0, currencies.size() - 1)];
+}
+
+Amount RandomLedger::draw_amount() {
+  if (draw_chance(4)) return amount_max / 2;
+  return draw_integer<Amount>(0, 40) + (draw_chance(5) ? amount_max - 20 : 0);
+}
+
+std::vector<Leg> RandomLedger::draw_legs(const ReferenceModel& model) {
+  // Few parties, so that a long list can succeed and a leg can depend on an earlier one.
+  std::vector<AccountId> parties(draw_integer<size_t>(1, draw_chance(10) ? leg_count_max : 3));
+  for (AccountId& party : parties) party = draw_account_id(model.get_account_count());
+  const auto draw_party = [&] { return parties[draw_integer<size_t>(0, parties.size() - 1)]; };
+  std::vector<Leg> legs(draw_chance(10) ? leg_count_max : draw_integer<size_t>(0, 5));
+  for (Leg& leg : legs)
+    leg = {draw_party(), draw_party(), draw_chance(20) ? draw_amount() : draw_integer<Amount>(1, 80)};
+  return legs;
+}
+
+RegistryDelta RandomLedger::draw_delta(const ReferenceModel& model) {
+  const Registry& registry = model.get_registry();
+  RegistryDelta delta{.epoch = draw_chance(3) ? 1U : 0U, .sequence = registry.sequence};
+  if (draw_chance(8)) delta.sequence += draw_integer<uint64_t>(0, 2) - 1;
+  if (draw_chance(registry.currencies.size() == 2 ? 60 : 5)) delta.currencies.push_back({new_currency, 2});
+  if (draw_chance(15)) {
+    delta.currencies.push_back(
+        {{'A', 'A', static_cast<char>(draw_integer<int>('W', 'Z' + 1))}, static_cast<uint8_t>(draw_integer(16, 19))});
   }
+  std::set<RoleAssignment> assignments;
+  for (int count = draw_integer(0, 4); count > 0; --count) {
+    RoleAssignment assignment{static_cast<Role>(draw_integer(0, 3) % 3), draw_account_id(model.get_account_count())};
+    if (draw_chance(70)) assignment.account_id %= model.get_account_count();
+    if ((assignment.role == Role::issuer) != draw_chance(3)) assignment.currency = draw_currency();
+    assignments.insert(assignment);
+  }
+  if (!registry.roles.empty() && draw_chance(20)) assignments.insert(registry.roles.front());
+  for (const RoleAssignment& assignment : assignments) {
+    const bool is_present = assignment.role == Role::registrar && assignment.account_id < model.get_account_count()
+                                ? model.get_account(assignment.account_id).is_registrar
+                                : std::ranges::count(registry.roles, assignment) != 0;
+    std::vector<RoleAssignment>& list = is_present != draw_chance(3) ? delta.revocations : delta.grants;
+    list.insert(draw_chance(3) ? list.begin() : list.end(), assignment);
+    if (draw_chance(3)) (draw_chance(50) ? delta.revocations : delta.grants).push_back(assignment);
+  }
+  return delta;
+}
+
+ChangeRegistry RandomLedger::draw_registry_change(const ReferenceModel& model) {
+  ChangeRegistry change = make_test_registry_change(get_chain().chain_id, draw_delta(model),
+                                                    draw_chance(15) ? draw_integer<uint32_t>(0, 3) : 2);
+  if (change.signatures.empty()) return change;
+  if (draw_chance(3)) change.signatures.back() = change.signatures.front();
+  if (draw_chance(3)) change.signatures.back().signature = change.signatures.front().signature;
+  return change;
+}
+
+void RandomLedger::add_cosignatures(const ReferenceModel& model, Transaction& transaction) {
+  std::vector<AccountId> cosigner_ids = list_cosigners(transaction.sender, transaction.operation);
+  if (!cosigner_ids.empty() && draw_chance(8)) cosigner_ids.pop_back();
+  const size_t count_max = find_kind<AtomicTransfer>(transaction.operation) != nullptr ? leg_count_max : 1;
+  if (cosigner_ids.size() < count_max && draw_chance(8))
+    cosigner_ids.push_back(draw_account_id(model.get_account_count()));
+  for (const AccountId account_id : cosigner_ids) {
+    cosign_transaction(transaction, get_chain().chain_id, account_id, draw_signing_key(model, account_id));
+  }
+  if (draw_chance(3)) {
+    const std::span<const Cosignature> ascending = get_cosignatures(transaction.operation);
+    transaction.operation =
+        replace_cosignatures(transaction.operation, std::vector(ascending.rbegin(), ascending.rend()));
+  }
+}
+
+Operation RandomLedger::draw_operation(const ReferenceModel& model, Nonce nonce) {
+  const bool has_roles = !model.get_registry().roles.empty();
+  if (draw_chance(has_roles ? 8 : 20)) return draw_registry_change(model);
+  if (draw_chance(has_roles ? 35 : 5)) {
+    const AccountId account_id = draw_account_id(model.get_account_count());
+    if (draw_chance(35)) return SetFrozen{account_id, draw_chance(50)};
+    return draw_chance(50) ? Operation(Issue{account_id, draw_amount()}) : Redeem{account_id, draw_amount()};
+  }
+  if (draw_chance(20)) return AtomicTransfer{draw_legs(model)};
+  if (draw_chance(20)) return OpenAccount{draw_public_key(), draw_currency()};
   if (draw_chance(10)) return RotateKey{draw_public_key()};
   if (draw_chance(8))
     return SaltAccounts{draw_account_id(model.get_account_count()), draw_account_id(model.get_account_count())};
   if (draw_chance(15)) return CancelNonces{nonce + draw_integer<Nonce>(0, 5) - 1};
-  return Transfer{.recipient = draw_account_id(model.get_account_count()),
-                  .amount = draw_integer<Amount>(0, 40) + (draw_chance(5) ? amount_max - 20 : 0)};
+  return Transfer{.recipient = draw_account_id(model.get_account_count()), .amount = draw_amount()};
 }
 
 Transaction RandomLedger::draw_transaction(const ReferenceModel& model) {
   Transaction transaction{.sender = draw_account_id(model.get_account_count())};
+  if (const auto& roles = model.get_registry().roles; !roles.empty() && draw_chance(40)) {
+    transaction.sender = roles[draw_integer<size_t>(0, roles.size() - 1)].account_id;
+  }
   const Account sender =
       transaction.sender < model.get_account_count() ? model.get_account(transaction.sender) : Account();
   // Wraps around to UINT64_MAX for an account without used nonces.
   transaction.nonce = sender.next_nonce + (draw_chance(40) ? 0 : draw_integer<Nonce>(0, 12) - 1);
   transaction.expiry_height = get_executed_height() + (draw_chance(5) ? 0 : 1);
   transaction.operation = draw_operation(model, transaction.nonce);
-  const auto key = std::ranges::find(keys_, sender.key, &SigningKey::get_public_key);
-  sign_transaction(transaction, get_chain().chain_id, key == keys_.end() || draw_chance(5) ? keys_.front() : *key);
+  add_cosignatures(model, transaction);
+  sign_transaction(transaction, get_chain().chain_id, draw_signing_key(model, transaction.sender));
   return transaction;
 }
 
-void RandomLedger::append_random_block() {
+ExecutedBlockPtr RandomLedger::append_random_block() {
   ReferenceModel model = models_.back();
   std::vector<Transaction> transactions(draw_chance(15) ? 0 : draw_integer<size_t>(1, 24));
   std::vector<ExecutionResult> expected_results;
-  const RulesVersion rules_version = draw_chance(30) ? RulesVersion::version_1 : current_rules_version;
+  const RulesVersion rules_version = draw_chance(20) ? RulesVersion::version_1 : current_rules_version;
   const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version)->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
@@ -100,11 +190,12 @@ void RandomLedger::append_random_block() {
     const auto* expected_reason = std::get_if<SkipReason>(&expected_results.front());
     RC_ASSERT(reason == (expected_reason != nullptr ? std::optional(*expected_reason) : std::nullopt));
   }
-  const ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions), rules_version);
+  ExecutedBlockPtr executed = ledger_.append_block(std::move(transactions), rules_version);
   RC_ASSERT(executed->results.results == expected_results);
   RC_ASSERT(executed->results.initial_account_count == models_.back().get_account_count());
   models_.push_back(std::move(model));
   blocks_.push_back(executed->block);
+  return executed;
 }
 
 void RandomLedger::roll_back(Height height) {

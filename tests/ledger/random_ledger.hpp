@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "ledger/reference_model.hpp"
+#include "support/reference_model.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -22,7 +22,7 @@ class RandomLedger {
   AccountId draw_account_id(uint32_t account_count);
 
   /// Executes a random block. Fails the property if a result differs from the model's.
-  void append_random_block();
+  ExecutedBlockPtr append_random_block();
   void roll_back(Height height);
 
   const ChainContext& get_chain() const { return chain_.get_context(); }
@@ -37,6 +37,13 @@ class RandomLedger {
   bool draw_chance(int percent) { return draw_integer(0, 99) < percent; }
   std::vector<Account> draw_accounts(uint32_t account_count);
   PublicKey draw_public_key();
+  const SigningKey& draw_signing_key(const ReferenceModel& model, AccountId account_id);
+  CurrencyCode draw_currency();
+  Amount draw_amount();
+  std::vector<Leg> draw_legs(const ReferenceModel& model);
+  RegistryDelta draw_delta(const ReferenceModel& model);
+  ChangeRegistry draw_registry_change(const ReferenceModel& model);
+  void add_cosignatures(const ReferenceModel& model, Transaction& transaction);
   Operation draw_operation(const ReferenceModel& model, Nonce nonce);
   Transaction draw_transaction(const ReferenceModel& model);
 

@@ -1,7 +1,8 @@
 #pragma once
 
 // A naive model of docs/ledger.md that shares no logic with src/ledger: a map of accounts, a set of every used nonce,
-// and a recursive rebuild of the whole tree for each root.
+// and a recursive rebuild of the whole tree for each root. It knows only the genesis membership, with the test
+// governance keys.
 
 #include <map>
 #include <set>
@@ -14,10 +15,14 @@ namespace proofledger {
 class ReferenceModel {
  public:
   /// The nonces of `accounts` must be small.
-  ReferenceModel(std::span<const Account> accounts, std::set<CurrencyCode> currencies);
+  ReferenceModel(std::span<const Account> accounts, const ChainContext& chain);
 
   ExecutionResult execute(const Transaction& transaction, const BlockDescriptor& descriptor);
+  bool has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const;
+  /// Executes a transaction that is not skipped, without consuming its nonce.
+  Outcome execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
 
+  const Registry& get_registry() const { return registry_; }
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
   /// Lists all used nonces.
   Account get_account(AccountId account_id) const;
@@ -25,6 +30,7 @@ class ReferenceModel {
   bool is_consistent_with(AccountId account_id, Account account) const;
   /// Returns the accounts of a snapshot.
   std::vector<Account> list_accounts() const;
+  Hash compute_tree_root() const { return hash_subtree(0, get_account_count()); }
   Hash compute_state_root() const;
 
  private:
@@ -36,15 +42,21 @@ class ReferenceModel {
     uint64_t salt = 0;
     std::set<Nonce> used_nonces;
     bool has_tree = false;
+    bool is_frozen = false;
   };
 
-  bool has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const;
-  Outcome execute_operation(Wallet& sender, const Transaction& transaction, const BlockDescriptor& descriptor);
+  bool has_role(const RoleAssignment& assignment) const;
+  bool is_authorized(const ChangeRegistry& change) const;
+  bool is_valid_delta(const RegistryDelta& delta) const;
+  Outcome apply_delta(const RegistryDelta& delta);
+  Outcome apply_postings(const Transaction& transaction);
   Hash hash_leaf(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;
 
   std::map<AccountId, Wallet> wallets_;
-  std::set<CurrencyCode> currencies_;
+  Registry registry_;
+  Hash chain_id_;
+  uint32_t governance_threshold_;
 };
 
 }  // namespace proofledger

@@ -1,0 +1,371 @@
+#include "support/reference_model.hpp"
+
+#include <bit>
+
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+void set_account_nonces(Account& account, const std::set<Nonce>& used_nonces) {
+  for (const Nonce nonce : used_nonces) {
+    if (nonce == account.next_nonce) {
+      ++account.next_nonce;
+    } else if (used_nonces.contains(nonce - 1)) {
+      account.used_nonces.back().last = nonce;
+    } else {
+      account.used_nonces.push_back({nonce, nonce});
+    }
+  }
+}
+
+template <typename... Values>
+void append_values(Bytes& bytes, const Values&... values) {
+  (std::ranges::copy(encode(values), std::back_inserter(bytes)), ...);
+}
+
+struct ModelNode {
+  /// The label and the digest.
+  Bytes reference;
+  Bytes encoding;
+  uint32_t leaf_count = 1;
+};
+
+/// `nonces` are ascending and not empty.
+ModelNode build_nonce_node(std::span<const Nonce> nonces) {
+  uint8_t level = 9;
+  while (level < 64 && nonces.front() >> level != nonces.back() >> level) ++level;
+  const Nonce first = level == 64 ? 0 : nonces.front() >> level << level;
+  const bool is_full = level < 64 && nonces.size() == Nonce{1} << level;
+  ModelNode node;
+  append_values(node.reference, static_cast<uint8_t>(is_full ? 0 : level == 9 ? 1 : 2), level, first);
+  node.encoding = node.reference;
+  Hash digest;
+  if (!is_full && level == 9) {
+    std::array<uint8_t, 64> page{};
+    for (const Nonce nonce : nonces) page.at((nonce - first) / 8) |= static_cast<uint8_t>(1U << (nonce % 8));
+    append_values(node.encoding, false, page);
+    digest = hash_bytes(HashDomain("proofledger nonce page"), page);
+  } else if (!is_full) {
+    const size_t lower_count = std::ranges::lower_bound(nonces, first + (Nonce{1} << (level - 1))) - nonces.begin();
+    append_values(node.encoding, false);
+    node.leaf_count = 0;
+    Bytes references;
+    for (const auto half : {nonces.first(lower_count), nonces.subspan(lower_count)}) {
+      const ModelNode child = build_nonce_node(half);
+      std::ranges::copy(child.reference, std::back_inserter(references));
+      std::ranges::copy(child.encoding, std::back_inserter(node.encoding));
+      node.leaf_count += child.leaf_count;
+    }
+    digest = hash_bytes(HashDomain("proofledger nonce branch"), references);
+  }
+  append_values(node.reference, digest);
+  return node;
+}
+
+/// Prepends the leaf count to both byte strings of the root node.
+ModelNode build_nonce_tree(const std::set<Nonce>& nonces) {
+  ModelNode root = build_nonce_node(std::vector(nonces.begin(), nonces.end()));
+  const Bytes count = encode(root.leaf_count);
+  for (Bytes* bytes : {&root.reference, &root.encoding}) bytes->insert(bytes->begin(), count.begin(), count.end());
+  return root;
+}
+
+uint64_t compute_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id) {
+  if (descriptor.rules_version == RulesVersion::version_1) return 0;
+  const Hash hash = hash_values(HashDomain("proofledger account salt"), transaction.signature,
+                                descriptor.batch_list_hash, account_id);
+  return std::bit_cast<std::array<uint64_t, 4>>(hash).front();
+}
+
+struct ModelPosting {
+  std::optional<AccountId> debited_id;
+  std::optional<AccountId> credited_id;
+  Amount amount = 0;
+};
+
+struct ModelPayment {
+  std::vector<ModelPosting> postings;
+  std::vector<Cosignature> cosignatures;
+};
+
+/// Returns nothing for a kind without postings.
+std::optional<ModelPayment> find_payment(const Transaction& transaction) {
+  const Operation& operation = transaction.operation;
+  if (const auto* transfer = find_kind<Transfer>(operation)) {
+    return ModelPayment{{{transaction.sender, transfer->recipient, transfer->amount}}};
+  }
+  if (const auto* issue = find_kind<Issue>(operation)) {
+    return ModelPayment{{{std::nullopt, issue->recipient, issue->amount}}};
+  }
+  if (const auto* redemption = find_kind<Redeem>(operation)) {
+    return ModelPayment{{{redemption->account_id, std::nullopt, redemption->amount}}, redemption->cosignatures};
+  }
+  const auto* transfer = find_kind<AtomicTransfer>(operation);
+  if (transfer == nullptr) return std::nullopt;
+  ModelPayment payment{.cosignatures = transfer->cosignatures};
+  for (const Leg& leg : transfer->legs) payment.postings.push_back({leg.sender, leg.recipient, leg.amount});
+  return payment;
+}
+
+bool is_well_formed(const ModelPayment& payment, AccountId sender) {
+  std::set<AccountId> cosigner_ids;
+  for (const ModelPosting& posting : payment.postings) {
+    if (static_cast<int64_t>(posting.amount) <= 0) return false;
+    if (posting.debited_id && posting.debited_id != sender) cosigner_ids.insert(*posting.debited_id);
+  }
+  return !payment.postings.empty() &&
+         std::ranges::equal(payment.cosignatures, cosigner_ids, {}, &Cosignature::account_id);
+}
+
+}  // namespace
+
+Hash ReferenceModel::hash_leaf(AccountId account_id) const {
+  const Wallet& wallet = wallets_.at(account_id);
+  const Account account = get_account(account_id);
+  Bytes bytes;
+  append_values(bytes, wallet.key, wallet.balance, wallet.has_tree ? 0 : account.next_nonce, wallet.currency,
+                static_cast<uint8_t>((wallet.is_registrar ? 1 : 0) + (wallet.is_frozen ? 2 : 0)), uint32_t{0},
+                wallet.salt);
+  if (wallet.has_tree) {
+    append_values(bytes,
+                  hash_bytes(HashDomain("proofledger nonce root"), build_nonce_tree(wallet.used_nonces).reference));
+    return hash_bytes(HashDomain("proofledger nonce tree account"), bytes);
+  }
+  for (const NonceRange& range : account.used_nonces) append_values(bytes, range);
+  return hash_bytes(HashDomain("proofledger account"), bytes);
+}
+
+Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) const {
+  if (account_count == 0) return {};
+  if (account_count == 1) return hash_leaf(first_id);
+  const uint32_t left_count = std::bit_floor(account_count - 1);
+  return hash_values(HashDomain("proofledger merkle node"), hash_subtree(first_id, left_count),
+                     hash_subtree(first_id + left_count, account_count - left_count));
+}
+
+ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainContext& chain)
+    : registry_{.currencies = chain.genesis.currencies},
+      chain_id_(chain.chain_id),
+      governance_threshold_(chain.membership.governance_threshold) {
+  for (const Account& account : accounts) {
+    Wallet wallet{account.key, account.balance, account.currency, account.is_registrar, account.salt};
+    for (Nonce nonce = 0; nonce < account.next_nonce; ++nonce) wallet.used_nonces.insert(nonce);
+    for (const NonceRange& range : account.used_nonces) {
+      for (Nonce nonce = range.first; nonce <= range.last; ++nonce) wallet.used_nonces.insert(nonce);
+    }
+    wallets_.emplace(get_account_count(), std::move(wallet));
+  }
+}
+
+ExecutionResult ReferenceModel::execute(const Transaction& transaction, const BlockDescriptor& descriptor) {
+  if (!wallets_.contains(transaction.sender)) return SkipReason::unknown_sender;
+  Wallet& sender = wallets_.at(transaction.sender);
+  if (sender.used_nonces.contains(transaction.nonce)) return SkipReason::nonce_used;
+  if (descriptor.height > transaction.expiry_height) return SkipReason::expired;
+  if (sender.key != transaction.public_key) return SkipReason::wrong_key;
+  if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+
+  std::set<Nonce> used_nonces = sender.used_nonces;
+  used_nonces.insert(transaction.nonce);
+  if (const auto* cancellation = std::get_if<CancelNonces>(&transaction.operation)) {
+    for (Nonce nonce = transaction.nonce + 1; nonce <= cancellation->last_nonce; ++nonce) {
+      if (!used_nonces.insert(nonce).second) return SkipReason::invalid_fields;
+    }
+  }
+  Account account;
+  set_account_nonces(account, used_nonces);
+  const bool has_tree =
+      sender.has_tree || (descriptor.rules_version != RulesVersion::version_1 && account.used_nonces.size() > 32);
+  if (!has_tree && account.used_nonces.size() > 1024) return SkipReason::nonce_ranges_full;
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    if (!is_authorized(*change)) return SkipReason::not_authorized;
+    if (!is_valid_delta(change->delta)) return SkipReason::invalid_fields;
+  }
+  sender.has_tree = has_tree;
+  sender.used_nonces = std::move(used_nonces);
+  return execute_operation(transaction, descriptor);
+}
+
+bool ReferenceModel::has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const {
+  if (transaction.nonce == UINT64_MAX) return false;
+  const Operation& operation = transaction.operation;
+  if (const auto payment = find_payment(transaction)) return is_well_formed(*payment, transaction.sender);
+  if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
+    const int64_t account_count = int64_t{salting->last_account} - salting->first_account + 1;
+    return rules_version != RulesVersion::version_1 && account_count >= 1 && account_count <= 32 &&
+           wallets_.contains(salting->last_account);
+  }
+  if (!std::holds_alternative<CancelNonces>(operation)) return true;
+  const Nonce last_nonce = std::get<CancelNonces>(operation).last_nonce;
+  return last_nonce >= transaction.nonce && last_nonce != UINT64_MAX;
+}
+
+bool ReferenceModel::has_role(const RoleAssignment& assignment) const {
+  return assignment.role == Role::registrar ? wallets_.at(assignment.account_id).is_registrar
+                                            : std::ranges::count(registry_.roles, assignment) != 0;
+}
+
+bool ReferenceModel::is_authorized(const ChangeRegistry& change) const {
+  const Hash claim = hash_values(HashDomain("proofledger registry change"), chain_id_, change.delta);
+  std::optional<uint32_t> previous_index;
+  for (const auto& [key_index, signature] : change.signatures) {
+    if (key_index <= previous_index || signature != make_test_governance_key(key_index).sign(claim.bytes)) return false;
+    previous_index = key_index;
+  }
+  return change.delta.epoch == 0 && change.delta.sequence == registry_.sequence &&
+         change.signatures.size() >= governance_threshold_;
+}
+
+bool ReferenceModel::is_valid_delta(const RegistryDelta& delta) const {
+  std::set<CurrencyCode> codes;
+  for (const Currency& currency : registry_.currencies) codes.insert(currency.code);
+  for (const auto& [code, decimal_count] : delta.currencies) {
+    const bool is_uppercase = std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+    if (!is_uppercase || decimal_count > 18 || !codes.insert(code).second) return false;
+  }
+  auto role_count = std::ssize(registry_.roles);
+  for (const bool is_grant : {true, false}) {
+    std::optional<RoleAssignment> previous;
+    for (const RoleAssignment& assignment : is_grant ? delta.grants : delta.revocations) {
+      const auto& [role, account_id, currency] = assignment;
+      if (assignment <= std::exchange(previous, assignment)) return false;
+      if (currency.has_value() != (role == Role::issuer) || (currency && !codes.contains(*currency))) return false;
+      if (role == Role::registrar && !wallets_.contains(account_id)) continue;
+      if (has_role(assignment) == is_grant) return false;
+      if (role != Role::registrar) role_count += is_grant ? 1 : -1;
+    }
+  }
+  return codes.size() <= 512 && role_count <= 1024;
+}
+
+Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
+  std::vector<RoleAssignment> toggled = delta.grants;
+  toggled.insert(toggled.end(), delta.revocations.begin(), delta.revocations.end());
+  for (const RoleAssignment& assignment : toggled) {
+    if (!wallets_.contains(assignment.account_id)) return Outcome::unknown_account;
+  }
+  for (const RoleAssignment& assignment : toggled) {
+    if (assignment.role == Role::registrar) {
+      wallets_.at(assignment.account_id).is_registrar = !has_role(assignment);
+    } else if (std::erase(registry_.roles, assignment) == 0) {
+      registry_.roles.push_back(assignment);
+    }
+  }
+  std::ranges::sort(registry_.roles);
+  for (const auto& [code, decimal_count] : delta.currencies) registry_.currencies.push_back({code, decimal_count});
+  ++registry_.sequence;
+  return Outcome::applied;
+}
+
+Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
+  const auto [postings, cosignatures] = find_payment(transaction).value();
+  for (const Cosignature& cosignature : cosignatures) {
+    if (!wallets_.contains(cosignature.account_id)) return Outcome::unknown_account;
+    if (wallets_.at(cosignature.account_id).key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+  }
+  // The new value of each balance and supply. They are written only after the last posting.
+  std::map<Amount*, Amount> new_values;
+  const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
+  for (const auto& [debited_id, credited_id, amount] : postings) {
+    if (credited_id && !wallets_.contains(*credited_id)) return Outcome::unknown_recipient;
+    const CurrencyCode code = wallets_.at(debited_id ? *debited_id : credited_id.value()).currency;
+    if (credited_id && wallets_.at(*credited_id).currency != code) return Outcome::currency_mismatch;
+    if ((!debited_id || !credited_id) && !has_role({Role::issuer, transaction.sender, code}))
+      return Outcome::not_issuer;
+    if (wallets_.at(transaction.sender).is_frozen || wallets_.at(debited_id.value_or(transaction.sender)).is_frozen) {
+      return Outcome::sender_frozen;
+    }
+    if (credited_id && wallets_.at(*credited_id).is_frozen) return Outcome::recipient_frozen;
+    Amount& supply = get_new_value(std::ranges::find(registry_.currencies, code, &Currency::code)->supply);
+    if (debited_id) {
+      Amount& balance = get_new_value(wallets_.at(*debited_id).balance);
+      if (amount > balance) return Outcome::insufficient_funds;
+      balance -= amount;
+      supply -= amount;
+    }
+    if (credited_id) {
+      if (supply + amount > INT64_MAX) return Outcome::supply_limit_reached;
+      get_new_value(wallets_.at(*credited_id).balance) += amount;
+      supply += amount;
+    }
+  }
+  for (const auto& [address, value] : new_values) *address = value;
+  return Outcome::applied;
+}
+
+Outcome ReferenceModel::execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
+  if (find_payment(transaction)) return apply_postings(transaction);
+  const Operation& operation = transaction.operation;
+  if (const auto* change = find_kind<ChangeRegistry>(operation)) return apply_delta(change->delta);
+  Wallet& sender = wallets_.at(transaction.sender);
+  if (const auto* freezing = std::get_if<SetFrozen>(&operation)) {
+    if (!has_role({Role::compliance_authority, transaction.sender})) return Outcome::not_compliance_authority;
+    if (!wallets_.contains(freezing->account_id)) return Outcome::unknown_account;
+    const bool was_frozen = std::exchange(wallets_.at(freezing->account_id).is_frozen, freezing->is_frozen);
+    if (was_frozen == freezing->is_frozen) return Outcome::unchanged;
+  } else if (const auto* opening = std::get_if<OpenAccount>(&operation)) {
+    if (!sender.is_registrar) return Outcome::not_registrar;
+    if (std::ranges::count(registry_.currencies, opening->currency, &Currency::code) == 0)
+      return Outcome::unknown_currency;
+    wallets_.emplace(get_account_count(), Wallet{.key = opening->owner_key,
+                                                 .currency = opening->currency,
+                                                 .salt = compute_salt(transaction, descriptor, get_account_count())});
+  } else if (const auto* rotation = std::get_if<RotateKey>(&operation)) {
+    sender.key = rotation->new_key;
+  } else if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
+    for (AccountId account_id = salting->first_account; account_id <= salting->last_account; ++account_id) {
+      wallets_.at(account_id).salt ^= compute_salt(transaction, descriptor, account_id);
+    }
+  }
+  return Outcome::applied;
+}
+
+Account ReferenceModel::get_account(AccountId account_id) const {
+  const Wallet& wallet = wallets_.at(account_id);
+  Account account{wallet.key, wallet.balance, wallet.currency, wallet.is_registrar};
+  account.salt = wallet.salt;
+  account.is_frozen = wallet.is_frozen;
+  set_account_nonces(account, wallet.used_nonces);
+  return account;
+}
+
+bool ReferenceModel::is_consistent_with(AccountId account_id, Account account) const {
+  Account expected = get_account(account_id);
+  if (expected.used_nonces.size() > 1024) {
+    std::set<Nonce> listed_nonces = wallets_.at(account_id).used_nonces;
+    std::erase_if(listed_nonces, [&](Nonce nonce) { return account.is_nonce_omitted(nonce); });
+    expected.next_nonce = 0;
+    expected.used_nonces.clear();
+    set_account_nonces(expected, listed_nonces);
+    if (expected.used_nonces.size() >= 1024) account.omitted_nonces.clear();
+  }
+  account.nonce_tree.clear();
+  return account == expected;
+}
+
+std::vector<Account> ReferenceModel::list_accounts() const {
+  std::vector<Account> accounts;
+  accounts.reserve(wallets_.size());
+  for (const auto& [account_id, wallet] : wallets_) {
+    Account& account = accounts.emplace_back(get_account(account_id));
+    if (!wallet.has_tree) continue;
+    account.next_nonce = 0;
+    account.used_nonces.clear();
+    account.omitted_nonces = {{0, UINT64_MAX}};
+    account.nonce_tree = build_nonce_tree(wallet.used_nonces).encoding;
+  }
+  return accounts;
+}
+
+Hash ReferenceModel::compute_state_root() const {
+  Bytes bytes;
+  append_values(bytes, get_account_count(), compute_tree_root());
+  if (registry_.sequence != 0) {
+    append_values(bytes, hash_values(HashDomain("proofledger registry"), registry_.sequence, registry_.currencies,
+                                     registry_.roles));
+  }
+  return hash_bytes(HashDomain("proofledger state root"), bytes);
+}
+
+}  // namespace proofledger
