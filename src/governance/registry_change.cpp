@@ -87,7 +87,7 @@ Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDr
   if (result || result.error().code != get_refusal_name(RefusalReason::not_authorized)) return result;
   return make_error(
       "change_stale",
-      "epoch {} has ended, or a change of sequence {}, perhaps this one, is applied already; see \"registry show\"",
+      "epoch {} has ended, or a change of sequence {}, perhaps this one, has executed; see \"registry show\"",
       change.delta.epoch, change.delta.sequence);
 }
 

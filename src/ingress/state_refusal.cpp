@@ -11,6 +11,13 @@ bool is_caused_by_tail(const Executor& executor, const Transaction& transaction,
     return !key || *key == transaction.public_key;
   }
   if (reason == SkipReason::invalid_fields) {
+    if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+      // Without the block that opened the account, the change has the outcome unknown_account.
+      return std::ranges::any_of(change->delta.revocations, [&](const RoleAssignment& assignment) {
+        return assignment.account_id < executor.get_account_count() &&
+               !executor.find_finalized_key(assignment.account_id);
+      });
+    }
     // Only a used nonce makes a well-formed range invalid.
     const Nonce last_nonce = get_last_nonce(transaction);
     return transaction.nonce < last_nonce && last_nonce <= nonce_max &&

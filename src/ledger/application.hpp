@@ -84,13 +84,14 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockD
                    const StateWriter<Finder>& state) {
   state.nonce_table.consume_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction),
                                    descriptor.rules_version);
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    // A failed change also consumes its sequence. Otherwise anybody could replay it once its accounts exist.
+    apply_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
+  }
   if (outcome != Outcome::applied) return;
   visit_postings(transaction.sender, transaction.operation,
                  [&](const Posting& posting) { application_detail::apply_posting(posting, state); });
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/false, state);
-  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
-    apply_registry_delta(state.registry, change->delta);
-  }
 }
 
 /// Undoes apply_outcome(), which must have been the last change of what it modified.
@@ -98,6 +99,9 @@ template <typename Finder>
 void revert_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
                     const StateWriter<Finder>& state) {
   state.nonce_table.restore_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction));
+  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+    revert_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
+  }
   if (outcome != Outcome::applied) return;
   boost::container::static_vector<Posting, leg_count_max> inverses;
   visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
@@ -105,9 +109,6 @@ void revert_outcome(const Transaction& transaction, Outcome outcome, const Block
   });
   for (; !inverses.empty(); inverses.pop_back()) application_detail::apply_posting(inverses.back(), state);
   application_detail::change_attributes(transaction, descriptor, /*is_reverting=*/true, state);
-  if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
-    revert_registry_delta(state.registry, change->delta);
-  }
 }
 
 }  // namespace proofledger

@@ -40,12 +40,19 @@ TEST_F(RegistryTest, ChangeNeedsGovernanceAndAppliesOnce) {
   EXPECT_EQ(execute(1, sign_delta(delta, 1)), "not_authorized");
   EXPECT_EQ(execute(1, sign_delta({.sequence = 1, .currencies = {{peso, 0}}})), "invalid_fields");
   EXPECT_EQ(execute(1, sign_delta({.sequence = 1, .grants = {{Role::registrar, 0}}})), "invalid_fields");
-  EXPECT_EQ(execute(1, sign_delta({.sequence = 1, .grants = {{Role::registrar, 6}}})), "unknown_account");
   EXPECT_EQ(execute(1, sign_delta(delta)), "applied");
   EXPECT_EQ(execute(1, sign_delta(delta)), "not_authorized");
   EXPECT_EQ(execute(0, Issue{4, 1}), "not_issuer");
   EXPECT_EQ(execute(0, OpenAccount{.currency = peso}), "not_registrar");
   EXPECT_EQ(execute(2, OpenAccount{.currency = peso}), "applied");
+}
+
+TEST_F(RegistryTest, FailedChangeCannotBeReplayedAfterItsAccountOpens) {
+  const ChangeRegistry change = sign_delta({.sequence = 1, .grants = {{Role::issuer, 6, peso}, {Role::registrar, 6}}});
+  EXPECT_EQ(execute(1, change), "unknown_account");
+  ASSERT_EQ(execute(0, OpenAccount{make_test_wallet_key(6).get_public_key(), peso}), "applied");
+  EXPECT_EQ(execute(6, change), "not_authorized");
+  EXPECT_EQ(execute(6, Issue{6, 1}), "not_issuer");
 }
 
 TEST_F(RegistryTest, RollbackRestoresTheGenesisRoot) {

@@ -154,12 +154,12 @@ ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainCon
     for (const NonceRange& range : account.used_nonces) {
       for (Nonce nonce = range.first; nonce <= range.last; ++nonce) wallet.used_nonces.insert(nonce);
     }
-    wallets_.emplace(get_account_count(), std::move(wallet));
+    wallets_.push_back(std::move(wallet));
   }
 }
 
 ExecutionResult ReferenceModel::execute(const Transaction& transaction, const BlockDescriptor& descriptor) {
-  if (!wallets_.contains(transaction.sender)) return SkipReason::unknown_sender;
+  if (!has_account(transaction.sender)) return SkipReason::unknown_sender;
   Wallet& sender = wallets_.at(transaction.sender);
   if (sender.used_nonces.contains(transaction.nonce)) return SkipReason::nonce_used;
   if (descriptor.height > transaction.expiry_height) return SkipReason::expired;
@@ -194,7 +194,7 @@ bool ReferenceModel::has_valid_fields(const Transaction& transaction, RulesVersi
   if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
     const int64_t account_count = int64_t{salting->last_account} - salting->first_account + 1;
     return rules_version != RulesVersion::version_1 && account_count >= 1 && account_count <= 32 &&
-           wallets_.contains(salting->last_account);
+           has_account(salting->last_account);
   }
   if (!std::holds_alternative<CancelNonces>(operation)) return true;
   const Nonce last_nonce = std::get<CancelNonces>(operation).last_nonce;
@@ -231,7 +231,7 @@ bool ReferenceModel::is_valid_delta(const RegistryDelta& delta) const {
       const auto& [role, account_id, currency] = assignment;
       if (assignment <= std::exchange(previous, assignment)) return false;
       if (currency.has_value() != (role == Role::issuer) || (currency && !codes.contains(*currency))) return false;
-      if (role == Role::registrar && !wallets_.contains(account_id)) continue;
+      if (role == Role::registrar && !has_account(account_id)) continue;
       if (has_role(assignment) == is_grant) return false;
       if (role != Role::registrar) role_count += is_grant ? 1 : -1;
     }
@@ -240,10 +240,11 @@ bool ReferenceModel::is_valid_delta(const RegistryDelta& delta) const {
 }
 
 Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
+  ++registry_.sequence;
   std::vector<RoleAssignment> toggled = delta.grants;
   toggled.insert(toggled.end(), delta.revocations.begin(), delta.revocations.end());
   for (const RoleAssignment& assignment : toggled) {
-    if (!wallets_.contains(assignment.account_id)) return Outcome::unknown_account;
+    if (!has_account(assignment.account_id)) return Outcome::unknown_account;
   }
   for (const RoleAssignment& assignment : toggled) {
     if (assignment.role == Role::registrar) {
@@ -254,21 +255,20 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
   }
   std::ranges::sort(registry_.roles);
   for (const auto& [code, decimal_count] : delta.currencies) registry_.currencies.push_back({code, decimal_count});
-  ++registry_.sequence;
   return Outcome::applied;
 }
 
 Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
   const auto [postings, cosignatures] = find_payment(transaction).value();
   for (const Cosignature& cosignature : cosignatures) {
-    if (!wallets_.contains(cosignature.account_id)) return Outcome::unknown_account;
+    if (!has_account(cosignature.account_id)) return Outcome::unknown_account;
     if (wallets_.at(cosignature.account_id).key != cosignature.public_key) return Outcome::wrong_cosigner_key;
   }
   // The new value of each balance and supply. They are written only after the last posting.
   std::map<Amount*, Amount> new_values;
   const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
   for (const auto& [debited_id, credited_id, amount] : postings) {
-    if (credited_id && !wallets_.contains(*credited_id)) return Outcome::unknown_recipient;
+    if (credited_id && !has_account(*credited_id)) return Outcome::unknown_recipient;
     const CurrencyCode code = wallets_.at(debited_id ? *debited_id : credited_id.value()).currency;
     if (credited_id && wallets_.at(*credited_id).currency != code) return Outcome::currency_mismatch;
     if ((!debited_id || !credited_id) && !has_role({Role::issuer, transaction.sender, code}))
@@ -301,16 +301,16 @@ Outcome ReferenceModel::execute_operation(const Transaction& transaction, const 
   Wallet& sender = wallets_.at(transaction.sender);
   if (const auto* freezing = std::get_if<SetFrozen>(&operation)) {
     if (!has_role({Role::compliance_authority, transaction.sender})) return Outcome::not_compliance_authority;
-    if (!wallets_.contains(freezing->account_id)) return Outcome::unknown_account;
+    if (!has_account(freezing->account_id)) return Outcome::unknown_account;
     const bool was_frozen = std::exchange(wallets_.at(freezing->account_id).is_frozen, freezing->is_frozen);
     if (was_frozen == freezing->is_frozen) return Outcome::unchanged;
   } else if (const auto* opening = std::get_if<OpenAccount>(&operation)) {
     if (!sender.is_registrar) return Outcome::not_registrar;
     if (std::ranges::count(registry_.currencies, opening->currency, &Currency::code) == 0)
       return Outcome::unknown_currency;
-    wallets_.emplace(get_account_count(), Wallet{.key = opening->owner_key,
-                                                 .currency = opening->currency,
-                                                 .salt = compute_salt(transaction, descriptor, get_account_count())});
+    wallets_.push_back(Wallet{.key = opening->owner_key,
+                              .currency = opening->currency,
+                              .salt = compute_salt(transaction, descriptor, get_account_count())});
   } else if (const auto* rotation = std::get_if<RotateKey>(&operation)) {
     sender.key = rotation->new_key;
   } else if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
@@ -347,8 +347,8 @@ bool ReferenceModel::is_consistent_with(AccountId account_id, Account account) c
 std::vector<Account> ReferenceModel::list_accounts() const {
   std::vector<Account> accounts;
   accounts.reserve(wallets_.size());
-  for (const auto& [account_id, wallet] : wallets_) {
-    Account& account = accounts.emplace_back(get_account(account_id));
+  for (AccountId account_id = 0; const Wallet& wallet : wallets_) {
+    Account& account = accounts.emplace_back(get_account(account_id++));
     if (!wallet.has_tree) continue;
     account.next_nonce = 0;
     account.used_nonces.clear();

@@ -1,9 +1,10 @@
 #pragma once
 
-// A naive model of docs/ledger.md that shares no logic with src/ledger: a map of accounts, a set of every used nonce,
+// A naive model of docs/ledger.md that shares no logic with src/ledger: a list of accounts, a set of every used nonce,
 // and a recursive rebuild of the whole tree for each root. It knows only the genesis membership, with the test
 // governance keys.
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -23,6 +24,7 @@ class ReferenceModel {
   Outcome execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
 
   const Registry& get_registry() const { return registry_; }
+  bool has_role(const RoleAssignment& assignment) const;
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
   /// Lists all used nonces.
   Account get_account(AccountId account_id) const;
@@ -45,7 +47,7 @@ class ReferenceModel {
     bool is_frozen = false;
   };
 
-  bool has_role(const RoleAssignment& assignment) const;
+  bool has_account(AccountId account_id) const { return account_id < wallets_.size(); }
   bool is_authorized(const ChangeRegistry& change) const;
   bool is_valid_delta(const RegistryDelta& delta) const;
   Outcome apply_delta(const RegistryDelta& delta);
@@ -53,7 +55,7 @@ class ReferenceModel {
   Hash hash_leaf(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;
 
-  std::map<AccountId, Wallet> wallets_;
+  std::deque<Wallet> wallets_;
   Registry registry_;
   Hash chain_id_;
   uint32_t governance_threshold_;
