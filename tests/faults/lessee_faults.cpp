@@ -12,9 +12,17 @@ namespace {
 /// Distinguishes the fault's jobs from the producer's own.
 constexpr uint64_t invented_job_flag = uint64_t{1} << 63;
 
-/// Changes one balance. At a block boundary the prover compares the root with the parent, so that is changed too.
+/// Changes one balance, and a supply and the issuers if it can. At a block boundary the prover compares the root with
+/// the parent, so that is changed too.
 void invent_state(SegmentWitness& witness) {
   witness.accounts.front().balance ^= 1;
+  if (witness.registry) {
+    Currency& currency = witness.registry->currencies.front();
+    ++currency.supply;
+    witness.registry->sequence = std::max<uint64_t>(witness.registry->sequence, 1);
+    witness.registry->roles = {{Role::issuer, witness.transactions.front().sender, currency.code}};
+    witness.registry_hash = hash_registry(*witness.registry);
+  }
   if (witness.data_frontier.leaf_count != 0) return;
   NonceTable nonce_table;
   std::vector<AccountRecord> records;

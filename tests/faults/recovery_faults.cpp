@@ -45,6 +45,13 @@ std::unique_ptr<Transport> create_snapshot_forger(const FaultContext& context) {
   });
 }
 
+std::unique_ptr<Transport> create_registry_forger(const FaultContext& context) {
+  return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
+    auto* chunk = std::get_if<SnapshotChunk>(&message);
+    if (chunk != nullptr && chunk->info.registry) ++chunk->info.registry->currencies.front().supply;
+  });
+}
+
 std::unique_ptr<Transport> create_snapshot_inflater(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
     if (auto* chunk = std::get_if<SnapshotChunk>(&message)) chunk->info.account_count = UINT32_MAX;

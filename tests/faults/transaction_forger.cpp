@@ -10,24 +10,29 @@ constexpr Duration forgery_interval = 300ms;
 /// The forged transaction is a client's with another nonce, so only its signature keeps it from being applied.
 class TransactionForger final : public ForwardingTransport {
  public:
-  explicit TransactionForger(const FaultContext& context)
-      : ForwardingTransport(context.runtime.transport), context_(context), identity_key_(context.key_seed) {
+  /// Returns nothing if no transaction of the batch is suitable.
+  using Forgery = std::optional<Transaction> (*)(const Batch&);
+
+  TransactionForger(const FaultContext& context, Forgery forge_transaction)
+      : ForwardingTransport(context.runtime.transport),
+        context_(context),
+        identity_key_(context.key_seed),
+        forge_transaction_(forge_transaction) {
     context_.runtime.scheduler.schedule_periodic(forgery_interval, [this] { send_forged_batch(); });
   }
 
   bool send(NodeId peer, Channel channel, SharedBytes message) override {
-    if (channel == Channel::bulk && !client_transaction_) {
+    if (channel == Channel::bulk && !forged_transaction_) {
       const auto lane_batch = decode_alternative<BulkMessage, LaneBatch>(*message);
-      if (lane_batch) client_transaction_ = lane_batch->batch.transactions.at(0);
+      if (lane_batch) forged_transaction_ = forge_transaction_(lane_batch->batch);
     }
     return ForwardingTransport::send(peer, channel, std::move(message));
   }
 
  private:
   void send_forged_batch() {
-    if (!client_transaction_) return;
-    Transaction transaction = *std::exchange(client_transaction_, std::nullopt);
-    transaction.nonce ^= Nonce{1} << 40;
+    if (!forged_transaction_) return;
+    const Transaction transaction = *std::exchange(forged_transaction_, std::nullopt);
     const LanePosition position{.producer_index = context_.self.index,
                                 .incarnation = context_.runtime.random.draw_uint64()};
     const BatchPtr batch = seal_batch(context_.chain.chain_id, identity_key_, position, {transaction});
@@ -39,13 +44,31 @@ class TransactionForger final : public ForwardingTransport {
 
   FaultContext context_;
   SigningKey identity_key_;
-  std::optional<Transaction> client_transaction_;
+  Forgery forge_transaction_;
+  std::optional<Transaction> forged_transaction_;
 };
 
 }  // namespace
 
 std::unique_ptr<Transport> create_transaction_forger(const FaultContext& context) {
-  return std::make_unique<TransactionForger>(context);
+  return std::make_unique<TransactionForger>(context, [](const Batch& batch) {
+    Transaction transaction = batch.transactions.at(0);
+    transaction.nonce ^= Nonce{1} << 40;
+    return std::optional(transaction);
+  });
+}
+
+std::unique_ptr<Transport> create_supply_forger(const FaultContext& context) {
+  return std::make_unique<TransactionForger>(context, [](const Batch& batch) -> std::optional<Transaction> {
+    for (Transaction transaction : batch.transactions) {
+      auto* issuance = std::get_if<Issue>(&transaction.operation);
+      if (issuance == nullptr) continue;
+      issuance->amount += 1'000'000;
+      transaction.nonce ^= Nonce{1} << 40;
+      return transaction;
+    }
+    return std::nullopt;
+  });
 }
 
 }  // namespace proofledger

@@ -1,5 +1,7 @@
 #include "simulation/answer_checker.hpp"
 
+#include "simulation/operation_generator.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -15,6 +17,10 @@ constexpr size_t resubmitted_count_max = 8;
 
 SigningKey make_rotated_key(Nonce nonce) {
   return make_test_wallet_key(static_cast<AccountId>(1'000'000 + nonce));
+}
+
+AccountId get_statement_account(uint64_t request_id) {
+  return static_cast<AccountId>(request_id % LedgerChecker::statement_account_count);
 }
 
 }  // namespace
@@ -73,16 +79,21 @@ void AnswerChecker::observe_holders() {
   floors_.push_back(floors);
 }
 
+const LedgerChecker::FinalOutcome* AnswerChecker::observe_outcome(const TransactionKey& key) {
+  const LedgerChecker::FinalOutcome* outcome = get_ledger().find_outcome(key.sender, key.nonce, key.nonce);
+  if (outcome == nullptr) return nullptr;
+  const auto refusal = permanent_refusals_.find(outcome->record.transaction_hash);
+  PROOFLEDGER_CHECK(refusal == permanent_refusals_.end(),
+                    "a transaction that was refused permanently as {} executed at height {}",
+                    get_refusal_name(refusal->second), outcome->height);
+  executed_hashes_.insert(outcome->record.transaction_hash);
+  return outcome;
+}
+
 void AnswerChecker::observe_outcomes() {
-  while (true) {
-    const auto [sender, nonce] = account_id_ ? TransactionKey{*account_id_, key_heights_.size() - 1} : opening_key;
-    const LedgerChecker::FinalOutcome* outcome = get_ledger().find_outcome(sender, nonce, nonce);
-    if (outcome == nullptr) return;
-    const auto refusal = permanent_refusals_.find(outcome->record.transaction_hash);
-    PROOFLEDGER_CHECK(refusal == permanent_refusals_.end(),
-                      "a transaction that was refused permanently as {} executed at height {}",
-                      get_refusal_name(refusal->second), outcome->height);
-    executed_hashes_.insert(outcome->record.transaction_hash);
+  while (observe_outcome(change_key_) != nullptr) ++change_key_.nonce;
+  while (const auto* outcome =
+             observe_outcome(account_id_ ? TransactionKey{*account_id_, key_heights_.size() - 1} : opening_key)) {
     if (!account_id_) account_id_ = outcome->record.opened_account;
     key_heights_.push_back(outcome->height);
   }
@@ -104,7 +115,11 @@ Transaction AnswerChecker::draw_transaction() {
   const Hash& chain_id = cluster_.get_chain().chain_id;
   const Height expiry_height = get_ledger().get_height() + random_.draw_index(20);
   Transaction transaction;
-  if (account_id_) {
+  const ReferenceModel& model = get_ledger().get_model();
+  if (random_.draw_chance(model.get_registry().roles.empty() ? 40 : 15)) {
+    const ChangeRegistry change = draw_registry_change(cluster_.get_plan(), model, random_);
+    transaction = sign_test_transaction(chain_id, {change_key_.sender, change_key_.nonce, expiry_height, change});
+  } else if (account_id_) {
     const Nonce nonce = key_heights_.size() - (random_.draw_chance(80) ? 1 : 0);
     transaction = {*account_id_, nonce, expiry_height, RotateKey{make_rotated_key(nonce + 1).get_public_key()}};
     sign_transaction(transaction, chain_id, make_rotated_key(nonce));
@@ -128,7 +143,12 @@ void AnswerChecker::check_refusal(NodeId peer, const Refusal& refusal) {
   } else if (refusal.reason == RefusalReason::expired) {
     PROOFLEDGER_CHECK(transaction.expiry_height <= get_ledger().get_height(), "{} before height {} was final",
                       description, transaction.expiry_height);
-  } else {
+  } else if (const auto* change = find_kind<ChangeRegistry>(transaction.operation);
+             change != nullptr && refusal.reason == RefusalReason::not_authorized) {
+    PROOFLEDGER_CHECK(change->delta.epoch < cluster_.get_final_epoch() ||
+                          change->delta.sequence < get_ledger().get_model().get_registry().sequence,
+                      "{}, although no final block has ended its epoch or sequence", description);
+  } else if (change == nullptr || refusal.reason != RefusalReason::invalid_fields) {
     PROOFLEDGER_CHECK(is_retryable(refusal.reason), "{}, a defect that it does not have", description);
   }
   if (is_retryable(refusal.reason)) return;
@@ -153,6 +173,14 @@ void AnswerChecker::check_answer(NodeId peer, const QueryResponse& response) {
     check_height("a look-up", lookup->finalized_height);
   } else if (const auto* account = std::get_if<AccountProofAnswer>(answer)) {
     check_height("an account", account->finality.headers.front().height);
+  } else if (const auto* registry = std::get_if<RegistryAnswer>(answer)) {
+    const BlockHeader& header = get_ledger().get_header(registry->finality.headers.front().height);
+    check_height("the registry", header.height);
+    PROOFLEDGER_CHECK(verify_registry_proof(registry->proof, cluster_.get_chain().genesis, header.state_root),
+                      "{} gave a wrong registry for height {}", format_node_id(peer), header.height);
+  } else if (const auto* statement = std::get_if<StatementAnswer>(answer)) {
+    check_height("a statement", statement->last_height);
+    get_ledger().check_statement(get_statement_account(response.request_id), *statement);
   } else if (const auto* outcomes = std::get_if<OutcomesAnswer>(answer)) {
     check_height("a page of outcomes", outcomes->finalized_height);
     check_dates(peer, *outcomes);
@@ -165,8 +193,14 @@ void AnswerChecker::check_answer(NodeId peer, const QueryResponse& response) {
 
 Query AnswerChecker::draw_query() {
   const Height height = random_.draw_between(1, std::max<Height>(1, get_ledger().get_height()));
-  const std::vector<Query> queries{StatusQuery{}, LookupQuery{unused_key}, AccountProofQuery{account_id_.value_or(0)},
-                                   OutcomesQuery{.first_position = {height, 0}, .entry_count_max = 5}};
+  const std::vector<Query> queries{StatusQuery{},
+                                   LookupQuery{unused_key},
+                                   AccountProofQuery{account_id_.value_or(0)},
+                                   OutcomesQuery{.first_position = {height, 0}, .entry_count_max = 5},
+                                   RegistryQuery{},
+                                   StatementQuery{.account_id = get_statement_account(floors_.size() - 1),
+                                                  .from = RangeBound{.value = height},
+                                                  .entry_count_max = 20}};
   return random_.draw_element(queries);
 }
 

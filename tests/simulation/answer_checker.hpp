@@ -5,8 +5,9 @@
 namespace proofledger {
 
 /// A client whose requests depend on the latest state. It opens an account, and then rotates its key without end, with
-/// short expiries and sometimes one rotation too early. It compares each answer with the replayed ledger, and with the
-/// highest height whose receipts an honest holder could have given when the request was sent.
+/// short expiries and sometimes one rotation too early. It also changes the registry. It compares each answer with the
+/// replayed ledger, and with the highest height whose receipts an honest holder could have given when the request was
+/// sent.
 class AnswerChecker final : public TransportHandler {
  public:
   /// Adds a host that runs the checker for the life of `cluster`.
@@ -39,6 +40,8 @@ class AnswerChecker final : public TransportHandler {
   void send_requests();
   Transaction draw_transaction();
   Query draw_query();
+  /// Returns the final outcome of `key`, if any, after checking it against the permanent refusals.
+  const LedgerChecker::FinalOutcome* observe_outcome(const TransactionKey& key);
   void check_refusal(NodeId peer, const Refusal& refusal);
   void check_answer(NodeId peer, const QueryResponse& response);
   void check_dates(NodeId peer, const OutcomesAnswer& answer);
@@ -56,6 +59,8 @@ class AnswerChecker final : public TransportHandler {
   std::optional<AccountId> account_id_;
   /// By nonce: the height at which the key that signs it became the account's key.
   std::vector<Height> key_heights_;
+  /// Of the next registry change. The workload never reaches this nonce.
+  TransactionKey change_key_{1, Nonce{1} << 20};
   std::vector<Hash> transaction_hashes_;
   std::map<Hash, SignedRequest> requests_;
   std::map<Hash, RefusalReason> permanent_refusals_;

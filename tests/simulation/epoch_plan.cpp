@@ -70,7 +70,7 @@ Result<MembershipChange> EpochPlan::add_change(MembershipDelta delta) {
     const PublicKey& key = chain.get_identity_key(node);
     if (next.chain->get_identity_key(node) != key) next.retired_keys.push_back({node, get_key_seed(key)});
   }
-  MembershipChange change = sign_change(std::move(delta));
+  MembershipChange change{delta, sign_claim(hash_governance_claim(chain.chain_id, delta))};
   epochs_.push_back(std::move(next));
   return change;
 }
@@ -80,14 +80,12 @@ SigningKey EpochPlan::get_governance_key(uint32_t key_index) const {
   return seed != key_seeds_.end() ? SigningKey(seed->second) : make_test_governance_key(key_index);
 }
 
-MembershipChange EpochPlan::sign_change(MembershipDelta delta) const {
-  const ChainContext& chain = get_last_chain();
-  const Hash claim = hash_governance_claim(chain.chain_id, delta);
-  MembershipChange change{.delta = std::move(delta)};
-  for (uint32_t index = 0; index < chain.membership.governance_threshold; ++index) {
-    change.signatures.push_back({index, get_governance_key(index).sign(claim.bytes)});
+std::vector<GovernanceSignature> EpochPlan::sign_claim(const Hash& claim) const {
+  std::vector<GovernanceSignature> signatures(get_last_chain().membership.governance_threshold);
+  for (uint32_t index = 0; index < signatures.size(); ++index) {
+    signatures[index] = {index, get_governance_key(index).sign(claim.bytes)};
   }
-  return change;
+  return signatures;
 }
 
 }  // namespace proofledger

@@ -31,6 +31,8 @@ class EpochPlan {
   const KeySeed& get_key_seed(const PublicKey& identity_key) const { return key_seeds_.at(identity_key); }
   /// `key_index` refers to the last epoch.
   SigningKey get_governance_key(uint32_t key_index) const;
+  /// Signs with the threshold of the last epoch's governance keys.
+  std::vector<GovernanceSignature> sign_claim(const Hash& claim) const;
 
   // Each returns a member with a key that was never used.
   ValidatorMember create_validator(uint64_t stake = 1, bool is_relay = false);
@@ -45,8 +47,6 @@ class EpochPlan {
   void withdraw_last_change() { is_last_change_withdrawn_ = true; }
 
  private:
-  MembershipChange sign_change(MembershipDelta delta) const;
-
   std::deque<PlannedEpoch> epochs_;
   std::map<PublicKey, KeySeed> key_seeds_;
   uint32_t address_count_ = 0;

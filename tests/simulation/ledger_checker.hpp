@@ -3,12 +3,13 @@
 #include <map>
 
 #include "simulation/simulated_client.hpp"
+#include "support/reference_model.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
 
-/// Replays the final blocks from the genesis, in a ledger that never rolls back or restarts. It also keeps balances of
-/// its own, from the outcomes alone.
+/// Replays the final blocks from the genesis, in a ledger that never rolls back or restarts. It also executes each
+/// transaction that has an outcome in the naive model.
 class LedgerChecker {
  public:
   LedgerChecker(const ChainContext& chain, std::span<const Account> genesis_accounts);
@@ -18,11 +19,18 @@ class LedgerChecker {
   /// Returns the number of transactions that consumed a nonce.
   size_t get_outcome_count() const { return outcomes_.size(); }
 
-  /// Checks that `block` is validly signed and yields `header`, that no nonce is consumed twice, and that the supply is
-  /// conserved.
+  /// Checks that `block` is validly signed and yields `header`, that no nonce is consumed twice, that outcomes,
+  /// accounts and registry equal the model's, and that the balances sum to each supply.
   void replay_block(const BlockHeader& header, const BlockPtr& block);
   /// Checks that the receipt of `submission` is the one outcome of its nonce.
   void check_submission(const Submission& submission) const;
+  const ReferenceModel& get_model() const { return model_; }
+  bool has_applied_kind(std::string_view name) const { return applied_kinds_.contains(name); }
+
+  /// Statements can be checked for the accounts below this id.
+  static constexpr AccountId statement_account_count = 3;
+  /// Checks that the first, ascending page `answer` has every change of the account, with the model's balances.
+  void check_statement(AccountId account_id, const StatementAnswer& answer) const;
 
   struct FinalOutcome {
     OutcomeRecord record;
@@ -33,13 +41,18 @@ class LedgerChecker {
   const FinalOutcome* find_outcome(AccountId sender, Nonce first_nonce, Nonce last_nonce) const;
 
  private:
-  void record_outcome(const OutcomeRecord& record, const Transaction& transaction, Height height);
-  void check_balances(Height height) const;
+  void record_outcome(const OutcomeRecord& record, Height height);
+  void execute_in_model(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
+                        uint32_t outcome_index);
+  void check_state(Height height) const;
 
   const ChainContext& chain_;
   TestLedger ledger_;
   std::vector<BlockHeader> headers_;
-  std::vector<Amount> balances_;
+  ReferenceModel model_;
+  std::set<std::string_view> applied_kinds_;
+  /// By account id: its state in the genesis, and after each outcome that it sent or that changed it.
+  std::vector<std::map<OutcomePosition, Account>> histories_;
   /// By sender and last nonce.
   std::map<TransactionKey, FinalOutcome> outcomes_;
 };

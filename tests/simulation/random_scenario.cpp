@@ -106,7 +106,8 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   if (parts.has_answer_checker) AnswerChecker::start(cluster);
   FaultInjector injector(cluster, random.draw_uint64());
   cluster.start_load({.transactions_per_second = draw_choice(random, {2, 20, 50, 150}),
-                      .hot_sender_percent = draw_choice(random, {0, 50, 100})});
+                      .hot_sender_percent = draw_choice(random, {0, 50, 100}),
+                      .currency_operation_percent = draw_choice(random, {0, 20, 20, 60})});
   if (random.draw_chance(80)) cluster.wait_until_ready();
 
   const Duration fault_interval_max = 1ms * draw_choice(random, {300, 1500, 4000});
@@ -126,7 +127,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority,
                               lose_voting_records};
   if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {
-    cluster.start_load({.transactions_per_second = 50});
+    cluster.start_load({.transactions_per_second = 50, .currency_operation_percent = 20});
     phases.at(phase_index)(cluster, random);
     cluster.finish();
   }

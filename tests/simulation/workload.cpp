@@ -1,5 +1,6 @@
 #include "simulation/workload.hpp"
 
+#include "simulation/operation_generator.hpp"
 #include "support/test_ledger.hpp"
 
 namespace proofledger {
@@ -79,6 +80,9 @@ void Workload::resubmit(const Submission& earlier) {
 }
 
 Operation Workload::draw_operation(AccountId sender) {
+  if (options_.currency_operation_percent != 0 && random_.draw_chance(options_.currency_operation_percent)) {
+    return draw_currency_operation(sender, chain_.genesis.account_count, random_);
+  }
   if (random_.draw_chance(options_.cancellation_percent)) {
     return CancelNonces{next_nonces_[sender] + random_.draw_index(4)};
   }
@@ -106,7 +110,7 @@ const Submission& Workload::submit(AccountId sender, Nonce nonce, Operation oper
     const Hash reference = hash_values(HashDomain("test client reference"), sender, nonce);
     std::copy_n(reference.bytes.begin(), transfer->reference.bytes.size(), transfer->reference.bytes.begin());
   }
-  const Transaction transaction = sign_test_transaction(
+  const Transaction transaction = cosign_test_transaction(
       chain_.chain_id, {.sender = sender, .nonce = nonce, .expiry_height = UINT64_MAX, .operation = operation});
   return *submissions_.emplace_back(&random_.draw_element(clients_)->submit(transaction));
 }

@@ -20,6 +20,8 @@ struct WorkloadOptions {
   unsigned conflict_percent = 3;
   /// Also submits again for the nonce of a random earlier transaction that has a receipt.
   unsigned resubmission_percent = 3;
+  /// Those of draw_currency_operation(). An AnswerChecker grants the roles that they need.
+  unsigned currency_operation_percent = 0;
 };
 
 /// Generates open-loop load and spreads it over the clients.
