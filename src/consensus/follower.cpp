@@ -261,7 +261,7 @@ void Follower::forward_heartbeat(NodeId source, const SignedHeartbeat& heartbeat
   aggregator_.set_verification_deferred(heartbeat.heartbeat.defers_verification && !get_pending_join());
   // The heartbeat names the certificate, so every validator would request it.
   forwarder_.send_held_certificate();
-  context_.links.send_down(encode_consensus_message(heartbeat), source);
+  context_.links.send_heartbeat_down(encode_consensus_message(heartbeat), source);
 }
 
 void Follower::set_on_certificate_assembled(std::function<void(const QuorumCertificate&)> callback) {

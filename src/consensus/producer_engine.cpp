@@ -74,7 +74,10 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     schedule_update(0ms);
   }
 
-  void set_leader_preference(LeaderPreference preference) override { pacemaker_.set_preference(std::move(preference)); }
+  void set_leader_preference(LeaderPreference preference) override {
+    context_.links.set_slow(std::ranges::count(preference.slow_indexes, context_.self.index) != 0);
+    pacemaker_.set_preference(std::move(preference));
+  }
 
   void start_draining() override {
     pacemaker_.start_draining();

@@ -112,6 +112,10 @@ void Links::send_proposal_down(const SharedBytes& proposal, const SharedBytes& a
   }
 }
 
+void Links::send_heartbeat_down(const SharedBytes& heartbeat, NodeId source) const {
+  if (!is_slow_ || leader_ == self_) send_down(heartbeat, source);
+}
+
 void Links::send_to_subscribers(const SharedBytes& message, NodeId source) const {
   for (const auto& [peer, mode] : subscribers_) {
     if (peer != source) send(peer, message);

@@ -32,6 +32,8 @@ class Links {
   void remove_peer(NodeId peer);
   /// For a producer. While `leader` is this node, send_down() also reaches the other producers.
   void set_leader(NodeId leader) { leader_ = leader; }
+  /// A slow producer forwards no heartbeats, so that its subscribers dial a fallback.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
   /// If the validator `peer` is already a subscriber, only updates its mode.
   Status add_subscriber(NodeId peer, SubscriptionMode mode);
   /// Returns the connected upstreams whose mode has changed.
@@ -49,6 +51,7 @@ class Links {
   void send_down(const SharedBytes& message, NodeId source) const;
   /// As send_down(), but subscribers in SubscriptionMode::standby get `announcement`, after the others got `proposal`.
   void send_proposal_down(const SharedBytes& proposal, const SharedBytes& announcement, NodeId source) const;
+  void send_heartbeat_down(const SharedBytes& heartbeat, NodeId source) const;
   void send_to_subscribers(const SharedBytes& message, NodeId source) const;
   void send_to_parents(const SharedBytes& message) const;
   /// As send_to_parents(), but a hub uses only its link to the leader's failure domain.
@@ -65,6 +68,7 @@ class Links {
   NodeId self_;
   Limits limits_;
   std::optional<NodeId> leader_;
+  bool is_slow_ = false;
   std::set<NodeId> upstreams_;
   UpstreamModes upstream_modes_;
   std::map<NodeId, SubscriptionMode> subscribers_;

@@ -41,8 +41,10 @@ Duration DegradationMonitor::compute_median_delay(uint32_t producer_index) const
   return delays_ms.size() < reporter_count_min ? 0ms : delays_ms[reporter_count_min - 1] * 1ms;
 }
 
-void DegradationMonitor::update(Duration interval) {
+void DegradationMonitor::update() {
   const TimePoint now = context_.get_time();
+  // A throttled producer has fewer ticks. The reports say nothing about a longer pause.
+  const Duration interval = std::min<Duration>(now - std::exchange(update_time_, now), holder_status_interval);
   for (const uint32_t index : context_.chain->leader_candidates) {
     ProducerState& producer = producers_[index];
     if (!context_.peers.has_current_state(index)) {
@@ -61,7 +63,10 @@ void DegradationMonitor::update(Duration interval) {
   // The delay of an outage says nothing about the speed after it. Earlier reports may be from before the outage.
   const bool has_resumed = resume_time_ && now >= *resume_time_ + grace_duration && delay == 0s;
   if (has_resumed) resume_time_.reset();
-  const bool is_degraded = is_cut_off || delay > serving_delay_max_ || (is_degraded_ && is_slow && !has_resumed);
+  // A transfer passes its producer several times, so even half of serving_delay_max_ is too much if it lasts.
+  const bool is_delay_lasting = is_slow && get_average_delay() == average_delay_factor_max * leader_delay_max_;
+  const bool is_degraded = is_cut_off || delay > serving_delay_max_ / (is_delay_lasting ? 2 : 1) ||
+                           (is_degraded_ && is_slow && !has_resumed);
   if (std::exchange(is_degraded_, is_degraded) == is_degraded) return;
   context_.runtime.logger.warn("{}: the other producers {}",
                                is_degraded ? "degraded, sending clients elsewhere" : "no longer degraded",

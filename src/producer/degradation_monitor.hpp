@@ -11,8 +11,8 @@ class DegradationMonitor {
  public:
   DegradationMonitor(const HolderContext& context, Duration leader_timeout);
 
-  /// Call it every `interval`.
-  void update(Duration interval);
+  /// Call it periodically.
+  void update();
 
   /// Returns true while other producers would serve this one's clients and leases much sooner.
   bool is_degraded() const { return is_degraded_; }
@@ -41,6 +41,7 @@ class DegradationMonitor {
   std::vector<ProducerState> producers_;
   LeaderPreference preference_;
   bool is_degraded_ = false;
+  TimePoint update_time_ = context_.get_time();
   /// The last update() without isolation.
   TimePoint connected_time_ = context_.get_time();
   /// The end of a pause or an isolation, until the other producers report no delay.

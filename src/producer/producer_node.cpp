@@ -394,7 +394,7 @@ void ProducerNode::monitor_leader() {
 void ProducerNode::monitor_degradation() {
   ordering_.get_delay_meter().update(final_headers_.get_final_height());
   const bool was_degraded = degradation_.is_degraded();
-  degradation_.update(tick_interval);
+  degradation_.update();
   if (degradation_.is_degraded() && !was_degraded) clients_->refuse_open_submissions();
   LeaderPreference preference = degradation_.get_preference();
   for (const uint32_t index : ordering_.list_withholders()) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "overlay/topology.hpp"
 #include "proving/messages.hpp"
 #include "simulation/degradation/reference_cluster.hpp"
 
@@ -28,6 +29,18 @@ TEST(FollowerFailoverTest, ResumedProducerServesClientsWithinASecond) {
   follower.host.resume();
   cluster.run_for(1s);
   EXPECT_TRUE(follower.get_status().is_ready);
+}
+
+TEST(FollowerFailoverTest, LastingDelayMovesClientsAndRelays) {
+  ReferenceCluster cluster;
+  const NodeId relay_id = make_validator_id(1);
+  ClusterMember& follower = cluster.get_member(Topology(cluster.get_chain(), false).get_relay_producer(relay_id.index));
+  ASSERT_NE(&follower, &cluster.get_leader());
+  const uint64_t fallback_count = cluster.get_member(relay_id).get_number("fallbacks_total");
+  cluster.add_latency(follower.host, 80ms);
+  cluster.run_for(5s);
+  EXPECT_FALSE(follower.get_status().is_ready);
+  EXPECT_GT(cluster.get_member(relay_id).get_number("fallbacks_total"), fallback_count);
 }
 
 TEST(FollowerFailoverTest, SilentLesseeLosesItsLeaseBeforeTheLeaseTimeout) {
