@@ -51,3 +51,46 @@ pipeline's start and drain.
 
 Receipt look-ups over HTTP (`bench/http_api_benchmark.py`, `0bf8e21`) ran on a shared machine, at 20,000/s with under 1 million
 transfers stored. Their p99 was 3.3 ms at a load average of 7, and 14.9 ms, above the goal of 10 ms, at one of 120.
+
+## Idle cores despite a backlog
+
+I expected thread priorities to matter most. These single unaudited runs offered 144,000/s for 15 s to 10 million wallets. They are in
+order, and the machine's wait for its host fell from 161 to 24 core-seconds for each pair, which hides any effect on latency.
+
+| Variant | p99 ms | CPU in use | Validators, µs per transfer |
+|---|---|---|---|
+| None | 4,686 | 79% | 39 |
+| A proposal every 100 ms | 5,226 | 73% | 25 |
+| All nodes in one session, and so one scheduler autogroup | 4,899 | 78% | 36 |
+| One session, proving threads at nice 10 | 7,930 | 72% | 43 |
+| One session, `SCHED_IDLE` | 6,799 | 78% | 40 |
+| One session, nice 10, 8 threads for each prover | 5,472 | 77% | 38 |
+| 8 threads | 6,865 | 75% | 42 |
+| Nice 10 | 2,130 | 82% | 32 |
+| One session, nice 10, 8 threads, 100 ms | 3,703 | 76% | 23 |
+| One session, `SCHED_IDLE`, 8 threads, 75 ms | 2,908 | 82% | 27 |
+| 75 ms | 1,225 | 82% | 25 |
+| None | 1,245 | 86% | 32 |
+
+Priorities shortened custody and voting by 10 to 20 ms each, and I kept none. The finding was that every variant had both a backlog and idle
+cores. Samples of the runnable threads showed why: the provers took turns at being idle for about half a second.
+
+The leader let a lessee's estimated queue drain at the profile's speed. With 48 threads on about 20 free cores, all queues looked empty,
+so leases followed the average slowdown, which lags. They all went to one or two lessees until those had become the slowest.
+
+| Change | Its own gain |
+|---|---|
+| From a median slowdown of 1.5, rank workers increasingly by outstanding work | `proofledger-proving-benchmark --fault contended --rate 60000 --warm-up-ms 2000`: goodput from 48,820 to 59,804/s, p99 from 1,136 to 442 ms. Identical results without contention at 150,000, 190,000 and 210,000/s. Contended `dev` at 640,000/s went from 79 to 88 ms. |
+| `cluster up` sets 100 ms between proposals where provers share a host with 32 or more validators | Validators from 31 to 19 µs per transfer. Other deployments keep 50 ms. |
+| A cursor instead of binary searches in the partial tree that splits a witness | The tree's work for a job of 12 segments fell from 15.6–16.9 to 7.7–10.0 µs per transfer, on a saturated machine. Provers fell from 112 to 109 µs, fewer repeated leases included. |
+
+Not built: longer lists for signature verification, which takes about 20 µs per transfer against 12 for lists of 512.
+
+The next runs alternated on a quiet machine with AVX2 only and 40 million wallets. All passed their audits, without a refusal.
+
+| Version | Offered/s | p50 ms | p99 ms | CPU µs per transfer: load, producers, provers, validators |
+|---|---|---|---|---|
+| `fee5176`, 20 s | 80,000 | 334, 299, 282 | 468, 425, 403 | 39–42, 118–122, 107–108, 72–76 |
+| All three changes, 60 s | 140,000 | 257, 252, 243 | 393, 371, 362 | 10–11, 45–46, 109, 19 |
+
+So no regression without IFMA remains: producers take 38% of the baseline's CPU for each transfer. The proving stage has a mean of 116 to 128 ms.

@@ -24,3 +24,23 @@ cannot raise the limit beyond what equally equipped honest ones would. If under 
 Four producers with 10 million wallets got 50,000 transfers a second for 60 s while all validators were paused. From the 15th second
 to the 60th, resident memory grew by 1,126 to 1,157 MiB: at most 539 bytes for each committed transfer, with its subscription.
 The limit assumes 576. That is an estimate for plain transfers in blocks of 2,500, not an accounting of allocations.
+
+## Result
+
+```sh
+proofledger-proving-benchmark --profile stark --relays --scale 512 --segment-size 4096 --prover-threads 80 \
+  --warm-up-ms 300000 --duration-ms 300000
+fan_out_benchmark --proof-kib 256 --block-interval-ms 437 --seconds 45 --warm-up-seconds 10
+```
+
+| `relay_uplink_kbit_s` | Ordered/s | Proven/s | Finalized/s | Finality p50, p99 | Peak tail | Producer out, Mbit/s | Validator in | Busiest relay out |
+|---|---|---|---|---|---|---|---|---|
+| 4,500 (fan-out for 63 s) | 150,132 | 150,391 | 150,361 | 155, 165 s | 25.0 million | 14.2 | 0.57 | 5.27 |
+| 4,200, the new default | 149,973 | 149,429 | 143,051 | 156, 167 s | 25.2 million | 13.4 | 0.54 | 4.97 |
+
+A relay may send 5 Mbit/s, and the old default left too little for headers and votes. One proposal finalizes up to 4 million transfers, so the
+finalized rate of a 300 s window varies by up to 14,000/s; the equal latencies show that the second run keeps up too. Provers were 91% busy.
+
+Each row is one seed of two separate simulations. The first has four validators, and one transaction stands for 512; the second has no provers.
+Two limits other than prover cores remain, both calculated. The default budget ends near 177,000/s. An extension holds 64 headers, which
+allows 930,000/s at most.
