@@ -64,7 +64,7 @@ A holder that is no custodian could get the fields and the transaction's hash, w
 | 16, packed | 105 | 2,070 | Chosen: 24% less, not half |
 | 12, and 4 reduced | 92 | 1,880 | Custody survives a failure domain |
 | 8, and 8 reduced | 79 | 1,690 | One slow or silent custodian stalls every block |
-| 16, of which 8 are deleted after finality | 105 | 1,230 | Halves the storage; see below |
+| 16, of which 8 are deleted after finality | 105 | 1,230 | Halves the storage; see below, and [sharding](sharding.md) |
 | Four archives, with [retention](retention.md) | 105 | 520, beyond the retained blocks | Exists, and needs no new protocol |
 
 The variant that tolerates a failed domain gains 12% over packing, and leaves these problems:

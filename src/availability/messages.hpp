@@ -39,6 +39,8 @@ struct HistoryClaim {
   Height finalized_height = 0;
   /// The final blocks on the sender's disk. If there are stored_range_count_max ranges, it may have more.
   std::vector<HeightRange> stored_ranges;
+  /// The sender deletes the old blocks that are assigned to other holders.
+  bool is_sharding = false;
 };
 
 /// The heartbeat that every holder sends to every other.

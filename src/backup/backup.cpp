@@ -5,8 +5,10 @@
 #include <set>
 
 #include "backup/file_copy.hpp"
+#include "history/block_store.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
+#include "storage/height_name.hpp"
 #include "storage/pruned_height_file.hpp"
 
 namespace proofledger {
@@ -69,6 +71,7 @@ class BackupWriter {
     }
     write_backup_manifest(file_system_, options_.output_directory, report_.manifest);
     report_.copied_size = copier_.get_copied_size();
+    report_.missing_segment_count = count_missing_segments();
     return std::move(report_);
   }
 
@@ -122,6 +125,19 @@ class BackupWriter {
       copy_file(path);
       copy_file(path.replace_extension(second_extension));
     }
+  }
+
+  uint64_t count_missing_segments() const {
+    const fs::path directory = options_.output_directory / get_backup_path("blocks");
+    if (!fs::exists(directory)) return 0;
+    std::set<Height> first_heights;
+    for (const std::string& name : file_system_.list_directory(directory)) {
+      const std::vector<Height> heights = list_height_names(file_system_, directory / name, ".blocks");
+      first_heights.insert(heights.begin(), heights.end());
+    }
+    return first_heights.empty()
+               ? 0
+               : (*first_heights.rbegin() / BlockStore::default_segment_height_count) + 1 - first_heights.size();
   }
 
   // A restored voting record would be out of date, and an operator may keep a key here. So only known content is

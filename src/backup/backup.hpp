@@ -24,6 +24,8 @@ struct BackupReport {
   uint64_t copied_size = 0;
   /// The snapshot that a restored producer starts from, or 0.
   Height snapshot_height = 0;
+  /// Block segments below the newest that the backup lacks, as that of a sharding or pruned producer does.
+  uint64_t missing_segment_count = 0;
   /// Files of the data directory that no backup includes, such as the voting record.
   std::vector<std::string> excluded_paths;
   /// Copied files in which the source had corrupt records. A node repairs them from its peers.

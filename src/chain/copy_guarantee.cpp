@@ -7,17 +7,9 @@ namespace {
 
 constexpr uint32_t guaranteed_copy_count_min = 3;
 
-uint32_t count_holders(const Membership& membership) {
-  return static_cast<uint32_t>(std::ranges::count(membership.producers, false, &ProducerMember::is_vacant));
-}
-
 /// Under a third of the holders, but at least one.
 uint32_t count_tolerated_faults(const Membership& membership) {
   return (std::max(count_holders(membership), 4U) - 1) / 3;
-}
-
-uint32_t count_required_signers(const Membership& membership) {
-  return count_tolerated_faults(membership) + guaranteed_copy_count_min;
 }
 
 uint32_t count_guaranteed_copies(const Membership& membership) {
@@ -26,6 +18,14 @@ uint32_t count_guaranteed_copies(const Membership& membership) {
 }
 
 }  // namespace
+
+uint32_t count_holders(const Membership& membership) {
+  return static_cast<uint32_t>(std::ranges::count(membership.producers, false, &ProducerMember::is_vacant));
+}
+
+uint32_t count_required_signers(const Membership& membership) {
+  return count_tolerated_faults(membership) + guaranteed_copy_count_min;
+}
 
 Status check_copy_guarantee(const Membership& membership) {
   if (count_guaranteed_copies(membership) >= guaranteed_copy_count_min) return {};

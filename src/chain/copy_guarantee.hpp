@@ -6,6 +6,10 @@
 
 namespace proofledger {
 
+uint32_t count_holders(const Membership& membership);
+/// Returns how many holders must claim a block for three copies to remain if the tolerated number of them lie.
+uint32_t count_required_signers(const Membership& membership);
+
 /// Fails with "custody_too_weak" unless `membership` guarantees three copies.
 Status check_copy_guarantee(const Membership& membership);
 /// The same for `next`, unless `current` is below three copies too, as a development cluster is. The guarantee then

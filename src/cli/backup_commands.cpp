@@ -66,6 +66,7 @@ Result<CommandOutput> run_backup(BackupCommandOptions options) {
     CommandOutput output = summarize_manifest(report.manifest);
     output.json["copied_bytes"] = report.copied_size;
     output.json["snapshot_height"] = report.snapshot_height;
+    output.json["missing_block_segments"] = report.missing_segment_count;
     output.json["excluded_files"] = boost::json::array(report.excluded_paths.begin(), report.excluded_paths.end());
     output.json["corrupt_files"] = boost::json::array(report.corrupt_paths.begin(), report.corrupt_paths.end());
     return output;

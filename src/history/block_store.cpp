@@ -45,6 +45,22 @@ class SegmentedBlockStore final : public BlockStore {
     segments_.remove_segments_through(height, offset_file_kind);
   }
 
+  void remove_segment(Height height) override {
+    // Closing a removed file frees its blocks, which appends must not wait for. So it stays open until the end.
+    const auto segment = segments_.find_segment(height, "not_found");
+    if (!segment) return;
+    const Height first_height = directory_.get_first_height(height);
+    // A new block file must never get the old offsets.
+    directory_.remove_log(first_height, offset_file_kind);
+    directory_.sync_names(first_height);
+    {
+      const std::lock_guard lock(write_mutex_);
+      if (active_segment_ == *segment) active_segment_.reset();
+      segments_.remove_open_segment(first_height, block_file_kind);
+    }
+    directory_.sync_names(first_height);
+  }
+
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const override {
     return segments_.find_segment(key.height, "not_found").and_then([&](const auto& segment) {
       return segment->read_block(key);
@@ -65,7 +81,8 @@ class SegmentedBlockStore final : public BlockStore {
   std::vector<BlockKey> list_blocks(Height first_height) const override {
     std::vector<BlockKey> keys;
     for (const Height segment_height : directory_.list_segments(std::max<Height>(first_height, 1))) {
-      if (const auto segment = segments_.open_segment(segment_height)) (*segment)->collect_keys(first_height, keys);
+      if (const auto segment = segments_.find_segment(segment_height, "not_found"))
+        (*segment)->collect_keys(first_height, keys);
     }
     return keys;
   }
@@ -76,7 +93,8 @@ class SegmentedBlockStore final : public BlockStore {
       // The first segment may end below `height`, or be empty, so the listing must also name its successor.
       const std::vector<Height> segment_heights = directory_.list_segments(height, 2);
       if (segment_heights.empty()) break;
-      if (const auto segment = segments_.open_segment(segment_heights[0])) (*segment)->collect_keys(height, keys);
+      if (const auto segment = segments_.find_segment(segment_heights[0], "not_found"))
+        (*segment)->collect_keys(height, keys);
       if (segment_heights.size() == 1) break;
       height = segment_heights[1];
     }

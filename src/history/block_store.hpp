@@ -25,6 +25,8 @@ class BlockStore {
   virtual void append_blocks(std::span<const OrderedBlockPtr> blocks) = 0;
   /// Removes the segments that have no height above `height`, with all their forks. After a crash they may reappear.
   virtual void prune_through(Height height) = 0;
+  /// Removes the segment that covers `height`. A later append creates it again. One thread at a time may call it.
+  virtual void remove_segment(Height height) = 0;
 
   /// Returns a durable block, checked against `key`. Fails with "not_found" or "corrupt".
   virtual Result<OrderedBlockPtr> read_block(const BlockKey& key) const = 0;

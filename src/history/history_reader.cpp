@@ -46,6 +46,14 @@ Result<FinalityProof> HistoryReader::read_finality_proof(Height height) const {
       std::bind_front(&HistoryReader::explain_failure, this, height));
 }
 
+Result<OrderedBlockPtr> HistoryReader::read_block(const BlockHeader& header) const {
+  const BlockKey key{header.height, header.ordering_id};
+  auto block = stores_.block_store.read_block(key);
+  if (block || header.height <= get_pruned_height()) return block;
+  stores_.on_unreadable_block(key);
+  return remote_reads_ != nullptr ? remote_reads_->read_block(key) : block;
+}
+
 Result<const StoredOutcomes*> HistoryReader::load_chunk(const ChunkLocation& location) {
   const auto [height, chunk_index] = location;
   if (!blocks_.contains(height)) {
@@ -58,11 +66,13 @@ Result<const StoredOutcomes*> HistoryReader::load_chunk(const ChunkLocation& loc
     blocks_.emplace(height, std::move(*block));
   }
   StoredOutcomes& block = blocks_.at(height);
-  const auto records = block.load_chunk(stores_.block_store, chunk_index);
+  auto records = block.load_chunk(stores_.block_store, chunk_index);
   if (!records) {
     const Error error = explain_failure(height, records.error());
     if (error.code != "pruned") stores_.on_unreadable_block({height, block.get_header().ordering_id});
-    return tl::unexpected(error);
+    if (remote_reads_ != nullptr && error.code == "unavailable")
+      records = block.load_chunk(*remote_reads_, chunk_index);
+    if (!records) return tl::unexpected(error);
   }
   last_chunk_start_ = {&block, chunk_index * chunk_record_count};
   last_chunk_records_ = *records;

@@ -24,10 +24,14 @@ struct LoadedOutcome {
 /// "unavailable" rather than return less than the chain has.
 class HistoryReader {
  public:
-  explicit HistoryReader(const HistoryStores& stores)
-      : stores_(stores), discard_count_(stores.outcome_index.get_discard_count()) {}
+  /// `remote_reads`, unless it is null, supplies what the block store cannot.
+  explicit HistoryReader(const HistoryStores& stores, RemoteReads* remote_reads = nullptr)
+      : stores_(stores), remote_reads_(remote_reads), discard_count_(stores.outcome_index.get_discard_count()) {}
 
   const OutcomeIndex& get_index() const { return stores_.outcome_index; }
+  RemoteReads* get_remote_reads() const { return remote_reads_; }
+  /// Returns true if the query will run again. Further reads then only add to what is fetched for that run.
+  bool has_pending_reads() const { return remote_reads_ != nullptr && remote_reads_->has_pending_reads(); }
   Height get_pruned_height() const { return stores_.header_store.get_pruned_height(); }
 
   /// Checks that the index has had all of these heights since the reader was created. Look-ups that rely on it are
@@ -37,6 +41,7 @@ class HistoryReader {
   Result<BlockHeader> read_header(Height height) const;
   Result<BlockOutline> read_outline(Height height) const;
   Result<FinalityProof> read_finality_proof(Height height) const;
+  Result<OrderedBlockPtr> read_block(const BlockHeader& header) const;
   /// Returns the block, with that chunk loaded.
   Result<const StoredOutcomes*> load_chunk(const ChunkLocation& location);
   /// Returns the outcome of a nonce that is used at `finalized_height`. Cheapest in ascending order of nonces.
@@ -48,6 +53,7 @@ class HistoryReader {
   Error explain_failure(Height height, const Error& cause) const;
 
   const HistoryStores& stores_;
+  RemoteReads* remote_reads_;
   uint64_t discard_count_;
   std::map<Height, StoredOutcomes> blocks_;
   /// The first outcome and the records of the chunk that was loaded last.

@@ -1,5 +1,7 @@
 #include "history/stored_outcomes.hpp"
 
+#include "ledger/packed_transactions.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -23,36 +25,52 @@ Result<StoredOutcomes> StoredOutcomes::open(const BlockHeader& header, BlockOutl
   return outcomes;
 }
 
-Result<std::span<const OutcomeRecord>> StoredOutcomes::load_chunk(const BlockStore& block_store, uint32_t chunk_index) {
-  if (!chunks_.contains(chunk_index)) {
-    auto chunk = read_chunk(block_store, chunk_index);
-    PROOFLEDGER_RETURN_IF_ERROR(chunk);
-    chunks_.emplace(chunk_index, std::move(*chunk));
-  }
-  return std::span<const OutcomeRecord>(chunks_.at(chunk_index).records);
+tl::unexpected<Error> StoredOutcomes::make_mismatch_error(uint32_t chunk_index) const {
+  return make_error("corrupt", "chunk {} does not match the outcome_root at height {}", chunk_index, header_.height);
 }
 
-Result<StoredOutcomes::Chunk> StoredOutcomes::read_chunk(const BlockStore& block_store, uint32_t chunk_index) const {
-  const auto mismatch = [&] {
-    return make_error("corrupt", "chunk {} does not match the outcome_root at height {}", chunk_index, header_.height);
-  };
-  if (chunk_index >= outline_.chunks.size()) return mismatch();
-  const auto& [root, begin, end, initial_account_count] = outline_.chunks[chunk_index];
-  if (begin >= end || end > header_.transaction_count) return mismatch();
-  const auto transactions = block_store.read_transactions({header_.height, header_.ordering_id}, begin, end);
-  PROOFLEDGER_RETURN_IF_ERROR(transactions);
+Result<BlockPart> StoredOutcomes::find_part(uint32_t chunk_index) const {
+  if (chunk_index >= outline_.chunks.size()) return make_mismatch_error(chunk_index);
+  const ChunkOutline& chunk = outline_.chunks[chunk_index];
+  if (chunk.begin >= chunk.end || chunk.end > header_.transaction_count) return make_mismatch_error(chunk_index);
+  return BlockPart{{header_.height, header_.ordering_id}, chunk.begin, chunk.end};
+}
 
+Result<std::span<const OutcomeRecord>> StoredOutcomes::load_chunk(const BlockStore& block_store, uint32_t chunk_index) {
+  if (const auto chunk = chunks_.find(chunk_index); chunk != chunks_.end()) return chunk->second.records;
+  const auto part = find_part(chunk_index);
+  PROOFLEDGER_RETURN_IF_ERROR(part);
+  const auto transactions = block_store.read_transactions(part->block, part->begin, part->end);
+  PROOFLEDGER_RETURN_IF_ERROR(transactions);
+  return add_chunk(chunk_index, *transactions);
+}
+
+Result<std::span<const OutcomeRecord>> StoredOutcomes::load_chunk(RemoteReads& remote_reads, uint32_t chunk_index) {
+  const auto part = find_part(chunk_index);
+  PROOFLEDGER_RETURN_IF_ERROR(part);
+  return remote_reads.read_part(*part, [&](ByteSpan data) {
+    Reader reader(data);
+    std::vector<Transaction> transactions;
+    read_packed_transactions(reader, transactions);
+    return reader.finish().and_then([&] { return add_chunk(chunk_index, transactions); });
+  });
+}
+
+Result<std::span<const OutcomeRecord>> StoredOutcomes::add_chunk(uint32_t chunk_index,
+                                                                 std::span<const Transaction> transactions) {
+  const auto& [root, begin, end, initial_account_count] = outline_.chunks[chunk_index];
+  if (transactions.size() != end - begin) return make_mismatch_error(chunk_index);
   Chunk chunk;
   BlockResults results{.initial_account_count = initial_account_count};
   for (uint32_t index = begin; index < end; ++index) {
     if (!std::holds_alternative<Outcome>(outline_.results.results[index])) continue;
     results.results.push_back(outline_.results.results[index]);
-    chunk.transactions.push_back((*transactions)[index - begin]);
+    chunk.transactions.push_back(transactions[index - begin]);
   }
   chunk.records = list_outcome_records(chunk.transactions, hash_transactions(chunk.transactions), results);
   chunk.tree = MerkleTree(hash_outcome_records(chunk.records));
-  if (chunk.tree.get_root() != root) return mismatch();
-  return chunk;
+  if (chunk.tree.get_root() != root) return make_mismatch_error(chunk_index);
+  return chunks_.emplace(chunk_index, std::move(chunk)).first->second.records;
 }
 
 const OutcomeRecord& StoredOutcomes::get_record(uint32_t index) const {

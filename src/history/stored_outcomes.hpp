@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "history/block_store.hpp"
 #include "history/block_summary.hpp"
+#include "history/remote_reads.hpp"
 
 namespace proofledger {
 
@@ -29,6 +29,7 @@ class StoredOutcomes final : public OutcomeSource {
 
   /// Returns the chunk's records. Fails with "not_found" or "corrupt".
   Result<std::span<const OutcomeRecord>> load_chunk(const BlockStore& block_store, uint32_t chunk_index);
+  Result<std::span<const OutcomeRecord>> load_chunk(RemoteReads& remote_reads, uint32_t chunk_index);
 
   const OutcomeRecord& get_record(uint32_t index) const override;
   const Transaction& get_transaction(uint32_t index) const override;
@@ -43,7 +44,10 @@ class StoredOutcomes final : public OutcomeSource {
   };
 
   StoredOutcomes(const BlockHeader& header, BlockOutline outline);
-  Result<Chunk> read_chunk(const BlockStore& block_store, uint32_t chunk_index) const;
+  tl::unexpected<Error> make_mismatch_error(uint32_t chunk_index) const;
+  Result<BlockPart> find_part(uint32_t chunk_index) const;
+  /// Checks the `transactions` of the chunk's part against its root, and keeps the chunk.
+  Result<std::span<const OutcomeRecord>> add_chunk(uint32_t chunk_index, std::span<const Transaction> transactions);
 
   BlockHeader header_;
   BlockOutline outline_;

@@ -50,10 +50,13 @@ Status TimestampIndex::scan_through(Height height) {
   return {};
 }
 
-bool TimestampIndex::is_timestamp_checked(Height height) {
+bool TimestampIndex::is_timestamp_checked(Height height, RemoteReads* remote_reads) {
   if (height > unchecked_height_ && height < checked_height_) {
-    const auto ordered = header_store_.read_header(height).and_then(
-        [&](const BlockHeader& header) { return block_store_.read_block({height, header.ordering_id}); });
+    const auto ordered = header_store_.read_header(height).and_then([&](const BlockHeader& header) {
+      const BlockKey key{height, header.ordering_id};
+      auto block = block_store_.read_block(key);
+      return block || remote_reads == nullptr ? block : remote_reads->read_block(key);
+    });
     if (!ordered) return false;
     const bool is_checked = (*ordered)->block->descriptor.rules_version != RulesVersion::version_1;
     (is_checked ? checked_height_ : unchecked_height_) = height;
@@ -62,7 +65,8 @@ bool TimestampIndex::is_timestamp_checked(Height height) {
 }
 
 Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height,
-                                                                      const std::optional<TimeRange>& clocks) {
+                                                                      const std::optional<TimeRange>& clocks,
+                                                                      RemoteReads* remote_reads) {
   PROOFLEDGER_RETURN_IF_ERROR(scan_through(height));
   const std::lock_guard lock(mutex_);
   const bool is_disputed = clocks && is_clock_disputed(timestamps_, *clocks);
@@ -73,7 +77,7 @@ Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height hei
   for (size_t low = 0, high = runs.size(); low < high;) {
     const size_t middle = low + ((high - low) / 2);
     const Height last_height = middle + 1 < runs.size() ? runs[middle + 1].first_height - 1 : timestamps_.last_height;
-    if (is_timestamp_checked(last_height)) {
+    if (is_timestamp_checked(last_height, remote_reads)) {
       evidence.checked_height = last_height;
       high = middle;
     } else {
@@ -81,7 +85,7 @@ Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height hei
     }
   }
   auto times = std::make_shared<const LedgerTimes>(timestamps_, evidence);
-  if (!is_disputed) times_ = times;
+  if (!is_disputed && (remote_reads == nullptr || !remote_reads->has_pending_reads())) times_ = times;
   return times;
 }
 

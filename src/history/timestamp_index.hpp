@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "history/block_store.hpp"
 #include "history/ledger_times.hpp"
+#include "history/remote_reads.hpp"
 #include "storage/header_store.hpp"
 
 namespace proofledger {
@@ -21,12 +21,13 @@ class TimestampIndex {
   /// Reads the next headers, up to `height`. Fails with "index_lagging" if more remain, or with "unavailable".
   Status scan_through(Height height);
   /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
-  /// Fails like scan_through().
-  Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks);
+  /// `remote_reads` may be null. Fails like scan_through().
+  Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks,
+                                                        RemoteReads* remote_reads = nullptr);
 
  private:
   /// Returns true if the block at `height` is known to have a rules version above 1, whose holders check timestamps.
-  bool is_timestamp_checked(Height height);
+  bool is_timestamp_checked(Height height, RemoteReads* remote_reads);
 
   FileSystem& file_system_;
   const std::filesystem::path path_;

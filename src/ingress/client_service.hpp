@@ -5,8 +5,8 @@
 #include "access/policy.hpp"
 #include "api/messages.hpp"
 #include "base/time_range.hpp"
-#include "history/block_store.hpp"
 #include "history/outcome_index.hpp"
+#include "history/remote_reads.hpp"
 #include "ingress/settings.hpp"
 #include "net/http.hpp"
 #include "runtime/node.hpp"
@@ -45,6 +45,9 @@ class IngressHost {
   virtual void request_repair(const BlockKey& key) = 0;
 };
 
+/// Fetches the pending reads from other holders, and calls back when the query should run again.
+using FetchRemoteReads = std::function<void(RemoteReadsPtr, Callback)>;
+
 /// Serves clients: admits their transactions, delivers receipts and answers queries. It also feeds the outcome index.
 /// The producer passes on the link events and messages of clients.
 class ClientService : public TransportHandler {
@@ -58,6 +61,8 @@ class ClientService : public TransportHandler {
     OutcomeIndex& outcome_index;
     IngressHost& host;
     std::filesystem::path data_directory;
+    /// Null on a holder that keeps every block.
+    FetchRemoteReads fetch_remote_reads;
   };
 
   static std::unique_ptr<ClientService> create(const Dependencies& dependencies);

@@ -52,13 +52,6 @@ FinalBlockReader::FinalBlockReader(const ClientService::Dependencies& dependenci
       timestamps_(dependencies.runtime.file_system, dependencies.data_directory / "timestamps", dependencies.chain,
                   dependencies.header_store, dependencies.block_store) {}
 
-Result<OrderedBlockPtr> FinalBlockReader::read_ordered_block(const BlockHeader& header) const {
-  const BlockKey key{header.height, header.ordering_id};
-  auto block = dependencies_.block_store.read_block(key);
-  if (!block && header.height > dependencies_.header_store.get_pruned_height()) stores_.on_unreadable_block(key);
-  return block;
-}
-
 QueryError FinalBlockReader::make_query_error(const Error& error) const {
   QueryError query_error{error.code, error.message, error.code != "invalid_query" && error.code != "answer_too_large"};
   // The header store names the archives itself.

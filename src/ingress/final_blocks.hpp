@@ -46,22 +46,45 @@ void add_receipt_notices(const OutcomeSource& block, const FinalityProof& finali
                          std::vector<ReceiptRequest> requests, ResponseBatch& responses);
 
 /// Gives reader threads the stores, and collects the blocks that they cannot read. Thread-safe, except for
-/// request_repairs().
+/// run_read_job().
 class FinalBlockReader {
  public:
   explicit FinalBlockReader(const ClientService::Dependencies& dependencies);
 
   const HistoryStores& get_stores() const { return stores_; }
   TimestampIndex& get_timestamps() { return timestamps_; }
-  /// Blocking.
-  Result<OrderedBlockPtr> read_ordered_block(const BlockHeader& header) const;
   /// Says whether a read may succeed later or elsewhere, and for pruned data where to ask.
   QueryError make_query_error(const Error& error) const;
 
-  /// Reports the blocks that could not be read to the host. Called on the protocol thread after a job.
-  void request_repairs();
+  /// Like run_job(), but `read` takes a HistoryReader. It runs again after each fetch of the parts of blocks that it
+  /// needs from other holders, and `on_done` gets the last result.
+  template <typename Read, typename OnDone>
+  void run_read_job(JobQueue& queue, Read read, OnDone on_done) {
+    struct Job {
+      Read read;
+      OnDone on_done;
+      RemoteReads remote_reads;
+    };
+    submit_read_job(queue, std::make_shared<Job>(Job{std::move(read), std::move(on_done), {}}));
+  }
 
  private:
+  template <typename Job>
+  void submit_read_job(JobQueue& queue, const std::shared_ptr<Job>& job) {
+    const auto work = [this, job] {
+      HistoryReader history(stores_, dependencies_.fetch_remote_reads ? &job->remote_reads : nullptr);
+      return std::as_const(job->read)(history);
+    };
+    run_job(queue, work, [this, &queue, job](auto result) {
+      request_repairs();
+      if (!job->remote_reads.has_pending_reads()) return job->on_done(std::move(result));
+      dependencies_.fetch_remote_reads({job, &job->remote_reads}, [this, &queue, job] { submit_read_job(queue, job); });
+    });
+  }
+
+  /// Reports the blocks that could not be read to the host.
+  void request_repairs();
+
   ClientService::Dependencies dependencies_;
   HistoryStores stores_;
   TimestampIndex timestamps_;

@@ -11,6 +11,7 @@ namespace {
 /// With the next limit, bounds the reads for one page.
 constexpr size_t page_chunk_count_max = 512;
 constexpr Height page_block_count_max = 4096;
+constexpr size_t prefetch_chunk_count_min = 8;
 /// Membership changes are the only large operations.
 constexpr size_t page_change_size_max = size_t{1} << 20;
 
@@ -95,6 +96,18 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
   return {};
 }
 
+/// Has a pending fetch include the chunks after `index` that the rest of the page is expected to need.
+void prefetch_chunks(HistoryReader& reader, std::span<const ChunkLocation> chunks, size_t index, const PageRange& range,
+                     const Page& page) {
+  if (!reader.has_pending_reads()) return;
+  const size_t missing_count = range.entry_count_max - page.entries.size();
+  const size_t expected_count =
+      prefetch_chunk_count_min + (missing_count * index / std::max<size_t>(page.entries.size(), 1));
+  for (const ChunkLocation& location : chunks.subspan(index) | std::views::take(expected_count)) {
+    std::ignore = reader.load_chunk(location);
+  }
+}
+
 Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, AccountId account_id) {
   const size_t count_max = range.get_chunk_count_max();
   const auto chunks =
@@ -103,8 +116,9 @@ Result<Page> read_account_page(HistoryReader& reader, const PageRange& range, Ac
   for (size_t index = 0; index < chunks.size() && !page.next_position; ++index) {
     if (index + 1 == count_max) {
       page.next_position = {chunks[index].height, chunks[index].chunk_index * chunk_record_count};
-    } else {
-      PROOFLEDGER_RETURN_IF_ERROR(add_chunk(reader, chunks[index], range, account_id, page));
+    } else if (const Status status = add_chunk(reader, chunks[index], range, account_id, page); !status) {
+      prefetch_chunks(reader, chunks, index, range, page);
+      return tl::unexpected(status.error());
     }
   }
   return page;
@@ -120,7 +134,10 @@ Result<Page> read_descending_page(HistoryReader& reader, const PageRange& range,
   Page page;
   for (size_t index = 0; index < chunks.size(); ++index) {
     Page chunk_page;
-    PROOFLEDGER_RETURN_IF_ERROR(add_chunk(reader, chunks[index], chunk_range, account_id, chunk_page));
+    if (const Status status = add_chunk(reader, chunks[index], chunk_range, account_id, chunk_page); !status) {
+      prefetch_chunks(reader, chunks, index, range, page);
+      return tl::unexpected(status.error());
+    }
     for (StatementEntry& entry : std::views::reverse(chunk_page.entries)) {
       if (entry.entry.position > range.first) {
         page.skipped_change += static_cast<BalanceChange>(entry.change);
@@ -139,6 +156,8 @@ Result<Page> read_descending_page(HistoryReader& reader, const PageRange& range,
 Result<Page> read_unfiltered_page(HistoryReader& reader, const PageRange& range) {
   Page page;
   size_t chunk_count = 0;
+  // The outcomes of the chunks that are being fetched. The page is discarded if there are any.
+  size_t pending_count = 0;
   for (ChunkLocation location = range.get_first_chunk(); location.height <= range.last_height;
        location = {location.height + 1, 0}) {
     if (location.height - range.first.height == page_block_count_max || chunk_count >= page_chunk_count_max) {
@@ -148,7 +167,13 @@ Result<Page> read_unfiltered_page(HistoryReader& reader, const PageRange& range)
     const auto header = reader.read_header(location.height);
     PROOFLEDGER_RETURN_IF_ERROR(header);
     for (; location.chunk_index * chunk_record_count < header->outcome_count; ++location.chunk_index, ++chunk_count) {
-      PROOFLEDGER_RETURN_IF_ERROR(add_chunk(reader, location, range, std::nullopt, page));
+      if (const Status status = add_chunk(reader, location, range, std::nullopt, page); !status) {
+        // The first chunk may have no entry of the page.
+        const bool is_covered = page.entries.size() + pending_count > range.entry_count_max + chunk_record_count;
+        if (is_covered || !reader.has_pending_reads()) return tl::unexpected(status.error());
+        pending_count +=
+            std::min(chunk_record_count, header->outcome_count - (location.chunk_index * chunk_record_count));
+      }
       if (page.next_position) return page;
     }
   }
@@ -278,7 +303,7 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
                   std::min(query.entry_count_max, entry_count_max)};
   PROOFLEDGER_RETURN_IF_ERROR(check_final(range.last_height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks);
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
   auto page =
@@ -297,7 +322,7 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
 Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& time_source,
                                        const StatementQuery& query, Height finalized_height, const Account& account) {
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(UINT64_MAX, finalized_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks);
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);

@@ -31,8 +31,8 @@ std::map<TransactionKey, PendingTransaction> find_pending_transactions(std::vect
 
 class LookupJob {
  public:
-  LookupJob(const FinalBlockReader& reader, bool may_defer)
-      : reader_(reader), history_(reader.get_stores()), may_defer_(may_defer) {}
+  LookupJob(const FinalBlockReader& reader, HistoryReader& history, bool may_defer)
+      : reader_(reader), history_(history), may_defer_(may_defer) {}
 
   LookupJobResult answer_requests(std::vector<LookupRequest> requests, const PendingBlocks& pending_blocks) && {
     std::ranges::sort(requests, {}, &LookupRequest::key);
@@ -104,7 +104,7 @@ class LookupJob {
   }
 
   const FinalBlockReader& reader_;
-  HistoryReader history_;
+  HistoryReader& history_;
   bool may_defer_;
   std::map<Height, std::vector<Match>> matches_by_height_;
   LookupJobResult result_;
@@ -112,9 +112,10 @@ class LookupJob {
 
 }  // namespace
 
-LookupJobResult answer_lookups(const FinalBlockReader& reader, std::vector<LookupRequest> requests,
-                               const PendingBlocks& pending_blocks, bool may_defer) {
-  return LookupJob(reader, may_defer).answer_requests(std::move(requests), pending_blocks);
+LookupJobResult answer_lookups(const FinalBlockReader& reader, HistoryReader& history,
+                               std::vector<LookupRequest> requests, const PendingBlocks& pending_blocks,
+                               bool may_defer) {
+  return LookupJob(reader, history, may_defer).answer_requests(std::move(requests), pending_blocks);
 }
 
 Result<BulkLookupAnswer> answer_bulk_lookup(HistoryReader& history, BulkLookupInput input) {
@@ -126,6 +127,7 @@ Result<BulkLookupAnswer> answer_bulk_lookup(HistoryReader& history, BulkLookupIn
   std::ranges::sort(input.final_keys);
   for (const auto& [sender, nonce] : input.final_keys) {
     const auto outcome = history.find_outcome(sender, nonce, input.finalized_height);
+    if (!outcome && history.has_pending_reads()) continue;
     PROOFLEDGER_RETURN_IF_ERROR(outcome);
     BlockSelection& selection = selections[outcome->block->get_header().height];
     selection.block = outcome->block;

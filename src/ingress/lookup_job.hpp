@@ -27,8 +27,9 @@ struct LookupJobResult {
 };
 
 /// Answers one client's requests. `pending_blocks` were copied after the requests were made.
-LookupJobResult answer_lookups(const FinalBlockReader& reader, std::vector<LookupRequest> requests,
-                               const PendingBlocks& pending_blocks, bool may_defer);
+LookupJobResult answer_lookups(const FinalBlockReader& reader, HistoryReader& history,
+                               std::vector<LookupRequest> requests, const PendingBlocks& pending_blocks,
+                               bool may_defer);
 
 /// The used nonces of a BulkLookupQuery, and the state in which they were classified.
 struct BulkLookupInput {

@@ -127,8 +127,7 @@ std::optional<QueryError> QueryServer::find_obstacle(NodeId client) const {
 template <typename Read>
 void QueryServer::read_history(const Ticket& ticket, Read read) {
   lookup_.wait_for_index([this, ticket, read = std::move(read)] {
-    finish_query(ticket, [this, read]() -> Answer {
-      HistoryReader history(reader_.get_stores());
+    finish_query(ticket, [this, read](HistoryReader& history) -> Answer {
       auto answer = read(history);
       if (!answer) return reader_.make_query_error(answer.error());
       return std::move(*answer);
@@ -181,9 +180,11 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
       return read_outcomes(history, time_source, query, height);
     });
   } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
-    finish_query(ticket, [this, height = headers->first_height] { return read_headers(height); });
+    finish_query(ticket, [this, height = headers->first_height](HistoryReader&) { return read_headers(height); });
   } else {
-    finish_query(ticket, [this, height = std::get<BlockQuery>(request.query).height] { return read_block(height); });
+    finish_query(ticket, [this, height = std::get<BlockQuery>(request.query).height](HistoryReader& history) {
+      return read_block(history, height);
+    });
   }
 }
 
@@ -249,7 +250,7 @@ void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery
   }
   dependencies_.host.prove_account(
       query.account_id, query.first_nonce, [this, ticket, height, make_answer](AccountProof proof) {
-        finish_query(ticket, [this, height, make_answer, proof = std::move(proof)]() mutable -> Answer {
+        finish_query(ticket, [this, height, make_answer, proof = std::move(proof)](HistoryReader&) mutable -> Answer {
           auto finality = dependencies_.header_store.read_finality_proof(height, 1);
           if (!finality) return make_read_error(height, finality.error());
           return make_answer({std::move(proof), std::move(*finality)});
@@ -266,31 +267,30 @@ Answer QueryServer::read_headers(Height first_height) const {
   return std::move(*finality);
 }
 
-Answer QueryServer::read_block(Height height) const {
+Answer QueryServer::read_block(const HistoryReader& history, Height height) const {
   if (height == 0) return make_genesis_height_error();
   const Height finalized_height = dependencies_.header_store.get_last_header().height;
   if (height > finalized_height) return make_not_final_error(height, finalized_height);
   const auto ordered = dependencies_.header_store.read_header(height).and_then(
-      [this](const BlockHeader& header) { return reader_.read_ordered_block(header); });
+      [&](const BlockHeader& header) { return history.read_block(header); });
   if (!ordered) return make_read_error(height, ordered.error());
   BlockData data{.descriptor = (*ordered)->block->descriptor};
   for (const BatchPtr& batch : (*ordered)->extract_batches()) data.batches.push_back(batch->batch);
   return data;
 }
 
-void QueryServer::finish_query(const Ticket& ticket, std::function<Answer()> read_answer) {
-  auto work = [ticket, read_answer = std::move(read_answer)] {
-    return encode_answer(ticket.request_id, read_answer());
+void QueryServer::finish_query(const Ticket& ticket, std::function<Answer(HistoryReader&)> read_answer) {
+  auto work = [ticket, read_answer = std::move(read_answer)](HistoryReader& history) {
+    return encode_answer(ticket.request_id, read_answer(history));
   };
-  run_job(job_queue_, std::move(work), [this, ticket](SharedBytes message) {
+  reader_.run_read_job(job_queue_, std::move(work), [this, ticket](SharedBytes message) {
     sessions_.send_message(ticket.client, std::move(message));
-    reader_.request_repairs();
     queue_.finish_batch(ticket.client, 1);
   });
 }
 
 void QueryServer::finish_query(const Ticket& ticket, Answer answer) {
-  finish_query(ticket, [answer = std::move(answer)]() mutable { return std::move(answer); });
+  finish_query(ticket, [answer = std::move(answer)](HistoryReader&) mutable { return std::move(answer); });
 }
 
 }  // namespace proofledger

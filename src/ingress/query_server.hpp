@@ -42,10 +42,10 @@ class QueryServer {
   template <typename Read>
   void read_history(const Ticket& ticket, Read read);
   Answer read_headers(Height first_height) const;
-  Answer read_block(Height height) const;
+  Answer read_block(const HistoryReader& history, Height height) const;
 
   /// Runs `read_answer` on a reader thread, sends the result and starts the next query.
-  void finish_query(const Ticket& ticket, std::function<Answer()> read_answer);
+  void finish_query(const Ticket& ticket, std::function<Answer(HistoryReader&)> read_answer);
   void finish_query(const Ticket& ticket, Answer answer);
 
   ClientService::Dependencies dependencies_;

@@ -91,12 +91,11 @@ void ReceiptLookup::run_batch(NodeId client, std::vector<LookupRequest> requests
   if (!sessions_.is_open(client)) requests.clear();
   // A block that left pending_blocks_ before the first copy is in the index when the deferred requests run.
   auto blocks = std::ranges::any_of(requests, &LookupRequest::is_pending) ? pending_blocks_ : PendingBlocks();
-  auto work = [this, requests = std::move(requests), blocks = std::move(blocks), may_defer]() mutable {
-    return answer_lookups(reader_, std::move(requests), blocks, may_defer);
+  auto work = [this, requests = std::move(requests), blocks = std::move(blocks), may_defer](HistoryReader& history) {
+    return answer_lookups(reader_, history, requests, blocks, may_defer);
   };
-  run_job(job_queue_, std::move(work), [this, client, batch_size](LookupJobResult result) {
+  reader_.run_read_job(job_queue_, std::move(work), [this, client, batch_size](LookupJobResult result) {
     sessions_.send_responses(client, std::move(result.responses));
-    reader_.request_repairs();
     if (result.deferred_requests.empty()) return queue_.finish_batch(client, batch_size);
     wait_for_index([this, client, batch_size, requests = std::move(result.deferred_requests)] {
       run_batch(client, requests, batch_size, /*may_defer=*/false);

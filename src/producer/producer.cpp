@@ -16,6 +16,12 @@ Status validate_settings(const ProducerSettings& settings) {
     return make_error("config_invalid", "producer.retention_archive_count is {}, expected at least {}",
                       settings.retention_archive_count, block_copy_count_min);
   }
+  if (settings.retention_block_count != 0 && settings.unsharded_block_count != 0) {
+    return make_error(
+        "config_invalid",
+        "producer.retention_block_count is {} and producer.unsharded_block_count is {}, expected one of them to be 0",
+        settings.retention_block_count, settings.unsharded_block_count);
+  }
   return {};
 }
 

@@ -44,6 +44,10 @@ struct ProducerSettings {
   /// Archives, each in another failure domain, that must pass a challenge for a block before it is pruned. 4 leaves
   /// three copies if one of them lies.
   uint32_t retention_archive_count = 4;
+  /// Of the final blocks before the newest this many, a producer keeps only its assigned shards: 9 of 16 holders then
+  /// store each. It is off (0) because the producer's disk or backup alone no longer restores the chain. Turn it on
+  /// with over 8 holders, once backups come from an archive or a producer that leaves it off. See journal/sharding.md.
+  uint64_t unsharded_block_count = 0;
   /// Accepts the removal of holders however few copies of old blocks remain. It is off because that can lose history.
   /// Turn it on only to remove a holder whose copies cannot be restored. See journal/custody.md.
   bool allows_copy_loss = false;
@@ -71,6 +75,7 @@ struct ProducerSettings {
     visit("custody_challenge_interval_ms", custody_challenge_interval);
     visit("retention_block_count", retention_block_count);
     visit("retention_archive_count", retention_archive_count);
+    visit("unsharded_block_count", unsharded_block_count);
     visit("allows_copy_loss", allows_copy_loss);
   }
 };

@@ -62,10 +62,11 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
   run_job(
       queue_,
       [this, previous_height, height_max] { return check_next_segment(context_, previous_height + 1, height_max); },
-      [this, on_done = std::move(on_done), known_heights = missing_heights_](const CheckResult& result) {
+      [this, on_done = std::move(on_done),
+       known_heights = missing_heights_ + omitted_heights_](const CheckResult& result) {
         is_in_job_ = false;
         // The blocks of `known_heights` may have been restored since the listing.
-        missing_heights_ += result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1);
+        mark_missing(result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1));
         on_done(result.last_height);
         context_.holder.request_update();
       });
@@ -77,7 +78,22 @@ void BlockInventory::handle_finalized(Height height) {
 
 void BlockInventory::mark_missing(Height height) {
   if (height <= get_pruned_height() || height > context_.pipeline.get_finalized_height()) return;
-  missing_heights_ += HeightInterval(height, height + 1);
+  mark_missing(HeightSet(HeightInterval(height, height + 1)));
+}
+
+void BlockInventory::mark_missing(const HeightSet& heights) {
+  missing_heights_ += heights - optional_heights_;
+  omitted_heights_ += heights & optional_heights_;
+}
+
+void BlockInventory::mark_stored(Height height) {
+  missing_heights_ -= HeightInterval(height, height + 1);
+  omitted_heights_ -= HeightInterval(height, height + 1);
+}
+
+void BlockInventory::set_optional_heights(HeightSet heights) {
+  optional_heights_ = std::move(heights);
+  mark_missing(std::exchange(missing_heights_, {}) + std::exchange(omitted_heights_, {}));
 }
 
 std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
@@ -85,6 +101,7 @@ std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
   HeightSet stored_heights;
   stored_heights += HeightInterval(pruned_height + 1, std::max({pruned_height, checked_height_, presumed_height_}) + 1);
   stored_heights -= missing_heights_;
+  stored_heights -= omitted_heights_ + (optional_heights_ - HeightInterval(0, checked_height_ + 1));
   std::vector<HeightRange> ranges;
   for (const HeightInterval& interval : stored_heights) {
     if (ranges.size() == stored_range_count_max) break;

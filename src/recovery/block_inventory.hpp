@@ -16,12 +16,20 @@ class BlockInventory {
   void handle_finalized(Height height);
   /// Ignores a height that is not final here, or that is pruned.
   void mark_missing(Height height);
-  void mark_stored(Height height) { missing_heights_ -= HeightInterval(height, height + 1); }
+  /// `heights` are final, and not pruned.
+  void mark_missing(const HeightSet& heights);
+  void mark_stored(Height height);
+  /// Sets the heights that this holder need not store, because they are assigned to others.
+  void set_optional_heights(HeightSet heights);
 
   /// Returns true if every final height was compared with the listing.
   bool is_checked() const { return checked_height_ >= context_.pipeline.get_finalized_height(); }
+  /// A block that is not stored is omitted if its height is optional, and otherwise missing.
   bool is_missing(Height height) const { return boost::icl::contains(missing_heights_, height); }
+  bool is_stored(Height height) const { return !is_missing(height) && !boost::icl::contains(omitted_heights_, height); }
   const HeightSet& get_missing_heights() const { return missing_heights_; }
+  const HeightSet& get_omitted_heights() const { return omitted_heights_; }
+  const HeightSet& get_optional_heights() const { return optional_heights_; }
   /// Returns the lowest stored_range_count_max ranges of stored final heights.
   std::vector<HeightRange> list_stored_ranges() const;
 
@@ -33,6 +41,8 @@ class BlockInventory {
   const RecoveryContext& context_;
   JobQueue& queue_;
   HeightSet missing_heights_;
+  HeightSet omitted_heights_;
+  HeightSet optional_heights_;
   Height checked_height_ = 0;
   /// The indexed height at the start. Blocks up to it were stored once, and are advertised until they are checked.
   Height presumed_height_;

@@ -28,7 +28,7 @@ HeightSet BlockRestorer::get_needed_heights() const {
 }
 
 void BlockRestorer::check_block(Height height) {
-  if (height == 0 || height > context_.pipeline.get_finalized_height() || inventory_.is_missing(height)) return;
+  if (height == 0 || height > context_.pipeline.get_finalized_height() || !inventory_.is_stored(height)) return;
   if (repairs_.size() < repair_count_max) repairs_.try_emplace(height, Repair{context_.holder.get_time()});
 }
 
@@ -102,6 +102,7 @@ bool BlockRestorer::update_repair(Height height, Repair& repair) {
   }
   const TimePoint now = context_.holder.get_time();
   if (height <= std::max(context_.expiring_height, context_.header_store.get_pruned_height()) ||
+      boost::icl::contains(inventory_.get_omitted_heights(), height) ||
       (now >= repair.start_time + probe_timeout && boost::icl::contains(unobtainable_heights_, height))) {
     return repair.key && !fetcher_.cancel_repair(*repair.key);
   }

@@ -1,5 +1,7 @@
 #include "recovery/copy_counter.hpp"
 
+#include "availability/holdings.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -18,7 +20,12 @@ void CopyCounter::sample_block() {
   if (is_active_ || last_height <= pruned_height) return;
   is_active_ = true;
   const Height height = last_height - context_.holder.runtime.random.draw_uint64() % (last_height - pruned_height);
-  const std::set<uint32_t> holders = context_.list_claiming_holders(height, height);
+  std::set<uint32_t> holders = context_.list_claiming_holders(height, height);
+  std::erase_if(holders, [&](uint32_t index) {
+    const HolderStatus& status = context_.holder.peers.get_status(index);
+    return status.history.is_sharding && !holds_block(status, height) &&
+           !context_.shards.is_assigned(context_.shards.list_shards(height).back(), index);
+  });
   challenger_.start_challenge(
       {.heights = {height},
        .holders = holders,

@@ -99,12 +99,15 @@ void HistoryCursor::update() {
   if (context_.outcome_index.get_indexed_height() >= pruned_height)
     queued_height_ = std::max(queued_height_, pruned_height);
   feed_index();
-  if (queued_height_ >= context_.pipeline.get_finalized_height()) release_replayer();
+  if (queued_height_ >= context_.pipeline.get_finalized_height()) {
+    release_replayer();
+    needs_all_blocks_ = false;
+  }
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot::State state = entry.second.state;
     if (entry.first <= pruned_height) return state != Slot::State::in_job;
     if (entry.first > queued_height_ || state == Slot::State::in_job) return false;
-    return state != Slot::State::unread || inventory_.is_missing(entry.first);
+    return state != Slot::State::unread || !inventory_.is_stored(entry.first);
   });
   add_slots();
   for (auto& [height, slot] : slots_) update_slot(height, slot);
@@ -153,7 +156,7 @@ void HistoryCursor::add_slots() {
 void HistoryCursor::update_slot(Height height, Slot& slot) {
   if (slot.state == Slot::State::fetching_results) return request_results(height, slot);
   if (slot.state != Slot::State::unread || context_.holder.get_time() < slot.next_time) return;
-  if (!inventory_.is_missing(height)) return read_block(height, slot);
+  if (inventory_.is_stored(height)) return read_block(height, slot);
   skip_block(height, slot);
 }
 
@@ -240,6 +243,7 @@ void HistoryCursor::replay_results(Height height, Slot& slot) {
         if (committed) return;
         context_.holder.runtime.logger.warn("cannot recompute the results of block {}: {}", height,
                                             committed.error().message);
+        needs_all_blocks_ |= committed.error().code == "not_found";
         release_replayer();
       });
 }

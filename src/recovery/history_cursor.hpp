@@ -32,6 +32,8 @@ class HistoryCursor {
   Height get_queued_height() const { return queued_height_; }
   /// Returns true if the index has taken all old blocks, and follows the pipeline.
   bool is_index_complete() const;
+  /// Returns true while the recomputation of results lacks a block below the indexed height.
+  bool needs_all_blocks() const { return needs_all_blocks_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -86,6 +88,7 @@ class HistoryCursor {
   /// When the backfill may recompute results; set once it has found no holder with them.
   std::optional<TimePoint> replay_time_;
   bool is_replayer_in_job_ = false;
+  bool needs_all_blocks_ = false;
   uint64_t replayed_block_count_ = 0;
   ScrubCursor scrub_cursor_;
   TimePoint next_scrub_time_;

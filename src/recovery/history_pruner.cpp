@@ -38,13 +38,6 @@ Height HistoryPruner::find_claimed_height(Height height_max) const {
   return claimed_height;
 }
 
-bool HistoryPruner::is_membership_changing() const {
-  const Pipeline& pipeline = context_.pipeline;
-  const Height height = pipeline.get_executed_height();
-  return verification_epoch_ != context_.holder.get_epoch() ||
-         (height > pipeline.get_finalized_height() && pipeline.get_block(height).executed->change_index);
-}
-
 void HistoryPruner::update(Height snapshot_height) {
   if (is_active_) return;
   if (std::exchange(snapshot_height_, snapshot_height) == snapshot_height && context_.holder.get_time() < next_time_)

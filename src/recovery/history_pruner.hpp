@@ -36,7 +36,7 @@ class HistoryPruner {
   /// Returns the highest segment end, up to `height_max`, that enough archives claim.
   Height find_claimed_height(Height height_max) const;
   /// Returns true if the archives that passed the challenges may have left the membership, or be about to.
-  bool is_membership_changing() const;
+  bool is_membership_changing() const { return context_.is_membership_changing(verification_epoch_); }
   void verify_next_blocks(Height target_height);
   void challenge_archives(std::vector<Height> heights);
   void finish_verification(Height height);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "chain/copy_guarantee.hpp"
 #include "recovery/copy_map.hpp"
 
 namespace proofledger {
@@ -39,13 +40,15 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
 bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const {
   const PeerTable& peers = context_.holder.peers;
   const std::vector<ProducerMember>& holders = context_.holder.chain->membership.producers;
-  const HeightSet final_heights(HeightInterval(1, context_.header_store.get_last_header().height + 1));
+  const Height final_height = context_.header_store.get_last_header().height;
+  const HeightSet final_heights(HeightInterval(1, final_height + 1));
   // The heights that a removed holder may have, and those among them that it claims or must have as an archive.
   HeightSet possible_heights;
   HeightSet expected_heights;
   Height pruned_height = 0;
   std::vector<HeightSet> remaining_holdings;
   std::set<uint32_t> current_domains;
+  std::set<uint32_t> removed_indexes;
   std::map<uint32_t, HeightSet> holdings_by_domain;
   for (uint32_t index = 0; index < holders.size(); ++index) {
     const ProducerMember& holder = holders[index];
@@ -60,6 +63,7 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
       const HeightSet stored_heights =
           status.history.state < HistoryState::restoring ? final_heights : heights & final_heights;
       possible_heights += stored_heights;
+      if (peers.is_live(index)) removed_indexes.insert(index);
       expected_heights += holder.is_archive ? final_heights : heights & final_heights;
       continue;
     }
@@ -67,11 +71,13 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     if (status.history.state == HistoryState::complete) {
       heights += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
     }
+    if (status.history.is_sharding) heights -= context_.shards.list_unassigned_heights(index, final_height);
     pruned_height = std::max(pruned_height, status.pruned_height);
     holdings_by_domain[next.failure_domain] += heights;
     remaining_holdings.push_back(std::move(heights));
   }
   if (lacks_copies(possible_heights, remaining_holdings, block_copy_count_min)) return true;
+  if (removes_assigned_holders(delta, removed_indexes)) return true;
 
   // With fewer failure domains, a faulty holder could block every removal by claiming to have pruned.
   const size_t domain_count_min = std::min<size_t>(pruned_domain_count_min, current_domains.size());
@@ -82,6 +88,25 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
   domain_holdings.reserve(holdings_by_domain.size());
   for (auto& [domain, heights] : holdings_by_domain) domain_holdings.push_back(std::move(heights));
   return lacks_copies(expected_heights & HeightInterval(0, pruned_height + 1), domain_holdings, domain_count_min);
+}
+
+bool HolderMonitor::removes_assigned_holders(const MembershipDelta& delta,
+                                             const std::set<uint32_t>& removed_indexes) const {
+  const PeerTable& peers = context_.holder.peers;
+  const auto is_sharding = [&](uint32_t index) { return peers.get_status(index).history.is_sharding; };
+  const auto shards = context_.shards.list_shards(context_.header_store.get_last_header().height);
+  const Membership& membership = context_.holder.chain->membership;
+  if (shards.empty() || std::ranges::none_of(shards.front().ranking, is_sharding)) return false;
+  Membership next = membership;
+  if (!apply_slot_updates(next, delta)) return false;
+  const auto count_min = std::min<ptrdiff_t>({count_required_signers(membership), count_required_signers(next),
+                                              count_holders(membership) - std::ssize(removed_indexes)});
+  return std::ranges::any_of(shards, [&](const ShardAssignment::Shard& shard) {
+    return std::ranges::count_if(shard.ranking, [&](uint32_t index) {
+             return !removed_indexes.contains(index) &&
+                    (context_.shards.is_assigned(shard, index) || (peers.is_live(index) && !is_sharding(index)));
+           }) < count_min;
+  });
 }
 
 void HolderMonitor::add_status(NodeStatus& status) const {

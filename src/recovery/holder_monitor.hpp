@@ -14,11 +14,15 @@ class HolderMonitor {
 
   /// Returns true if `delta` removes a holder that may have a final block of which the live holders that stay have
   /// under block_copy_count_min copies. Only members serve blocks to each other. A pruned block must also stay in
-  /// `pruned_domain_count_min` failure domains, counting that of one new archive.
+  /// `pruned_domain_count_min` failure domains, counting that of one new archive. A copy that its holder may delete
+  /// does not count.
   bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const;
   void add_status(NodeStatus& status) const;
 
  private:
+  /// Returns true if, without the live holders at `removed_indexes`, too few keep some shard for three copies of it to
+  /// remain when the tolerated number of them lie. It relies on no claim of blocks, which liars could withhold.
+  bool removes_assigned_holders(const MembershipDelta& delta, const std::set<uint32_t>& removed_indexes) const;
   void add_copy_counts(NodeStatus& status) const;
 
   const RecoveryContext& context_;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "history/remote_reads.hpp"
 #include "history/snapshot.hpp"
 #include "ledger/block.hpp"
 
@@ -59,7 +60,22 @@ struct CustodyAnswer {
   std::optional<Hash> digest;
 };
 
-using RecoveryMessage = std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest,
-                                     ResultsResponse, CustodyChallenge, CustodyAnswer>;
+/// The most BlockPartRequests for which one holder awaits a response.
+inline constexpr uint32_t block_part_window_size = 128;
+
+struct BlockPartRequest {
+  uint64_t request_id = 0;
+  BlockPart part;
+};
+
+struct BlockPartResponse {
+  uint64_t request_id = 0;
+  /// From encode_block_part(). Nothing if the sender lacks the block, or is congested.
+  std::optional<Bytes> data;
+};
+
+using RecoveryMessage =
+    std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyChallenge,
+                 CustodyAnswer, BlockPartRequest, BlockPartResponse>;
 
 }  // namespace proofledger

@@ -8,6 +8,7 @@
 #include "history/block_store.hpp"
 #include "history/outcome_index.hpp"
 #include "recovery/messages.hpp"
+#include "recovery/shard_assignment.hpp"
 #include "storage/header_store.hpp"
 
 namespace proofledger {
@@ -47,12 +48,21 @@ struct RecoveryContext {
   OutcomeIndex& outcome_index;
   std::filesystem::path snapshot_directory;
   std::filesystem::path genesis_accounts_path;
+  /// For the membership of `holder`.
+  ShardAssignment shards;
   /// The blocks up to this height are about to be pruned, and not worth a backfill.
   Height expiring_height = 0;
   /// The holders that sent a wrong snapshot or wrong results. They are not asked again in this epoch.
   std::vector<bool> is_banned = std::vector<bool>(producer_count_max);
 
   const ProducerMember& get_holder(uint32_t index) const { return holder.chain->membership.producers[index]; }
+
+  /// Returns true if holders of `epoch` may have left the membership, or be about to.
+  bool is_membership_changing(Epoch epoch) const {
+    const Height height = pipeline.get_executed_height();
+    return epoch != holder.get_epoch() ||
+           (height > pipeline.get_finalized_height() && pipeline.get_block(height).executed->change_index);
+  }
 
   /// For height 0, returns the genesis accounts unless a downloaded copy replaces them. Blocking.
   std::filesystem::path find_snapshot_path(Height height) const {

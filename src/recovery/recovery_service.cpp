@@ -22,13 +22,23 @@ RecoveryService::RecoveryService(Dependencies dependencies)
       custody_responder_(context_, inventory_),
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
       copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_challenge_interval),
-      pruner_(context_, custody_queue_, dependencies.retention) {}
+      pruner_(context_, custody_queue_, dependencies.retention),
+      sharder_(context_, inventory_, history_, custody_queue_, dependencies.unsharded_block_count) {}
+
+void RecoveryService::start_epoch() {
+  context_.is_banned.assign(producer_count_max, false);
+  context_.shards = {context_.holder.chain->membership, context_.shards.get_segment_height_count()};
+  sharder_.update_optional_heights();
+}
 
 void RecoveryService::update() {
   sync_.update();
   pruner_.update(sync_.get_served_height());
   inventory_.update();
-  restorer_.update();
+  sharder_.update(sync_.get_served_height());
+  read_client_.update();
+  // If the segment is needed again, the restorer must not take its blocks for stored just before they go.
+  if (!sharder_.is_removing_segment()) restorer_.update();
   history_.update();
   const std::pair progress(fetcher_.get_repaired_count(),
                            history_.is_index_complete() ? 0 : history_.get_queued_height());
@@ -65,11 +75,13 @@ HistoryState RecoveryService::get_history_state() const {
 }
 
 HistoryClaim RecoveryService::get_history_claim() const {
-  return {get_history_state(), context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges()};
+  return {get_history_state(), context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges(),
+          sharder_.is_enabled()};
 }
 
 Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) {
-  if (message.size() > 2 * transfer_chunk_size) {
+  // A whole block can be larger than the limit.
+  if (message.size() > 2 * transfer_chunk_size && message.front() != RecoveryMessage(BlockPartResponse()).index()) {
     return make_error("message_too_large", "recovery message has {} bytes, expected at most {}", message.size(),
                       2 * transfer_chunk_size);
   }
@@ -86,7 +98,10 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
                  [&](CustodyChallenge& challenge) {
                    status = custody_responder_.handle_challenge(sender_index, std::move(challenge));
                  },
+                 [&](BlockPartRequest& request) { read_server_.handle_request(sender_index, request); },
+                 [&](BlockPartResponse& response) { read_client_.handle_response(sender_index, std::move(response)); },
                  [&](CustodyAnswer& answer) {
+                   sharder_.get_challenger().handle_answer(sender_index, answer);
                    copy_counter_.get_challenger().handle_answer(sender_index, answer);
                    pruner_.get_challenger().handle_answer(sender_index, answer);
                  }},
@@ -100,13 +115,16 @@ void RecoveryService::add_status(NodeStatus& status) const {
   custody_responder_.add_status(status);
   copy_counter_.add_status(status);
   pruner_.add_status(status);
+  sharder_.add_status(status);
+  read_client_.add_status(status);
   holder_monitor_.add_status(status);
   status.numbers["missing_blocks"] = boost::icl::length(restorer_.get_needed_heights());
   status.numbers["lost_blocks"] = boost::icl::length(restorer_.get_lost_heights());
   status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();
   status.numbers["block_requests_total"] = fetcher_.get_request_count();
-  status.numbers["failed_custody_challenges_total"] =
-      copy_counter_.get_challenger().get_failure_count() + pruner_.get_challenger().get_failure_count();
+  status.numbers["failed_custody_challenges_total"] = copy_counter_.get_challenger().get_failure_count() +
+                                                      pruner_.get_challenger().get_failure_count() +
+                                                      sharder_.get_challenger().get_failure_count();
   status.numbers["banned_recovery_sources"] = std::count(context_.is_banned.begin(), context_.is_banned.end(), true);
 }
 

@@ -5,7 +5,10 @@
 #include "recovery/custody_responder.hpp"
 #include "recovery/history_cursor.hpp"
 #include "recovery/history_pruner.hpp"
+#include "recovery/history_sharder.hpp"
 #include "recovery/holder_monitor.hpp"
+#include "recovery/remote_read_client.hpp"
+#include "recovery/remote_read_server.hpp"
 #include "recovery/results_server.hpp"
 #include "recovery/snapshot_server.hpp"
 #include "recovery/snapshot_sync.hpp"
@@ -23,19 +26,23 @@ class RecoveryService {
     Duration scrub_interval{};
     Duration custody_challenge_interval{};
     RetentionPolicy retention;
+    uint64_t unsharded_block_count = 0;
   };
 
   /// Lists the local snapshots, with blocking I/O.
   explicit RecoveryService(Dependencies dependencies);
 
-  /// Lifts the bans, because a slot may have a new holder.
-  void start_epoch() { context_.is_banned.assign(producer_count_max, false); }
+  /// Lifts the bans, because a slot may have a new holder, and assigns the shards anew.
+  void start_epoch();
   /// Call it after every change of state, and at least every 20 ms.
   void update();
   /// Must follow ClientService::on_block_finalized() for every block that the pipeline finalizes.
   void handle_finalized(const CommittedBlockPtr& block);
   /// Restores the final block at `height` if it is unreadable.
   void check_block(Height height) { restorer_.check_block(height); }
+  void fetch_remote_reads(RemoteReadsPtr reads, Callback on_done) {
+    read_client_.fetch_reads(std::move(reads), std::move(on_done));
+  }
   Status handle_message(uint32_t sender_index, ByteSpan message);
 
   /// While this is true, the producer must not start to write a snapshot.
@@ -65,6 +72,9 @@ class RecoveryService {
   JobQueue& custody_queue_;
   CopyCounter copy_counter_;
   HistoryPruner pruner_;
+  HistorySharder sharder_;
+  RemoteReadServer read_server_{context_, restorer_};
+  RemoteReadClient read_client_{context_};
   /// The repaired block count and the backfill's height, and when they last changed or nothing had to be restored.
   std::pair<uint64_t, Height> progress_;
   TimePoint progress_time_ = context_.holder.get_time();

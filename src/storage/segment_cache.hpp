@@ -18,10 +18,13 @@ class SegmentCache {
   SegmentCache(const SegmentDirectory& directory, size_t capacity) : directory_(directory), capacity_(capacity) {}
 
   /// Opens or creates the segment that covers `height` >= 1. Meanwhile, callers for other segments do not wait.
-  Result<std::shared_ptr<Segment>> open_segment(Height height) {
+  Result<std::shared_ptr<Segment>> open_segment(Height height, bool may_create = true) {
     const auto slot = acquire_slot(directory_.get_first_height(height));
     const std::lock_guard lock(slot->open_mutex);
     if (!slot->segment) {
+      if (!may_create && !directory_.has_segment(slot->first_height)) {
+        return make_error("not_found", "the segment of height {} was removed", height);
+      }
       auto segment = Segment::open(directory_, slot->first_height);
       PROOFLEDGER_RETURN_IF_ERROR(segment);
       slot->segment = std::move(*segment);
@@ -41,7 +44,9 @@ class SegmentCache {
     if (height == 0 || !directory_.has_segment(directory_.get_first_height(height))) {
       return make_error(missing_code, "no segment file covers height {}", height);
     }
-    return open_segment(height).map_error([](const Error& error) { return Error{"corrupt", error.message}; });
+    return open_segment(height, /*may_create=*/false).map_error([&](const Error& error) {
+      return Error{std::string(error.code == "not_found" ? missing_code : "corrupt"), error.message};
+    });
   }
 
   /// Removes the files of the segments that cover no height above `height`, and closes those that are not in use.
@@ -56,6 +61,14 @@ class SegmentCache {
         removed_slots.splice(removed_slots.end(), slots_, slot);
       }
     }
+  }
+
+  /// Removes the primary file of a segment that the caller keeps open. Its users keep reading the removed file, and the
+  /// next open_segment() creates a new one.
+  void remove_open_segment(Height first_height, const SegmentFileKind& primary_kind) {
+    directory_.remove_log(first_height, primary_kind);
+    const std::lock_guard lock(mutex_);
+    slots_.remove_if([&](const auto& slot) { return slot->first_height == first_height; });
   }
 
  private:

@@ -70,6 +70,8 @@ std::unique_ptr<Transport> create_custody_guesser(const FaultContext& context) {
 
 std::unique_ptr<Transport> create_results_forger(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
+    // The last byte belongs to a signature, so the part stays well formed.
+    if (auto* part = std::get_if<BlockPartResponse>(&message); part != nullptr && part->data) part->data->back() ^= 1;
     auto* response = std::get_if<ResultsResponse>(&message);
     if (response != nullptr && response->results) std::ranges::fill(response->results->results, Outcome::not_registrar);
   });

@@ -105,6 +105,20 @@ TEST_F(BlockStoreTest, PrunesOnlyWholeSegmentsAndListsAcrossGaps) {
   EXPECT_EQ(store->list_blocks(1), get_sorted_keys({blocks[2]}));
 }
 
+TEST_F(BlockStoreTest, RemovedSegmentCanBeWrittenAgain) {
+  write_commits();
+  Blocks removed_blocks = all_blocks;
+  std::erase_if(removed_blocks,
+                [](const auto& ordered) { return ordered->block->descriptor.height > segment_height_count; });
+  auto store = open_store(disk);
+  store->append_blocks(removed_blocks);
+  store->remove_segment(1);
+  EXPECT_EQ(find_unreadable_blocks(*store, all_blocks), removed_blocks);
+  store->append_blocks(removed_blocks);
+  store.reset();
+  expect_complete(*open_store(disk));
+}
+
 TEST_F(BlockStoreTest, ListsAndReadsBlocksOfAllForks) {
   write_commits();
   const auto store = open_store(disk);

@@ -73,6 +73,7 @@ class ObservedBlockStore final : public BlockStore {
     return inner_->list_next_blocks(first_height);
   }
   void prune_through(Height height) override { inner_->prune_through(height); }
+  void remove_segment(Height height) override { inner_->remove_segment(height); }
 
   mutable size_t read_transaction_count = 0;
   bool is_corrupt = false;

@@ -64,6 +64,7 @@ void ClusterChecker::schedule_check() {
   simulator_.schedule(check_interval, [this] {
     interval_message_count_ = 0;
     check_members();
+    shards_.check_deletions(simulator_.get_time());
     schedule_check();
   });
 }

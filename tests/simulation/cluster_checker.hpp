@@ -4,6 +4,7 @@
 
 #include "simulation/cluster_member.hpp"
 #include "simulation/ledger_checker.hpp"
+#include "simulation/shard_checker.hpp"
 #include "simulation/vote_checker.hpp"
 
 namespace proofledger {
@@ -23,6 +24,7 @@ class ClusterChecker {
   void check_members();
 
   const LedgerChecker& get_ledger() const { return ledger_; }
+  const ShardChecker& get_shards() const { return shards_; }
   const VoteChecker& get_votes(Epoch epoch = 0) const { return votes_.at(epoch); }
   /// Starts checking the epochs that the plan has added.
   void add_planned_epochs();
@@ -59,6 +61,7 @@ class ClusterChecker {
   std::deque<ClusterMember>& members_;
   const Deployment& deployment_;
   LedgerChecker ledger_;
+  ShardChecker shards_{deployment_, members_, ledger_};
   FakeCpuBurner cpu_burner_;
   /// Both by epoch.
   std::deque<Topology> topologies_;

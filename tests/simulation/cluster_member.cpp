@@ -138,13 +138,14 @@ Result<std::unique_ptr<Node>> ClusterMember::create_node(const Runtime& runtime)
   if (id.role == NodeRole::prover) {
     return create_prover(runtime, chain, {id.index, key_seed_, data_directory, settings.prover});
   }
-  const ProducerOptions options{.producer_index = id.index,
-                                .key_seed = key_seed_,
-                                .data_directory = data_directory,
-                                .genesis_accounts_path = genesis_accounts_path,
-                                .producer = settings.producer,
-                                .consensus = settings.consensus,
-                                .ingress = settings.ingress};
+  ProducerOptions options{.producer_index = id.index,
+                          .key_seed = key_seed_,
+                          .data_directory = data_directory,
+                          .genesis_accounts_path = genesis_accounts_path,
+                          .producer = settings.producer,
+                          .consensus = settings.consensus,
+                          .ingress = settings.ingress};
+  if (keeps_all_blocks) options.producer.unsharded_block_count = 0;
   return Producer::create(runtime, chain, options, outcome_index_);
 }
 

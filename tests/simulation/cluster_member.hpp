@@ -70,6 +70,8 @@ class ClusterMember {
   /// Returns a block that would survive a power loss now, or null.
   OrderedBlockPtr read_durable_block(const BlockKey& key);
   bool has_durable_block(const BlockKey& key);
+  /// Makes both functions above forget the blocks that the node has deleted.
+  void scan_durable_blocks();
   /// Returns the record that a validator would load after a power loss now.
   std::optional<VotingRecord> read_durable_voting_record() const;
   bool has_lost_data() const { return data_loss_count != 0; }
@@ -82,6 +84,8 @@ class ClusterMember {
   bool is_byzantine = false;
   /// True if the holder attests blocks that it never stored. It then counts as having lost every block.
   bool forges_attestations = false;
+  /// True if the holder's next processes have sharding turned off.
+  bool keeps_all_blocks = false;
   /// How often the disk was restored, erased or corrupted.
   uint64_t data_loss_count = 0;
 
@@ -89,7 +93,6 @@ class ClusterMember {
   Result<std::unique_ptr<Node>> create_node(const Runtime& runtime);
   ValidatorOptions make_validator_options() const;
   void install_genesis_accounts();
-  void scan_durable_blocks();
   /// Crashes the node, and records the blocks that it has before its disk is damaged.
   void begin_data_loss();
 

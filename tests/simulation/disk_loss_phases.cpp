@@ -1,5 +1,8 @@
 #include "simulation/disk_loss_phases.hpp"
 
+#include <ranges>
+
+#include "simulation/copy_checks.hpp"
 #include "simulation/recovery_operator.hpp"
 
 namespace proofledger {
@@ -69,9 +72,11 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
   for (const NodeRole role : {NodeRole::producer, NodeRole::validator}) {
     MemberList members = shuffle_members(cluster, role, random);
     if (role == NodeRole::validator) members.resize(std::min(members.size(), replaced_validator_count_max));
+    // Each backfill lengthens the chain for the next, so the cost grows exponentially with the number of holders.
+    const size_t replacement_count = cluster.get_settings().producer.unsharded_block_count == 0 ? members.size() : 4;
     const BackupMap backups = back_up_disks(members);
     cluster.run_for(random.draw_duration({0s, 2s}));
-    for (ClusterMember* member : members) {
+    for (ClusterMember* member : members | std::views::take(replacement_count)) {
       if (role == NodeRole::validator && !has_honest_quorum_without(cluster, members, *member)) continue;
       const Height height = role == NodeRole::producer ? cluster.get_finalized_height() : 0;
       member->restore_disk(random.draw_chance(70) ? DiskBackup() : backups.at(member->get_id()));
@@ -80,6 +85,7 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
       cluster.wait_until(format_node_id(member->get_id()) + " is ready with a replaced disk",
                          [&] { return member->get_status().is_ready; });
       check_copies(cluster, members, height, ClusterChecker::copy_count_min + 1, *member, "is ready without it");
+      if (role == NodeRole::producer) check_assigned_blocks(cluster, *member, height);
     }
   }
 }

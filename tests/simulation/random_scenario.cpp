@@ -52,6 +52,16 @@ void enable_retention(ClusterOptions& options) {
   consensus.header_skip_lag_min = 48;
 }
 
+/// Makes a run of a few seconds delete the blocks of unassigned shards.
+void enable_sharding(ClusterOptions& options, SeededRandom& random) {
+  options.chain.producer_count = draw_choice(random, {9, 10, 10, 12, 16});
+  ProducerSettings& producer = options.settings.producer;
+  producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 100;
+  producer.block_segment_height_count = 4;
+  producer.unsharded_block_count = draw_choice(random, {1, 8});
+  producer.custody_challenge_interval = 500ms;
+}
+
 void draw_overlay_settings(ConsensusSettings& settings, SeededRandom& random) {
   if (random.draw_chance(30)) settings.provisional_vote_interval = {};
   if (random.draw_chance(30)) settings.open_proposal_count_max = 1;
@@ -100,7 +110,12 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   ReactiveAdversary(seed).run_ballots(adversary_ballot_count);
   SeededRandom random(seed);
   ClusterOptions options = draw_cluster_options(random);
-  if (seed % 8 == 7) enable_retention(options);
+  const bool is_sharded = parts.forces_sharding || seed % 16 == 3;
+  if (is_sharded) {
+    enable_sharding(options, random);
+  } else if (seed % 8 == 7) {
+    enable_retention(options);
+  }
   SimulatedCluster cluster(options);
   if (random.draw_chance(30)) draw_validator_latencies(cluster, random);
   if (parts.has_answer_checker) AnswerChecker::start(cluster);
@@ -124,8 +139,9 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   const Height final_height = cluster.get_finalized_height();
   cluster.finish();
   check_member_copies(cluster, final_height);
-  constexpr std::array phases{replace_disks_in_turn, erase_signers_before_proof, roll_back_majority,
-                              lose_voting_records};
+  // One disk does not have a sharded history.
+  const std::array phases{replace_disks_in_turn, is_sharded ? replace_disks_in_turn : erase_signers_before_proof,
+                          roll_back_majority, lose_voting_records};
   if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {
     cluster.start_load({.transactions_per_second = 50, .currency_operation_percent = 20});
     phases.at(phase_index)(cluster, random);
@@ -138,7 +154,8 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
           .finalized_height = cluster.get_finalized_height(),
           .epoch = cluster.get_final_epoch(),
           .view = cluster.get_view(),
-          .hub_count = injector.list_hubs().size()};
+          .hub_count = injector.list_hubs().size(),
+          .deletion_count = cluster.get_checker().get_shards().get_deletion_count()};
 }
 
 }  // namespace proofledger

@@ -13,12 +13,16 @@ struct ScenarioReport {
   Epoch epoch = 0;
   View view = 0;
   size_t hub_count = 0;
+  /// Block files that sharding holders have deleted.
+  size_t deletion_count = 0;
 };
 
 /// The parts of a scenario that can be left out.
 struct ScenarioParts {
   bool has_answer_checker = true;
   bool has_disk_loss_phase = true;
+  /// Otherwise only some seeds shard their history, because that takes many holders.
+  bool forces_sharding = false;
 };
 
 /// Draws a topology, settings, a workload, membership changes and faults from `seed`, runs them, stops the faults and

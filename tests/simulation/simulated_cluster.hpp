@@ -81,6 +81,7 @@ class SimulatedCluster {
   Simulator& get_simulator() { return simulator_; }
   SimulatedNetwork& get_network() { return simulator_.get_network(); }
   const ChainContext& get_chain() const { return chain_.get_context(); }
+  const NodeSettings& get_settings() const { return deployment_.settings; }
   Workload& get_workload() { return workload_; }
   const ClusterChecker& get_checker() const { return checker_; }
 

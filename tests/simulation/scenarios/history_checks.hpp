@@ -4,17 +4,21 @@
 
 namespace proofledger {
 
-/// Sends a look-up to one running producer, and returns its answer.
-inline Answer look_up(SimulatedCluster& cluster, ClusterMember& producer, const TransactionKey& key) {
+/// Sends a query to one running producer, and returns its answer.
+inline Answer send_query(SimulatedCluster& cluster, ClusterMember& producer, const Query& query) {
   ClientService& service = producer.host.get_node<Producer>().get_client_service();
   std::optional<Answer> answer;
   const NodeId session = service.open_local_session(get_anonymous_grant(), [&](const ClientResponse& response) {
     answer = std::get<QueryResponse>(response).answer;
   });
-  EXPECT_TRUE(service.handle_request(session, QueryRequest{.query = LookupQuery{key}}));
+  EXPECT_TRUE(service.handle_request(session, QueryRequest{.query = query}));
   cluster.wait_until("the look-up has an answer", [&] { return answer.has_value(); });
   service.on_disconnected(session);
   return *answer;
+}
+
+inline Answer look_up(SimulatedCluster& cluster, ClusterMember& producer, const TransactionKey& key) {
+  return send_query(cluster, producer, LookupQuery{key});
 }
 
 /// Returns how many final blocks up to `last_height` would be readable on the disk of `holder` after a power loss now.

@@ -34,10 +34,10 @@ bool run_seed(uint64_t seed, const Options& options) {
     const ScenarioReport report = run_random_scenario(seed, options.parts);
     if (options.is_verbose) {
       fmt::print(
-          "seed {} passed: {} faults, {} outcomes, height {}, epoch {}, view {}, {} hubs, {} events, trace hash "
-          "{:016x}\n",
+          "seed {} passed: {} faults, {} outcomes, height {}, epoch {}, view {}, {} hubs, {} deletions, "
+          "{} events, trace hash {:016x}\n",
           seed, report.fault_count, report.outcome_count, report.finalized_height, report.epoch, report.view,
-          report.hub_count, report.event_count, report.trace_hash);
+          report.hub_count, report.deletion_count, report.event_count, report.trace_hash);
     }
     return true;
   } catch (const std::exception& error) {
@@ -109,6 +109,7 @@ int run_program(int argc, const char* const* argv) {
   app.add_flag("--answers,!--no-answers", options.parts.has_answer_checker,
                "Check answers that depend on recent blocks");
   app.add_flag("--disk-losses,!--no-disk-losses", options.parts.has_disk_loss_phase, "End with the loss of many disks");
+  app.add_flag("--sharding", options.parts.forces_sharding, "Shard the history in every seed");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
