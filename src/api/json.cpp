@@ -194,7 +194,8 @@ template <typename Row>
 Result<std::vector<Row>> parse_rows(std::string_view text) {
   // Bounds the size of the document tree before it is built. A transfer has 11 such characters.
   const auto starts_value = [](char character) { return character == ',' || character == '[' || character == '{'; };
-  const auto too_large = make_error("batch_too_large", "transactions has more than {} rows", bulk_row_count_max);
+  const auto too_large = make_error("batch_too_large", "transactions has more than {} rows or {} JSON values",
+                                    bulk_row_count_max, 16 * bulk_row_count_max);
   if (std::cmp_greater(std::ranges::count_if(text, starts_value), 16 * bulk_row_count_max)) return too_large;
   const auto document = parse_json(text);
   PROOFLEDGER_RETURN_IF_ERROR(document);

@@ -73,6 +73,12 @@ std::optional<Hash> hash_registry(const Registry& registry) {
 }
 
 Status validate_registry(const Registry& registry, const Genesis& genesis) {
+  // The later checks take time in proportion to the product of the two counts.
+  const size_t currency_count_max = std::max(registry_currency_count_max, genesis.currencies.size());
+  if (registry.currencies.size() > currency_count_max || registry.roles.size() > registry_role_count_max) {
+    return make_error("registry_invalid", "the registry has {} currencies and {} roles, expected at most {} and {}",
+                      registry.currencies.size(), registry.roles.size(), currency_count_max, registry_role_count_max);
+  }
   if (registry.sequence == 0 && registry != make_genesis_registry(genesis)) {
     return make_error("registry_invalid", "a registry of sequence 0 differs from that of the genesis");
   }

@@ -330,6 +330,8 @@ size_t estimate_witness_size(const SegmentWitness& witness) {
   size_t size = sum_weights(witness.transactions) * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
   for (const Account& account : witness.accounts)
     size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
+  if (witness.registry)
+    size += std::span(witness.registry->currencies).size_bytes() + std::span(witness.registry->roles).size_bytes();
   return size;
 }
 

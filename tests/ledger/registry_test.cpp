@@ -77,6 +77,29 @@ TEST_F(RegistryTest, StateRootBindsEachSupply) {
   EXPECT_EQ(ledger.executor->read_snapshot_accounts(ledger.executor->begin_snapshot())[4].balance, 9);
 }
 
+TEST_F(RegistryTest, OversizedRegistryIsInvalid) {
+  Registry registry{.sequence = 1, .currencies = chain.genesis.currencies};
+  for (AccountId id = 0; id < registry_role_count_max; ++id)
+    registry.roles.push_back({Role::issuer, id, test_currency});
+  for (int index = 0; registry.currencies.size() < registry_currency_count_max; ++index) {
+    registry.currencies.push_back({{'A', static_cast<char>('A' + index / 26), static_cast<char>('A' + index % 26)}});
+  }
+  EXPECT_TRUE(validate_registry(registry, chain.genesis));
+  registry.roles.push_back({Role::compliance_authority, 0});
+  EXPECT_FALSE(validate_registry(registry, chain.genesis));
+  registry.roles.pop_back();
+  registry.currencies.push_back({peso});
+  EXPECT_FALSE(validate_registry(registry, chain.genesis));
+}
+
+TEST_F(RegistryTest, WitnessInsideABlockCannotRedeemMoreThanTheSupply) {
+  ledger.append_block({sign_operation(0, Issue{4, 9}), sign_operation(0, Redeem{4, 9})});
+  SegmentWitness witness = ledger.committer->build_witness({get_header().height, 1, 2});
+  --witness.registry->currencies.back().supply;
+  witness.registry_hash = hash_registry(*witness.registry);
+  EXPECT_EQ(get_error_code(replay_segment(chain, witness)), "witness_invalid");
+}
+
 TEST_F(RegistryTest, WitnessCannotInventOrOmitTheRegistry) {
   ASSERT_EQ(execute(2, Issue{4, 9}), "not_issuer");
   SegmentWitness witness = ledger.committer->build_witness({get_header().height, 0, 1});
