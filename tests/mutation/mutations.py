@@ -38,6 +38,14 @@ def make_change_test(name):
     return Test("ledger_tests", f"MembershipChangeTest.{name}")
 
 
+def make_registry_test(name):
+    return Test("ledger_tests", f"RegistryTest.{name}")
+
+
+def make_atomic_test(name):
+    return Test("ledger_tests", f"AtomicTransferTest.{name}")
+
+
 def make_handover_test(name):
     return Test("chain_tests", f"HandoverTest.{name}")
 
@@ -67,6 +75,8 @@ CHECKPOINT_FIELDS = ["sealed_block", "transaction_index", "state_root", "open_or
 STATEMENT_FIELDS = [f"context.{field}" for field in CONTEXT_FIELDS] + [
     f"{checkpoint}.{field}" for checkpoint in ("begin", "end") for field in CHECKPOINT_FIELDS]
 
+TRANSITION = "src/ledger/transition.cpp"
+TRANSACTION = "src/ledger/transaction.cpp"
 EXTENSION = "src/proof/extension.cpp"
 DELTA = "src/chain/membership_delta.cpp"
 HISTORY = "src/chain/epoch_history.cpp"
@@ -168,6 +178,39 @@ MUTATIONS = [
                       [make_change_test("WitnessCannotClaimAChange")]),
     Mutation("one-change-per-epoch", "src/ledger/segment.cpp", "progress.next_membership_hash == chain.membership_hash",
              "true", [make_change_test("FirstChangeOfABlockAppliesAndTheProofBindsIt")]),
+    disable_condition("cosigner-key", TRANSITION, "cosigner->key != cosignature.public_key",
+                      [make_atomic_test("NeedsTheKeyOfEveryDebitedAccount")]),
+    Mutation("cosigner-list", TRANSITION, "empty() && has_required_cosigners(transaction)", "empty()",
+             [make_atomic_test("NeedsTheKeyOfEveryDebitedAccount")]),
+    Mutation("cosigner-of-redemption", TRANSITION, "return has_required_cosigners(transaction)", "return true",
+             [make_registry_test("RedemptionNeedsTheHoldersCosignature")]),
+    disable_condition("cosigner-signature", TRANSACTION, "!cosignatures.empty()",
+                      [make_atomic_test("CosignatureIsValidForOneNonceAndOneListOfLegs")]),
+    Mutation("cosigner-nonce", TRANSACTION, "cosignature_domain, chain_id, transaction.sender, transaction.nonce",
+             "cosignature_domain, chain_id, transaction.sender",
+             [make_atomic_test("CosignatureIsValidForOneNonceAndOneListOfLegs")]),
+    Mutation("posting-failure", TRANSITION, "if (outcome == Outcome::applied) outcome =", "outcome =",
+             [make_atomic_test("AppliesAllLegsOrNone")]),
+    disable_condition("posting-order", TRANSITION, "posting_index != 0",
+                      [make_atomic_test("EachLegSeesOnlyTheEarlierOnes")]),
+    Mutation("posting-issuer", TRANSITION, "return Outcome::not_issuer;", "",
+             [make_registry_test("OnlyAnIssuerChangesTheSupply")]),
+    *(disable_condition(f"posting-frozen-{party}", TRANSITION, f"{party}->is_frozen",
+                        [make_registry_test("FrozenAccountNeitherPaysNorIsPaid")])
+      for party in ("debited", "credited")),
+    disable_condition("registry-authority", TRANSITION,
+                      "!state.registry.has_role({Role::compliance_authority, sender})",
+                      [make_registry_test("FrozenAccountNeitherPaysNorIsPaid")]),
+    Mutation("registry-signatures", TRANSITION, "change.signatures)) {",
+             "change.signatures).or_else([](const Error&) { return Status(); })) {",
+             [make_registry_test("ChangeNeedsGovernanceAndAppliesOnce")]),
+    disable_condition("registry-sequence", TRANSITION, "delta.sequence != state.registry.sequence",
+                      [make_registry_test("FailedChangeCannotBeReplayedAfterItsAccountOpens")]),
+    disable_condition("registry-of-witness", "src/ledger/segment.cpp", "exceeds_supply && !state.get_registry()"
+                      ".roles.empty()", [make_registry_test("WitnessInsideABlockCannotRedeemMoreThanTheSupply")]),
+    Mutation("registry-in-state-root", "src/ledger/state_hash.cpp", ", *registry_hash)", ")",
+             [make_registry_test("StateRootBindsEachSupply"),
+              make_registry_test("WitnessCannotInventOrOmitTheRegistry")]),
     disable_check("handover-finality", "src/chain/handover.cpp", "verify_finality_proof(chain, handover.finality)",
                   [make_handover_test("NeedsQuorumOfTheEndingEpochForOneNewHeader")]),
     disable_condition("handover-binding", "src/chain/chain_context.cpp",
