@@ -27,19 +27,21 @@ Status check_accounts(Client& client, std::span<const RoleAssignment> assignment
   return {};
 }
 
-Result<RegistryDraft> parse_file(std::string_view text, const std::shared_ptr<const ChainContext>& genesis) {
+}  // namespace
+
+Result<RegistryDraft> parse_registry_change_file(std::string_view text,
+                                                 const std::shared_ptr<const ChainContext>& genesis) {
   const Result<boost::json::value> json = parse_versioned_json(format_version, text);
   PROOFLEDGER_RETURN_IF_ERROR(json);
   const auto file = read_json<RegistryChangeFile>(*json, "change_file");
   PROOFLEDGER_RETURN_IF_ERROR(file);
+  PROOFLEDGER_RETURN_IF_ERROR(check_size_limits(file->registry_change));
   return derive_file_chain(genesis, file->chain_id, file->handovers).and_then([&](const auto& chain) {
     RegistryDraft draft{*file, chain};
     return verify_partial_signatures(chain->membership, draft.compute_digest(), file->registry_change.signatures)
         .map([&] { return draft; });
   });
 }
-
-}  // namespace
 
 Status RegistryDraft::add_signature(const SigningKey& key) {
   return add_governance_signature(chain->membership, compute_digest(), key, file.registry_change.signatures);
@@ -75,8 +77,8 @@ std::string format_change_file(const RegistryChangeFile& file) {
 
 Result<RegistryDraft> load_registry_change_files(const std::vector<std::filesystem::path>& paths,
                                                  const std::shared_ptr<const ChainContext>& genesis) {
-  return load_signed_files<RegistryDraft>("change file", paths,
-                                          [&](const std::string& text) { return parse_file(text, genesis); });
+  return load_signed_files<RegistryDraft>(
+      "change file", paths, [&](const std::string& text) { return parse_registry_change_file(text, genesis); });
 }
 
 Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDraft& draft) {

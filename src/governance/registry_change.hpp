@@ -30,7 +30,10 @@ struct RegistryDraft {
 Result<RegistryDraft> draft_registry_change(Client& client, RegistryDelta delta);
 
 std::string format_change_file(const RegistryChangeFile& file);
-/// Verifies one or more copies against `genesis` alone, and merges their signatures.
+/// Verifies the file against `genesis` alone.
+Result<RegistryDraft> parse_registry_change_file(std::string_view text,
+                                                 const std::shared_ptr<const ChainContext>& genesis);
+/// Parses one or more copies, and merges their signatures.
 Result<RegistryDraft> load_registry_change_files(const std::vector<std::filesystem::path>& paths,
                                                  const std::shared_ptr<const ChainContext>& genesis);
 

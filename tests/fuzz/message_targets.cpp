@@ -28,6 +28,7 @@ class PartVerifier {
   void verify(const Receipt& part) const { std::ignore = verify_receipt(chain_, part); }
   void verify(const Account& part) const { std::ignore = validate_account(part); }
   void verify(const AccountProof& part) const { std::ignore = verify_account_proof(part, chain_.genesis.state_root); }
+  void verify(const RegistryProof& part) const { std::ignore = verify_registry_proof(part, chain_.genesis, Hash()); }
 
   void verify(const SegmentWitness& part) const {
     std::ignore = replay_segment(chain_, part);

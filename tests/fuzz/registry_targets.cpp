@@ -1,0 +1,138 @@
+// Transactions that have cosigners or read the registry, and the files that carry them.
+
+#include "fuzz/targets.hpp"
+#include "governance/registry_change.hpp"
+#include "support/test_ledger.hpp"
+#include "wallet/transaction_draft.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr CurrencyCode added_currency{'P', 'H', 'P'};
+constexpr uint32_t account_count = 4;
+
+const std::shared_ptr<const ChainContext>& get_chain() {
+  static const TestChain chain(make_test_chain_options(make_test_accounts(account_count), {.governance_key_count = 1}));
+  return chain.get_shared_context();
+}
+
+ChangeRegistry make_change() {
+  const RegistryDelta delta{.sequence = 1,
+                            .currencies = {{added_currency, 2}},
+                            .grants = {{Role::issuer, 0, added_currency}, {Role::registrar, 1}},
+                            .revocations = {{Role::registrar, 0}}};
+  return make_test_registry_change(get_chain()->chain_id, delta, 1);
+}
+
+std::vector<Transaction> make_transactions() {
+  const OpenAccount opening{make_test_wallet_key(account_count).get_public_key(), added_currency};
+  const std::vector<std::pair<AccountId, Operation>> operations{{0, make_change()},
+                                                                {1, opening},
+                                                                {0, Issue{account_count, 9}},
+                                                                {0, Redeem{account_count, 5}},
+                                                                {0, Redeem{2, 5}},
+                                                                {0, Issue{3, 7}},
+                                                                {1, AtomicTransfer{{{1, 2, 3}, {2, 3, 4}, {3, 0, 5}}}},
+                                                                {0, SetFrozen{2, true}}};
+  std::vector<Transaction> transactions;
+  transactions.reserve(operations.size());
+  for (const auto& [sender, operation] : operations) {
+    transactions.push_back(cosign_test_transaction(get_chain()->chain_id, {sender, transactions.size(), 9, operation}));
+  }
+  return transactions;
+}
+
+/// Inside a block, a producer may claim any state.
+struct InventedState {
+  std::vector<Account> accounts;
+  Registry registry;
+  std::vector<Transaction> transactions;
+};
+
+std::vector<InventedState> make_states() {
+  const Registry registry{
+      1, get_chain()->genesis.currencies, {{Role::issuer, 0, test_currency}, {Role::compliance_authority, 0}}};
+  return {{make_test_accounts(account_count), registry, make_transactions()}};
+}
+
+/// Derives all signatures and hashes from `state`, so that a mutated value reaches execution.
+SegmentWitness build_witness(const InventedState& state) {
+  const ChainContext& chain = *get_chain();
+  SegmentWitness witness{.parent_header = chain.genesis_header};
+  witness.descriptor = make_test_block({0, chain.genesis_header.ordering_id}, {})->descriptor;
+  witness.descriptor.transaction_count = block_transaction_count_max;
+  witness.data_frontier.append(std::array{make_test_hash(0)});
+  witness.next_membership_hash = chain.membership_hash;
+  for (Transaction transaction : state.transactions) {
+    if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
+      transaction.operation = make_test_registry_change(chain.chain_id, change->delta, 1);
+    }
+    witness.transactions.push_back(cosign_test_transaction(chain.chain_id, transaction));
+  }
+  witness.account_count = static_cast<uint32_t>(state.accounts.size());
+  witness.account_ids = list_witness_accounts(witness.transactions, witness.account_count);
+  for (const AccountId account_id : witness.account_ids) witness.accounts.push_back(state.accounts[account_id]);
+  witness.state_siblings = MerkleTree(std::vector<Hash>(witness.account_count)).create_multiproof(witness.account_ids);
+  export_witness_registry(state.registry, hash_registry(state.registry), witness);
+  return witness;
+}
+
+bool run_state(const InventedState& state) {
+  if (state.accounts.empty()) return false;
+  const SegmentWitness witness = build_witness(state);
+  if (witness.transactions.size() >= 2) std::ignore = split_witness(*get_chain(), witness, 2);
+  const std::string code = get_error_code(replay_segment(*get_chain(), witness));
+  PROOFLEDGER_ASSERT(code != "supply_not_conserved", "execution changes balances and supply by different amounts");
+  return code == "ok";
+}
+
+std::vector<Bytes> make_draft_texts() {
+  std::vector<Bytes> texts;
+  for (Transaction transaction : make_transactions()) {
+    for (int copy_index = 0; copy_index < 2; ++copy_index) {
+      const std::string text = format_draft_file({get_chain()->chain_id, transaction});
+      texts.emplace_back(text.begin(), text.end());
+      // The second copy is unsigned, so its mutants are accepted too.
+      transaction.signature = {};
+      transaction.operation = replace_cosignatures(transaction.operation, {});
+    }
+  }
+  return texts;
+}
+
+bool run_draft_text(ByteSpan input) {
+  Result<TransactionDraft> draft = parse_draft_file(as_string_view(input), get_chain()->chain_id);
+  if (!draft) return false;
+  while (!draft->list_missing_signers().empty()) {
+    const AccountId signer = draft->list_missing_signers().front();
+    const Status status = draft->add_signature(signer, make_test_wallet_key(signer));
+    PROOFLEDGER_ASSERT(status.has_value(), "the missing signer {} cannot sign", signer);
+  }
+  const auto parsed = parse_draft_file(format_draft_file(*draft), draft->chain_id);
+  PROOFLEDGER_ASSERT(parsed && decode<Transaction>(encode(parsed->transaction)).value() == draft->transaction,
+                     "a signed draft does not survive formatting and encoding");
+  return true;
+}
+
+std::vector<Bytes> make_change_texts() {
+  const std::string text =
+      format_change_file(RegistryChangeFile{get_chain()->chain_id, make_change(), encode(std::vector<Handover>())});
+  return {Bytes(text.begin(), text.end())};
+}
+
+bool run_change_text(ByteSpan input) {
+  const Result<RegistryDraft> draft = parse_registry_change_file(as_string_view(input), get_chain());
+  PROOFLEDGER_ASSERT(!draft || decode<Operation>(encode(Operation(draft->file.registry_change))),
+                     "a producer cannot decode an accepted change");
+  return draft.has_value();
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_registry_targets() {
+  return {make_value_target<InventedState>("invented_state", make_states, run_state),
+          {"draft_file", make_draft_texts, run_draft_text},
+          {"registry_change_file", make_change_texts, run_change_text}};
+}
+
+}  // namespace proofledger
