@@ -17,6 +17,10 @@ constexpr int64_t order_ahead_count_max = 16;
 constexpr Height custody_lag_max = 4;
 /// A faulty leader can leave its successor thousands of blocks that no other holder has.
 constexpr Height kept_uncertified_count_max = 256;
+/// The transactions that waited for the view are ordered in this many blocks, so that the oldest are final before the
+/// newest are proven.
+constexpr uint64_t backlog_block_count = 4;
+constexpr uint64_t backlog_block_size_min = 256;
 
 }  // namespace
 
@@ -131,6 +135,11 @@ std::vector<BlockDescriptor> LeaderRole::list_ordered_blocks(const BlockKey& par
   return descriptors;
 }
 
+uint64_t LeaderRole::get_block_size_max() const {
+  return std::min(block_count_ < backlog_block_count ? backlog_block_size_ : UINT64_MAX,
+                  context_.settings.block_size_max);
+}
+
 bool LeaderRole::can_order_block() const {
   return has_selected_tail_ && context_.is_tip_executed() && context_.get_tail_capacity() != 0 &&
          !context_.is_epoch_ending();
@@ -149,11 +158,14 @@ bool LeaderRole::order_block() {
   if (!can_order_block()) return false;
   const uint64_t capacity = context_.get_tail_capacity();
   const size_t pooled_count = context_.pool.get_transaction_count();
+  if (!last_block_time_ && context_.get_block_interval() == context_.settings.block_interval) {
+    backlog_block_size_ = std::max<size_t>(pooled_count / backlog_block_count, backlog_block_size_min);
+  }
   const bool is_tail_empty = context_.tree.get_tip().height == context_.tree.get_final_height();
   if (pooled_count == 0 && !is_tail_empty) return false;
 
   const TimePoint now = context_.holder.get_time();
-  const bool is_block_full = std::min<uint64_t>(pooled_count, capacity) >= context_.settings.block_size_max;
+  const bool is_block_full = std::min<uint64_t>(pooled_count, capacity) >= get_block_size_max();
   const Duration interval = pooled_count == 0 ? context_.settings.idle_block_interval : context_.get_block_interval();
   if (!last_block_time_ || is_block_full) return append_block();
   TimePoint due_time = *last_block_time_ + interval;
@@ -175,9 +187,10 @@ bool LeaderRole::append_block() {
   available_tail_height_.reset();
   last_block_time_ = context_.holder.get_time();
   context_.change_guard.drop_unsafe_batches();
-  OrderedBlockPtr block = create_block(
-      context_.tree.get_tip(), *timestamp_ms,
-      context_.pool.select_batches(std::min(context_.get_tail_capacity(), context_.settings.block_size_max)));
+  OrderedBlockPtr block =
+      create_block(context_.tree.get_tip(), *timestamp_ms,
+                   context_.pool.select_batches(std::min(context_.get_tail_capacity(), get_block_size_max())));
+  ++block_count_;
   context_.holder.peers.broadcast(Channel::ordering,
                                   encode_shared<OrderingMessage>(BlockOrder{view_.view, block->get_manifest()}));
   const BlockKey key = block->block->get_key();

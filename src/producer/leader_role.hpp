@@ -35,6 +35,7 @@ class LeaderRole {
   std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips);
   /// Returns the highest block whose first vote round is due.
   Height find_due_height(const Progress& progress) const;
+  uint64_t get_block_size_max() const;
   bool can_order_block() const;
   bool append_block();
   bool have_holders_reported() const;
@@ -46,6 +47,8 @@ class LeaderRole {
   TimePoint start_time_;
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;
+  uint64_t block_count_ = 0;
+  uint64_t backlog_block_size_ = UINT64_MAX;
   TimePoint wake_up_time_;
   /// The tail may include withheld blocks above this height, only because validators may be locked on their ancestors.
   std::optional<Height> available_tail_height_;
