@@ -90,26 +90,6 @@ TEST_F(PrivateForkTest, AttestationsOfAbandonedForksDoNotBlockCustody) {
   cluster.finish();
 }
 
-TEST_F(FaultyMemberTest, NextLeaderDoesNotAdoptALongPrivateFork) {
-  cluster.stop_load();
-  ClusterMember& leader = install_faulty_leader("order-private-forks");
-  const ClusterMember& successor = get_successor();
-  // The fault keeps the fork until it has the successor's attestations.
-  cluster.get_network().set_delay_rule([&](const SentMessage& message) {
-    const bool is_fork_attested = &message.sender == &successor.host && &message.receiver == &leader.host &&
-                                  message.channel == Channel::ordering && message.bytes->size() > 10'000;
-    return is_fork_attested ? 1s : 0s;
-  });
-  const auto has_fork = [&] { return successor.get_number("executed_height") > cluster.get_finalized_height() + 5000; };
-  cluster.wait_until("the successor has executed a fork", has_fork);
-  cluster.run_for(10ms);
-  const Height height = cluster.get_finalized_height();
-  leader.restart();
-  wait_for_progress();
-  EXPECT_LT(cluster.get_finalized_height(), height + 1000);
-  cluster.finish();
-}
-
 class ProverFloodTest : public FaultyMemberTest, public testing::WithParamInterface<const char*> {
  protected:
   ProverFloodTest() : FaultyMemberTest({.prover_count = 2, .proof_profile = find_proof_profile("reference").value()}) {}

@@ -48,17 +48,44 @@ TEST(ViewChangeTest, HolderResumesFetchingAHeadThatTheNextLeaderKeeps) {
   cluster.finish();
 }
 
+constexpr size_t fork_block_count = 1000;
+
+/// Lets the leader of an idle chain send a long fork to `holder` alone, and then pauses it.
+void send_private_fork(SimulatedCluster& cluster, const ClusterMember& holder) {
+  const Runtime& runtime = cluster.get_leader().host.get_runtime();
+  const BlockHeader& header = cluster.get_checker().get_ledger().get_header(cluster.get_finalized_height());
+  BlockKey tip{header.height, header.ordering_id};
+  for (size_t index = 0; index < fork_block_count; ++index) {
+    const OrderedBlockPtr block = create_block(tip, header.timestamp_ms, {});
+    tip = block->block->get_key();
+    runtime.transport.send(holder.get_id(), Channel::ordering,
+                           encode_shared<OrderingMessage>(BlockOrder{cluster.get_view(), block->get_manifest()}));
+  }
+  cluster.get_leader().host.pause();
+  cluster.wait_until("the holder has the fork", [&] { return holder.get_number("executed_height") == tip.height; });
+}
+
+TEST(ViewChangeTest, NextLeaderDoesNotAdoptALongPrivateFork) {
+  SimulatedCluster cluster;
+  cluster.wait_until_ready();
+  const ClusterMember& leader = cluster.get_leader();
+  send_private_fork(cluster, cluster.get_member(make_producer_id(1)));
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_view(), 2);
+  leader.host.resume();
+  cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.finish();
+  EXPECT_LT(cluster.get_finalized_height(), fork_block_count);
+}
+
 // A halt recovery warns of missing data unless a holder reports these blocks.
 TEST(ViewChangeTest, RestartedHolderLoadsItsTailBelowAnAbandonedFork) {
   SimulatedCluster cluster;
   cluster.wait_until_ready();
   ClusterMember& holder = cluster.get_member(make_producer_id(2));
-  cluster.get_member(make_producer_id(1)).restart("order-private-forks");
-  cluster.wait_until_ready();
+  send_private_fork(cluster, holder);
   cluster.get_leader().restart();
   cluster.start_load();
-  cluster.wait_until("the holder has left a fork", [&] { return holder.get_number("dropped_blocks_total") > 5000; });
-  cluster.get_leader().restart();
   cluster.run_for(2s);
 
   for (const ClusterMember& member : cluster.get_members()) {
