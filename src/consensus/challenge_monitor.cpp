@@ -38,6 +38,7 @@ void ChallengeMonitor::add_paths(const ChallengePaths& paths) {
 
 void ChallengeMonitor::reset_slots() {
   slots_[context_.self.index] = {};
+  is_leader_omitting_ = false;
   for (Slot& slot : slots_) slot = make_slot(slot.challenge);
 }
 
@@ -47,6 +48,8 @@ void ChallengeMonitor::update() {
   if (own_slot.challenge == Hash() || context_.get_time() >= own_slot.start_time + slot_timeout) {
     own_slot = make_slot(follower_.get_challenge_router().take_overdue_challenge());
   }
+  // The pacemaker's backoff can exceed slot_timeout, so the verdict outlasts the replacement of a challenge.
+  is_leader_omitting_ = has_omitted_challenge() || (is_leader_omitting_ && !list_challenges().empty());
 }
 
 // The leader may have served every producer but the one that reaches the challenge's owner.
@@ -72,7 +75,7 @@ std::vector<Hash> ChallengeMonitor::list_challenges() const {
   return challenges;
 }
 
-bool ChallengeMonitor::is_leader_omitting() const {
+bool ChallengeMonitor::has_omitted_challenge() const {
   const uint64_t round = follower_.get_highest_certificate().vote.rank.round;
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
     return slot.challenge != Hash() && context_.get_time() >= slot.start_time + omission_timeout &&

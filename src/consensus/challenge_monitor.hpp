@@ -25,7 +25,7 @@ class ChallengeMonitor {
 
   /// Returns the value of ProducerStatus::overdue_challenges.
   std::vector<Hash> list_challenges() const;
-  bool is_leader_omitting() const;
+  bool is_leader_omitting() const { return is_leader_omitting_; }
 
  private:
   struct Slot {
@@ -38,11 +38,13 @@ class ChallengeMonitor {
 
   Slot make_slot(const Hash& challenge) const;
   void forward_certified_path(uint32_t producer_index);
+  bool has_omitted_challenge() const;
 
   ConsensusContext& context_;
   Follower& follower_;
   /// By the index of the producer that named the challenge.
   std::vector<Slot> slots_;
+  bool is_leader_omitting_ = false;
 };
 
 }  // namespace proofledger

@@ -117,6 +117,23 @@ TEST_F(ChallengeOmissionTest, LeaderThatLeavesProducerOutIsReplaced) {
   expect_rejoin_under_omitting_leader(get_successor(4).get_id());
 }
 
+// The halt raises the progress timeout to 16 s, which is longer than a challenge keeps its slot.
+TEST_F(ChallengeOmissionTest, LeaderIsReplacedOnAnIdleChainAfterAHalt) {
+  cluster.finish();
+  for (uint32_t index = 0; index < 3; ++index) get_validator(index).host.pause();
+  for (const uint32_t index : cluster.get_chain().leader_candidates) {
+    cluster.get_member(make_producer_id(index)).restart(index == 5 ? "omit-challenges" : "");
+  }
+  const ClusterMember& faulty = cluster.get_member(make_producer_id(5));
+  cluster.wait_until("the faulty producer enters its view", [&] { return faulty.get_number("view") == 6; });
+  for (uint32_t index = 0; index < 3; ++index) get_validator(index).host.resume();
+  cluster.wait_until("that view starts", [&] { return cluster.get_view() == 6; });
+  cluster.wait_until_ready();
+  for (const uint32_t index : {0, 1}) cluster.get_member(make_producer_id(index)).restart();
+  cluster.wait_until_ready(30s);
+  cluster.finish();
+}
+
 TEST_F(ChallengeOmissionTest, OverdueChallengeIsCoveredWithoutViewChangeWhenReportsAreDropped) {
   install_faulty_leader("delay-challenges");
   const View view = cluster.get_view();
