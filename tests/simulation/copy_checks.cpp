@@ -18,7 +18,10 @@ void cancel_refused_removal(SimulatedCluster& cluster) {
   };
   if (!is_pending() || std::ranges::none_of(cluster.get_members(), is_removed_holder)) return;
   cluster.run_for(5s);
-  if (!is_pending() || std::ranges::none_of(cluster.get_members(), deletes_blocks)) return;
+  // After a halt, the first pruning can precede the admission of the change.
+  cluster.wait_until("the change is final or may be refused",
+                     [&] { return !is_pending() || std::ranges::any_of(cluster.get_members(), deletes_blocks); });
+  if (!is_pending()) return;
   const Submission& cancellation = cluster.get_workload().cancel_membership_change();
   cluster.wait_until("the nonce of the change is used",
                      [&] { return cancellation.record && cluster.get_finalized_height() >= cancellation.height; });
