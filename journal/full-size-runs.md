@@ -69,6 +69,8 @@ did not recover are both possible.
 
 ## Random seeds
 
+[Later ranges](seed-ranges.md) resolve the open rows below.
+
 The schedules now include membership changes, restored disks and halts, and the checks cover answers to clients. The earlier
 [100,800 clean seeds](simulator.md) had none of that. No seed below produced a fork.
 
