@@ -14,6 +14,7 @@ import { type AccountState, Session, statusRowCountMax, type TransactionStatus }
 import { ProducerPool } from "./transport/producer-pool.js";
 import type { ConnectionOptions } from "./transport/producer.js";
 import type { StatementPage } from "./transport/responses.js";
+import type { FinalRegistry } from "./verification/registry.js";
 import { createChainVerifier, trustFields, type TrustOptions } from "./verifier.js";
 import { Wallet, type WalletOptions } from "./wallet/wallet.js";
 
@@ -68,6 +69,11 @@ export class Client {
   /** The result includes every outcome that this client has returned before. */
   async getAccount(account: AccountName): Promise<AccountState> {
     return this.#session.fetchAccount(parseAccountName(account));
+  }
+
+  /** Returns the currencies with their supplies, the issuers and the compliance authorities. */
+  getRegistry(): Promise<FinalRegistry> {
+    return this.#session.fetchRegistry();
   }
 
   async getStatus(key: TransactionKey): Promise<TransactionStatus> {

@@ -2,6 +2,7 @@ export { Client, type ClientOptions, type TransactionKey } from "./client.js";
 export { LedgerError, UnresolvedError, VerificationError } from "./errors.js";
 export {
   type AccountProof,
+  getCosigningMessage,
   getSigningMessage,
   type Operation,
   type Outcome,
@@ -16,7 +17,9 @@ export type { AccountState, TransactionStatus } from "./session.js";
 export { createSigner, readDevelopmentKey, readKeyFile, type Signer } from "./signer.js";
 export type { OutcomeEntry, StatementPage } from "./transport/responses.js";
 export type { FinalAccount, FinalOutcome } from "./verification/proofs.js";
+export type { FinalRegistry } from "./verification/registry.js";
 export { type TrustOptions, Verifier } from "./verifier.js";
+export type { AtomicTransferRequest, Cosigner, FreezeRequest, Leg, SupplyRequest } from "./wallet/currency-requests.js";
 export { FileStore } from "./wallet/file-store.js";
 export {
   deriveReference,

@@ -1,5 +1,6 @@
 import { LedgerError, VerificationError } from "./errors.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
+import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
@@ -8,10 +9,12 @@ import type { ChainVerifier, HandoverSource } from "./verification/chain-verifie
 import {
   type FinalAccount,
   type FinalOutcome,
+  findDecimalCount,
   getDecimalCount,
   VerifiedRecords,
   verifyAccountProof,
 } from "./verification/proofs.js";
+import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
 /** Only `final` is verified. The others are one producer's claim, and never show non-payment. */
 export type TransactionStatus = FinalOutcome | { status: "unknown" | "pending" };
@@ -54,6 +57,8 @@ export class Session {
     const heightMin = this.verifiedHeight;
     return this.runQuery(async (producer) => {
       const report = await this.fetchAccountReport(producer, accountId, firstNonce);
+      const { currency } = report.account_proof.proof.account;
+      if (findDecimalCount(this.chain, currency) === undefined) await this.#fetchRegistry(producer, 0);
       const account = await verifyAccountProof(this.chain, report.account_proof, this.#createHandoverSource(producer));
       if (account.accountId !== accountId || account.height < heightMin) {
         const expected = `account ${accountId} at height ${heightMin} or above`;
@@ -66,6 +71,25 @@ export class Session {
       const decimalCount = getDecimalCount(this.chain, account.currency);
       return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
     });
+  }
+
+  fetchRegistry(): Promise<FinalRegistry> {
+    const heightMin = this.verifiedHeight;
+    return this.runQuery((producer) => this.#fetchRegistry(producer, heightMin));
+  }
+
+  async #fetchRegistry(producer: Producer, heightMin: number): Promise<FinalRegistry> {
+    const timeoutMs = this.timeouts.attemptTimeoutMs;
+    const proof = await producer.sendRequest({ path: "/v1/registry", response: registryProofCodec, timeoutMs });
+    const registry = await verifyRegistryProof(this.chain, proof, this.#createHandoverSource(producer));
+    if (registry.height < heightMin) {
+      throw new VerificationError(
+        "proof_invalid",
+        `${producer.url} did not prove the registry at height ${heightMin} or above`,
+      );
+    }
+    this.verifiedHeight = Math.max(this.verifiedHeight, registry.height);
+    return registry;
   }
 
   /** Returns one producer's unverified claim. */

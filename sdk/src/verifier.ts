@@ -3,8 +3,10 @@ import { genesisCodec, type Handover, handoverCodec } from "./format/chain.js";
 import { defineList, parseFile } from "./format/codec.js";
 import { type FieldTypes, validateFields } from "./format/fields.js";
 import { accountProofCodec, receiptCodec } from "./format/ledger.js";
+import { registryProofCodec } from "./format/registry.js";
 import { ChainVerifier, type HandoverSource } from "./verification/chain-verifier.js";
 import { type FinalAccount, type FinalOutcome, VerifiedRecords, verifyAccountProof } from "./verification/proofs.js";
+import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
 /** JSON text, or the value that it parses to. */
 export type JsonInput = string | object;
@@ -48,6 +50,12 @@ export class Verifier {
   async verifyAccountProof(proof: JsonInput, handovers: object[] = []): Promise<FinalAccount> {
     const source = await this.#addHandovers(defineList(handoverCodec).parse(handovers, "handovers"));
     return verifyAccountProof(this.#chain, parseFile(accountProofCodec, proof, "account_proof"), source);
+  }
+
+  /** Call it before verifying an account whose currency is not in the genesis. */
+  async verifyRegistryProof(proof: JsonInput, handovers: object[] = []): Promise<FinalRegistry> {
+    const source = await this.#addHandovers(defineList(handoverCodec).parse(handovers, "handovers"));
+    return verifyRegistryProof(this.#chain, parseFile(registryProofCodec, proof, "registry_proof"), source);
   }
 
   /** Verifies all of them, because one that the proof does not need may show that its epoch had ended. */

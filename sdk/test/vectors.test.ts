@@ -61,6 +61,14 @@ for (const { name, valid, account_proof: proof, handovers } of vectors.account_p
   });
 }
 
+for (const { name, valid, registry_proof: proof } of vectors.registry_proofs) {
+  test(`registry proof is ${valid ? "accepted" : "rejected"}: ${name}`, async () => {
+    const verification = new Verifier({ genesis }).verifyRegistryProof(proof);
+    if (valid) assert.equal((await verification).currencies[0]?.supplyMinorUnits, 2n ** 62n);
+    else await assert.rejects(verification, { code: "proof_invalid" });
+  });
+}
+
 test("cached certificates and key sums do not make an invalid proof of the first epoch pass", async () => {
   const verifier = new Verifier({ genesis });
   const receipts = vectors.receipts.filter(

@@ -1,7 +1,5 @@
 #include "explorer/explorer.hpp"
 
-#include <boost/json/serialize.hpp>
-#include <boost/json/value.hpp>
 #include <filesystem>
 
 namespace proofledger {
@@ -25,7 +23,6 @@ HttpResponse make_file_response(const PageFile& file) {
   const std::map<std::string, std::string> content_types{{".html", "text/html; charset=utf-8"},
                                                          {".css", "text/css; charset=utf-8"},
                                                          {".js", "text/javascript; charset=utf-8"},
-                                                         {".json", "application/json"},
                                                          {".svg", "image/svg+xml"}};
   return {.content_type = content_types.at(std::filesystem::path(file.name).extension()),
           .body = std::string(file.content),
@@ -35,23 +32,13 @@ HttpResponse make_file_response(const PageFile& file) {
                       {"Cache-Control", "no-cache"}}};
 }
 
-std::string format_decimal_counts(const Genesis& genesis) {
-  boost::json::object decimal_counts;
-  for (const Currency& currency : genesis.currencies) {
-    decimal_counts[{currency.code.data(), currency.code.size()}] = currency.decimal_count;
-  }
-  return boost::json::serialize(decimal_counts);
-}
-
 }  // namespace
 
-HttpHandler create_explorer_handler(const Genesis& genesis, HttpHandler next_handler) {
+HttpHandler create_explorer_handler(HttpHandler next_handler) {
   std::map<std::string, HttpResponse> responses;
-  const auto add_file = [&](const PageFile& file) {
+  for (const PageFile& file : page_files) {
     responses[file.name == "index.html" ? "/" : "/explorer/" + std::string(file.name)] = make_file_response(file);
-  };
-  std::ranges::for_each(page_files, add_file);
-  add_file({"decimal-counts.json", format_decimal_counts(genesis)});
+  }
 
   return [responses = std::move(responses), next_handler = std::move(next_handler)](const HttpRequest& request,
                                                                                     const HttpResponder& respond) {

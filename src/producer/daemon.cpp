@@ -42,7 +42,7 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
   return DaemonNode{.dependencies = std::move(*outcome_index),
                     .node = std::move(*producer),
                     .header_store = &header_store,
-                    .api_handler = create_explorer_handler(chain.genesis, std::move(api_handler)),
+                    .api_handler = create_explorer_handler(std::move(api_handler)),
                     .check_header = check_header};
 }
 

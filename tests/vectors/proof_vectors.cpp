@@ -65,6 +65,11 @@ class ReceiptVectors {
                  {receipt});
     }
     add_final_record("only outcome of its block", true, [](OutcomeRecord&) {});
+    for (auto number = static_cast<int>(Outcome::account_limit_reached);
+         number <= static_cast<int>(get_last_enumerator(Outcome{})); ++number) {
+      const auto outcome = static_cast<Outcome>(number);
+      add_final_record(get_outcome_name(outcome), true, [&](OutcomeRecord& record) { record.outcome = outcome; });
+    }
     add_final_record("record with another sender", false, [](OutcomeRecord& record) { ++record.sender; });
     add_final_record("record with another first nonce", false, [](OutcomeRecord& record) { ++record.first_nonce; });
     add_final_record("record with another last nonce", false, [](OutcomeRecord& record) { ++record.last_nonce; });
@@ -221,6 +226,7 @@ boost::json::array make_account_proof_vectors(const VectorChain& source) {
   add_vector("altered account count", false, 1, [](AccountProofAnswer& answer) { ++answer.proof.account_count; });
   add_vector("altered vote", false, 1,
              [](AccountProofAnswer& answer) { ++answer.finality.certificate.vote.rank.round; });
+  append_frozen_account_vectors(source, vectors);
   return vectors;
 }
 

@@ -1,5 +1,6 @@
 #include "vectors/vector_chain.hpp"
 
+#include "ledger/effects.hpp"
 #include "ledger/nonce_tree.hpp"
 
 namespace proofledger {
@@ -87,12 +88,19 @@ VectorChain::VectorChain()
     handovers.push_back(current.make_handover(make_header(current), delta));
     epoch_chains.push_back(current.make_next_chain(handovers.back()));
   }
-  // It is not in the block, and has no receipt.
+  // These are not in the block, and have no receipt.
   transactions.push_back({.sender = 1,
                           .nonce = 1,
                           .operation = ChangeMembership{std::make_shared<const MembershipChange>(
                               chain.make_membership_change(handovers.front().delta))}});
   sign_transaction(transactions.back(), chain.get_context().chain_id, make_wallet_key(1));
+  const Hash& chain_id = chain.get_context().chain_id;
+  for (const Operation& operation : make_registry_operations(chain_id)) {
+    Transaction& transaction = transactions.emplace_back(Transaction{1, 2, 30, operation});
+    for (const AccountId id : list_cosigners(1, operation))
+      cosign_transaction(transaction, chain_id, id, make_wallet_key(id));
+    sign_transaction(transaction, chain_id, make_wallet_key(1));
+  }
 }
 
 BlockHeader VectorChain::make_header(const TestChain& epoch_chain) const {

@@ -30,5 +30,8 @@ KeySeed make_vector_wallet_seed(AccountId account_id);
 
 boost::json::array make_receipt_vectors(const VectorChain& source);
 boost::json::array make_account_proof_vectors(const VectorChain& source);
+boost::json::array make_registry_proof_vectors(const VectorChain& source);
+void append_frozen_account_vectors(const VectorChain& source, boost::json::array& vectors);
+std::vector<Operation> make_registry_operations(const Hash& chain_id);
 
 }  // namespace proofledger

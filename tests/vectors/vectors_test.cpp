@@ -61,6 +61,7 @@ std::string format_vector_file(const VectorChain& source) {
                                                     {"addresses", make_address_vectors()},
                                                     {"amounts", make_amount_vectors()},
                                                     {"receipts", make_receipt_vectors(source)},
+                                                    {"registry_proofs", make_registry_proof_vectors(source)},
                                                     {"transactions", make_transaction_vectors(source)}};
   std::string text = fmt::format("{{\"chain_id\":\"{}\",\n\"genesis\":{}", format_hex(chain.chain_id),
                                  json::serialize(parse_json(format_genesis_json(chain.genesis)).value()));

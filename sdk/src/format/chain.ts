@@ -19,7 +19,7 @@ import { hashMembership, membershipCodec, membershipDeltaCodec } from "./members
 
 const blsSignature = defineFixedBytes(96);
 
-const currencyCodec = defineStructure({ code: currencyCode, decimal_count: uint8, supply: uint64 });
+export const currencyCodec = defineStructure({ code: currencyCode, decimal_count: uint8, supply: uint64 });
 export type Currency = ValueOf<typeof currencyCodec>;
 
 export const genesisCodec = defineStructure({

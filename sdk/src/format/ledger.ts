@@ -5,7 +5,6 @@ import {
   boolean,
   byteList,
   bytes32,
-  type Codec,
   currencyCode,
   defineEnumeration,
   defineFixedBytes,
@@ -16,31 +15,42 @@ import {
   encodeValue,
   uint32,
   uint64,
+  uint8,
   type ValueOf,
 } from "./codec.js";
 import { hashBytes, hashForSigning, padBytes } from "./hash.js";
 import { membershipChangeCodec } from "./membership.js";
+import { registryChangeCodec } from "./registry.js";
 
-function defineOperation<Change>(change: Codec<Change>) {
-  return defineVariant({
-    transfer: defineStructure({ recipient: uint32, amount: uint64, reference: defineFixedBytes(16) }),
-    open_account: defineStructure({ owner_key: bytes32, currency: currencyCode }),
-    rotate_key: defineStructure({ new_key: bytes32 }),
-    cancel_nonces: defineStructure({ last_nonce: uint64 }),
-    change_membership: defineStructure({ change }),
-    salt_accounts: defineStructure({ first_account: uint32, last_account: uint32 }),
-  });
-}
-export const operationCodec = defineOperation(membershipChangeCodec);
+const reference = defineFixedBytes(16);
+const cosignatures = defineList(
+  defineStructure({ account_id: uint32, public_key: bytes32, signature: defineFixedBytes(64) }),
+);
+
+const operationCodecs = {
+  transfer: defineStructure({ recipient: uint32, amount: uint64, reference }),
+  open_account: defineStructure({ owner_key: bytes32, currency: currencyCode }),
+  rotate_key: defineStructure({ new_key: bytes32 }),
+  cancel_nonces: defineStructure({ last_nonce: uint64 }),
+  change_membership: defineStructure({ change: membershipChangeCodec }),
+  salt_accounts: defineStructure({ first_account: uint32, last_account: uint32 }),
+  atomic_transfer: defineStructure({
+    legs: defineList(defineStructure({ sender: uint32, recipient: uint32, amount: uint64 })),
+    reference,
+    cosignatures,
+  }),
+  issue: defineStructure({ recipient: uint32, amount: uint64, reference }),
+  redeem: defineStructure({ account_id: uint32, amount: uint64, reference, cosignatures }),
+  set_frozen: defineStructure({ account_id: uint32, is_frozen: boolean, reference }),
+  change_registry: registryChangeCodec,
+};
+export const operationCodec = defineVariant(operationCodecs);
 export type Operation = ValueOf<typeof operationCodec>;
 
-const signedFields = {
-  sender: uint32,
-  nonce: uint64,
-  expiry_height: uint64,
-  operation: operationCodec,
-  public_key: bytes32,
-};
+const cosignedFields = { sender: uint32, nonce: uint64, expiry_height: uint64, operation: operationCodec };
+const cosignedTransactionCodec = defineStructure(cosignedFields);
+
+const signedFields = { ...cosignedFields, public_key: bytes32 };
 const unsignedTransactionCodec = defineStructure(signedFields);
 export type UnsignedTransaction = ValueOf<typeof unsignedTransactionCodec>;
 
@@ -48,10 +58,16 @@ const transactionFields = { ...signedFields, signature: defineFixedBytes(64) };
 export const transactionCodec = defineStructure(transactionFields);
 export type Transaction = ValueOf<typeof transactionCodec>;
 
-/** What a transaction's hash covers: a membership change is replaced by its own hash. */
-const hashedTransactionCodec = defineStructure({
+/** In a transaction's hash, the fields of these kinds are replaced by their hash in this domain. */
+const abbreviationDomains: Partial<Record<Operation["kind"], string>> = {
+  change_membership: "membership change",
+  atomic_transfer: "operation",
+  redeem: "operation",
+  change_registry: "operation",
+};
+const abbreviatedTransactionCodec = defineStructure({
   ...transactionFields,
-  operation: defineOperation(bytes32),
+  operation: defineStructure({ kind: defineEnumeration(Object.keys(operationCodecs)), hash: bytes32 }),
 });
 
 export const outcomeCodec = defineEnumeration([
@@ -62,6 +78,14 @@ export const outcomeCodec = defineEnumeration([
   "not_registrar",
   "unknown_currency",
   "account_limit_reached",
+  "sender_frozen",
+  "recipient_frozen",
+  "unknown_account",
+  "wrong_cosigner_key",
+  "not_issuer",
+  "supply_limit_reached",
+  "not_compliance_authority",
+  "unchanged",
 ]);
 export type Outcome = ValueOf<typeof outcomeCodec>;
 
@@ -110,6 +134,7 @@ const accountCodec = defineStructure({
   salt: defineOptional(uint64),
   omitted_nonces: defineOptional(defineList(nonceRangeCodec)),
   nonce_tree: defineOptional(byteList),
+  is_frozen: defineOptional(boolean),
 });
 export type Account = ValueOf<typeof accountCodec>;
 
@@ -119,6 +144,7 @@ export const accountProofCodec = defineStructure({
     account: accountCodec,
     account_count: uint32,
     siblings: defineList(bytes32),
+    registry_hash: defineOptional(bytes32),
   }),
   finality: finalityProofCodec,
 });
@@ -129,7 +155,7 @@ const accountLeafCodec = defineStructure({
   balance: uint64,
   next_nonce: uint64,
   currency: currencyCode,
-  is_registrar: boolean,
+  flags: uint8,
   reserved: uint32,
   salt: uint64,
 });
@@ -138,15 +164,26 @@ export function getSigningMessage(chainId: string, transaction: UnsignedTransact
   return hashForSigning("transaction signing", chainId, encodeValue(unsignedTransactionCodec, transaction));
 }
 
+/** Returns what each debited account other than the sender signs. */
+export function getCosigningMessage(chainId: string, transaction: UnsignedTransaction): Buffer {
+  const operation = removeCosignatures(transaction.operation);
+  return hashForSigning("cosigning", chainId, encodeValue(cosignedTransactionCodec, { ...transaction, operation }));
+}
+
+function removeCosignatures(operation: Operation): Operation {
+  return "cosignatures" in operation ? { ...operation, cosignatures: [] } : operation;
+}
+
 export function hashTransaction(transaction: Transaction): string {
-  const operation =
-    transaction.operation.kind === "change_membership"
-      ? {
-          kind: transaction.operation.kind,
-          change: hashBytes("membership change", encodeValue(membershipChangeCodec, transaction.operation.change)),
-        }
-      : transaction.operation;
-  return hashBytes("transaction", padBytes(encodeValue(hashedTransactionCodec, { ...transaction, operation }), 192));
+  return hashBytes("transaction", padBytes(encodeForHashing(transaction), 192));
+}
+
+function encodeForHashing(transaction: Transaction): Buffer {
+  const { kind } = transaction.operation;
+  const domain = abbreviationDomains[kind];
+  if (domain === undefined) return encodeValue(transactionCodec, transaction);
+  const hash = hashBytes(domain, encodeValue(operationCodec, transaction.operation).subarray(1));
+  return encodeValue(abbreviatedTransactionCodec, { ...transaction, operation: { kind, hash } });
 }
 
 export function hashOutcomeRecord(record: OutcomeRecord): string {
@@ -154,7 +191,8 @@ export function hashOutcomeRecord(record: OutcomeRecord): string {
 }
 
 export function hashAccount(account: Account, nonceTreeRoot: string | undefined): string {
-  const fields = { ...account, reserved: 0, salt: account.salt ?? "0" };
+  const flags = Number(account.is_registrar) + (account.is_frozen ? 2 : 0);
+  const fields = { ...account, flags, reserved: 0, salt: account.salt ?? "0" };
   if (nonceTreeRoot !== undefined) {
     const block = encodeValue(accountLeafCodec, { ...fields, next_nonce: "0" });
     return hashBytes("nonce tree account", Buffer.concat([block, Buffer.from(nonceTreeRoot, "hex")]));
@@ -163,13 +201,16 @@ export function hashAccount(account: Account, nonceTreeRoot: string | undefined)
   return hashBytes("account", Buffer.concat([encodeValue(accountLeafCodec, fields), ...ranges]));
 }
 
-export function hashStateRoot(accountCount: number, treeRoot: string): string {
-  return hashBytes("state root", Buffer.concat([encodeValue(uint32, accountCount), Buffer.from(treeRoot, "hex")]));
+export function hashStateRoot(accountCount: number, treeRoot: string, registryHash = ""): string {
+  return hashBytes(
+    "state root",
+    Buffer.concat([encodeValue(uint32, accountCount), Buffer.from(treeRoot + registryHash, "hex")]),
+  );
 }
 
-/** Returns the binary encoding in hexadecimal, which is equal exactly for equal operations. */
+/** Returns the binary encoding in hexadecimal and without cosignatures, which is equal exactly for equal operations. */
 export function encodeOperation(operation: Operation): string {
-  return encodeValue(operationCodec, operation).toString("hex");
+  return encodeValue(operationCodec, removeCosignatures(operation)).toString("hex");
 }
 
 export function getLastNonce({ nonce, operation }: UnsignedTransaction): string {

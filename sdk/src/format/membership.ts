@@ -60,9 +60,13 @@ export const membershipDeltaCodec = defineStructure({
 });
 export type MembershipDelta = ValueOf<typeof membershipDeltaCodec>;
 
+export const governanceSignaturesCodec = defineList(
+  defineStructure({ key_index: uint32, signature: defineFixedBytes(64) }),
+);
+
 export const membershipChangeCodec = defineStructure({
   delta: membershipDeltaCodec,
-  signatures: defineList(defineStructure({ key_index: uint32, signature: defineFixedBytes(64) })),
+  signatures: governanceSignaturesCodec,
 });
 
 const zeroKey = "00".repeat(32);

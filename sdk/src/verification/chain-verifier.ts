@@ -28,6 +28,8 @@ const cachedCertificateCountMax = 1024;
 
 /** Decides which headers are final, from the genesis and across hand-overs. */
 export class ChainVerifier {
+  /** By currency code, from verified registries. */
+  readonly addedDecimalCounts = new Map<string, number>();
   readonly chainId: string;
   /** By number. Past the genesis, the list is only ever extended to the pinned epoch or beyond. */
   #epochs: Epoch[];

@@ -41,6 +41,7 @@ export interface FinalAccount {
   balanceMinorUnits: bigint;
   publicKey: string;
   isRegistrar: boolean;
+  isFrozen: boolean;
   /** The lowest unused nonce. */
   nextNonce: bigint;
   /** The used ranges above `nextNonce`. */
@@ -108,7 +109,7 @@ export async function verifyAccountProof(
   const { account_id: accountId, account, account_count: accountCount, siblings } = accountProof.proof;
   const header = await chain.verifyFinality(accountProof.finality, source);
   const tree = new PartialTree(accountCount, [accountId], [hashAccount(account, verifyNonceTree(account))], siblings);
-  if (hashStateRoot(accountCount, tree.root) !== header.state_root) {
+  if (hashStateRoot(accountCount, tree.root, accountProof.proof.registry_hash) !== header.state_root) {
     throw new VerificationError("proof_invalid", `the account is not in the state of block ${header.height}`);
   }
   return {
@@ -119,6 +120,7 @@ export async function verifyAccountProof(
     balanceMinorUnits: BigInt(account.balance),
     publicKey: account.key,
     isRegistrar: account.is_registrar,
+    isFrozen: account.is_frozen ?? false,
     nextNonce: BigInt(account.next_nonce),
     usedNonces: account.used_nonces,
     omittedNonces: account.omitted_nonces ?? [],
@@ -126,9 +128,16 @@ export async function verifyAccountProof(
   };
 }
 
-export function getDecimalCount(chain: ChainVerifier, currencyCode: string): number {
+export function findDecimalCount(chain: ChainVerifier, currencyCode: string): number | undefined {
   const currency = chain.genesis.currencies.find(({ code }) => code === currencyCode);
-  if (currency === undefined)
-    throw new VerificationError("proof_invalid", `the genesis has no currency ${currencyCode}`);
-  return currency.decimal_count;
+  return currency?.decimal_count ?? chain.addedDecimalCounts.get(currencyCode);
+}
+
+export function getDecimalCount(chain: ChainVerifier, currencyCode: string): number {
+  const decimalCount = findDecimalCount(chain, currencyCode);
+  if (decimalCount !== undefined) return decimalCount;
+  throw new VerificationError(
+    "proof_invalid",
+    `neither the genesis nor a verified registry has the currency ${currencyCode}`,
+  );
 }

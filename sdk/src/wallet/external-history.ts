@@ -76,7 +76,7 @@ export class ExternalHistory {
 
   async addOutcomes(outcomes: readonly FinalOutcome[]): Promise<void> {
     const entries = outcomes.flatMap(({ outcome, transaction: { nonce, operation } }) => {
-      if (operation.kind !== "transfer" && operation.kind !== "open_account") return [];
+      if (!("reference" in operation) && operation.kind !== "open_account") return [];
       const encodedOperation = encodeOperation(operation);
       const value = BigInt(nonce).toString(16).padStart(nonceDigitCount, "0") + encodedOperation;
       const keys = [getReferenceKey(operation), outcome === "applied" ? encodedOperation : undefined];
@@ -200,7 +200,7 @@ export class ExternalHistory {
 
 /** It is shorter than any indexed operation, so the two kinds of key never collide. */
 function getReferenceKey(operation: Operation): string | undefined {
-  return operation.kind === "transfer" ? operation.reference : undefined;
+  return "reference" in operation ? operation.reference : undefined;
 }
 
 function getRangesEnd(ranges: UsedRange[]): bigint {

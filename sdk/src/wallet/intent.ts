@@ -3,6 +3,7 @@
 
 import { hashBytes } from "../format/hash.js";
 import { encodeOperation, type Operation, type Transaction } from "../format/ledger.js";
+import type { Signer } from "../signer.js";
 
 export interface Intent {
   idempotencyKey: string;
@@ -13,6 +14,8 @@ export interface Intent {
    */
   keyTag?: number;
   allowDuplicate?: boolean;
+  /** By ascending account id. */
+  cosigners?: [number, Signer][];
 }
 
 export const keyTagModulus = 2 ** 16;

@@ -18,20 +18,25 @@ export interface RepeatableRequest extends IdempotentRequest {
   allowDuplicate?: boolean;
 }
 
-export type PaymentRequest = RepeatableRequest & {
-  recipient: AccountName;
-  /** An ISO 4217 code. A wallet pays only its own currency, so any other is the error `currency_invalid`. */
-  currency?: string;
-  /** Shown to the recipient; see `encodeReference`. The default is a hash of `idempotencyKey`. */
+export interface ReferencedRequest extends RepeatableRequest {
+  /** Shown on the statements; see `encodeReference`. The default is a hash of `idempotencyKey`. */
   reference?: string | Uint8Array;
-} & (
-    | {
-        /** A decimal in the wallet's currency, such as "12.50". */
-        amount: string;
-        minorUnits?: never;
-      }
-    | { minorUnits: bigint; amount?: never }
-  );
+}
+
+export type Amount =
+  | {
+      /** A decimal in the currency of the debited or credited account, such as "12.50". */
+      amount: string;
+      minorUnits?: never;
+    }
+  | { minorUnits: bigint; amount?: never };
+
+export type PaymentRequest = ReferencedRequest &
+  Amount & {
+    recipient: AccountName;
+    /** An ISO 4217 code. A wallet pays only its own currency, so any other is the error `currency_invalid`. */
+    currency?: string;
+  };
 
 export interface OpenAccountRequest extends RepeatableRequest {
   ownerKey: Uint8Array;
@@ -85,17 +90,22 @@ export function validatePaymentFields(request: PaymentRequest): void {
 
 export function createTransfer(request: PaymentRequest, { code, decimalCount }: WalletCurrency): Intent {
   validatePaymentFields(request);
-  const { idempotencyKey, currency = code, reference } = request;
+  const { currency = code } = request;
   if (currency !== code) {
     throw createArgumentError("currency_invalid", "currency", currency, `${code}, the currency of the wallet`);
   }
-  const operation: Operation = {
-    kind: "transfer",
-    recipient: parseAccountName(request.recipient),
-    amount: String(getMinorUnits(request, decimalCount)),
-    reference: reference === undefined ? deriveReference(idempotencyKey) : encodeReference(reference),
-  };
-  return reference === undefined ? { idempotencyKey, operation } : createTaggedIntent(request, operation);
+  const recipient = parseAccountName(request.recipient);
+  const amount = String(getMinorUnits(request, decimalCount));
+  return createReferencedIntent(request, (reference) => ({ kind: "transfer", recipient, amount, reference }));
+}
+
+export function createReferencedIntent(
+  request: ReferencedRequest,
+  createOperation: (reference: string) => Operation,
+): Intent {
+  const { idempotencyKey, reference } = request;
+  if (reference === undefined) return { idempotencyKey, operation: createOperation(deriveReference(idempotencyKey)) };
+  return createTaggedIntent(request, createOperation(encodeReference(reference)));
 }
 
 export function createOpening(request: OpenAccountRequest): Intent {
@@ -124,7 +134,10 @@ function createTaggedIntent({ idempotencyKey, allowDuplicate }: RepeatableReques
   return { idempotencyKey, operation, keyTag: deriveKeyTag(idempotencyKey), allowDuplicate };
 }
 
-function getMinorUnits({ amount, minorUnits }: { amount?: string; minorUnits?: bigint }, decimalCount: number): bigint {
+export function getMinorUnits(
+  { amount, minorUnits }: { amount?: string; minorUnits?: bigint },
+  decimalCount: number,
+): bigint {
   if ((amount === undefined) === (minorUnits === undefined)) {
     throw new LedgerError("amount_invalid", "a payment needs exactly one of amount and minorUnits");
   }
@@ -133,7 +146,7 @@ function getMinorUnits({ amount, minorUnits }: { amount?: string; minorUnits?: b
   throw createArgumentError("amount_invalid", "the amount in minor units", value, `a bigint from 1 to ${amountMax}`);
 }
 
-function encodePublicKey(name: string, key: Uint8Array): string {
+export function encodePublicKey(name: string, key: Uint8Array): string {
   // The value is left out of the message, because it may be a secret key that was passed by mistake.
   if (!(key instanceof Uint8Array) || key.length !== 32) {
     throw new LedgerError("key_invalid", `${name} is not a Uint8Array of 32 bytes`);

@@ -1,7 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError, toError } from "../errors.js";
-import { getSigningMessage, type Transaction, type UnsignedTransaction } from "../format/ledger.js";
+import {
+  getCosigningMessage,
+  getSigningMessage,
+  type Transaction,
+  type UnsignedTransaction,
+} from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { Signer } from "../signer.js";
 import { Hedger } from "../transport/hedger.js";
@@ -11,6 +16,7 @@ import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import { type Intent, keyTagModulus } from "./intent.js";
 import { fetchUsedRanges, listUnchangedGaps, splitWideRange, subtractRanges, type UsedRange } from "./nonce-gaps.js";
+import { encodePublicKey } from "./requests.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;
@@ -20,11 +26,13 @@ const gapClosingRangeCountMin = 512;
 const smallTreeRangeCountMax = 8;
 
 /** Without `expiryHeight`, a transaction is valid for at least `validityBlockCount` blocks. */
-type TransactionContent = Pick<Intent, "operation" | "keyTag"> & { expiryHeight?: bigint };
+type TransactionContent = Pick<Intent, "operation" | "keyTag" | "cosigners"> & { expiryHeight?: bigint };
 
 export function createCancellation(lastNonce: bigint): TransactionContent {
   return { operation: { kind: "cancel_nonces", last_nonce: String(lastNonce) } };
 }
+
+type SigningRequest = UnsignedTransaction & Pick<Intent, "cosigners">;
 
 interface Attempt {
   producer: Producer;
@@ -40,11 +48,16 @@ export class Submitter {
 
   readonly #signingBatcher = new Batcher(
     { batchSizeMax: 64, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
-    (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
+    (transactions: SigningRequest[]) => this.#signBatch(transactions),
   );
   /** Each batch costs a pairing or two, so few slots make batches grow when verification falls behind. */
   readonly #submissionBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 8, delayPerActiveBatchMs: 15 },
+    (transactions: Transaction[]) => this.#submitBatch(transactions),
+  );
+  /** An atomic transfer has up to 12 times the fields of a plain one, and a producer limits those of a request. */
+  readonly #atomicBatcher = new Batcher(
+    { batchSizeMax: 512, activeBatchCountMax: 8, delayPerActiveBatchMs: 15 },
     (transactions: Transaction[]) => this.#submitBatch(transactions),
   );
 
@@ -53,10 +66,7 @@ export class Submitter {
     private readonly accountId: number,
     private readonly signer: Signer,
   ) {
-    if (!(signer.publicKey instanceof Uint8Array) || signer.publicKey.length !== 32) {
-      throw new LedgerError("key_invalid", "signer.publicKey is not a Uint8Array of 32 bytes");
-    }
-    this.#publicKey = Buffer.from(signer.publicKey).toString("hex");
+    this.#publicKey = encodePublicKey("signer.publicKey", signer.publicKey);
     this.#hedger = new Hedger(session.pool);
   }
 
@@ -78,10 +88,11 @@ export class Submitter {
   /** Returns the outcome of whichever transaction consumes `nonce`, which may have another operation. */
   async consumeNonce(nonce: bigint, content: TransactionContent, retryState: RetryState): Promise<FinalOutcome> {
     let transaction = await this.#signTransaction(String(nonce), content);
+    const batcher = content.operation.kind === "atomic_transfer" ? this.#atomicBatcher : this.#submissionBatcher;
     for (;;) {
       retryState.checkDeadline();
       const account = this.getAccount();
-      const [{ producer, result }] = await Promise.all([this.#submissionBatcher.processItem(transaction), account]);
+      const [{ producer, result }] = await Promise.all([batcher.processItem(transaction), account]);
       if (!(result instanceof Error)) return result;
       await retryState.waitAfterFailure(producer, result);
       const code = result instanceof LedgerError ? result.code : undefined;
@@ -146,18 +157,21 @@ export class Submitter {
       expiry_height: String(content.expiryHeight ?? expiryHeight),
       operation,
       public_key: this.#publicKey,
+      cosigners: content.cosigners,
     });
     if (result instanceof Error) throw result;
     return result;
   }
 
-  #signBatch(transactions: UnsignedTransaction[]): Promise<(Transaction | Error)[]> {
-    const results = transactions.map(async (transaction) => {
+  #signBatch(transactions: SigningRequest[]): Promise<(Transaction | Error)[]> {
+    const { chainId } = this.session.chain;
+    const results = transactions.map(async ({ cosigners, ...fields }) => {
       try {
-        const message = getSigningMessage(this.session.chain.chainId, transaction);
-        const signature = await this.signer.sign(message, transaction);
-        if (!(signature instanceof Uint8Array) || signature.length !== 64) throw new Error("expected 64 bytes");
-        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
+        const transaction = cosigners === undefined ? fields : await addCosignatures(chainId, fields, cosigners);
+        return {
+          ...transaction,
+          signature: await signMessage(this.signer, getSigningMessage(chainId, transaction), transaction),
+        };
       } catch (cause) {
         return new LedgerError("signer_failed", `signer.sign failed: ${toError(cause).message}`, { cause });
       }
@@ -176,4 +190,27 @@ export class Submitter {
     if (results.some((result) => result instanceof Error)) this.session.pool.reportFailure(producer);
     return results.map((result) => ({ producer, result }));
   }
+}
+
+async function signMessage(signer: Signer, message: Uint8Array, transaction: UnsignedTransaction): Promise<string> {
+  const signature = await signer.sign(message, transaction);
+  if (!(signature instanceof Uint8Array) || signature.length !== 64) throw new Error("expected 64 bytes");
+  return Buffer.from(signature).toString("hex");
+}
+
+async function addCosignatures(
+  chainId: string,
+  transaction: UnsignedTransaction,
+  cosigners: [number, Signer][],
+): Promise<UnsignedTransaction> {
+  if (!("cosignatures" in transaction.operation)) return transaction;
+  const message = getCosigningMessage(chainId, transaction);
+  const cosignatures = await Promise.all(
+    cosigners.map(async ([accountId, signer]) => ({
+      account_id: accountId,
+      public_key: encodePublicKey("signer.publicKey", signer.publicKey),
+      signature: await signMessage(signer, message, transaction),
+    })),
+  );
+  return { ...transaction, operation: { ...transaction.operation, cosignatures } };
 }

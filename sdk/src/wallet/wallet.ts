@@ -7,6 +7,16 @@ import type { Signer } from "../signer.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
+import {
+  type AtomicTransferRequest,
+  createAtomicTransfer,
+  createFreezing,
+  createSupplyChange,
+  type CurrencyFinder,
+  type FreezeRequest,
+  type SupplyRequest,
+} from "./currency-requests.js";
+import { CurrencyCache } from "./currency-cache.js";
 import { ExternalHistory, type ExternalTransaction } from "./external-history.js";
 import { encodeTaggedOperation, type Intent, isReservedTransaction, matchesStoredOperation } from "./intent.js";
 import { ensureNextNonce } from "./next-nonce-store.js";
@@ -16,6 +26,7 @@ import {
   createRotation,
   createTransfer,
   deriveReference,
+  type IdempotentRequest,
   type OpenAccountRequest,
   type PaymentRequest,
   type RotateKeyRequest,
@@ -72,6 +83,7 @@ export class Wallet {
   readonly accountId: number;
   readonly #session: Session;
   readonly #store: StoreWithNextNonce;
+  readonly #currencies: CurrencyCache;
   readonly #walletId: string;
   readonly #submitter: Submitter;
   readonly #externalHistory: ExternalHistory;
@@ -91,6 +103,7 @@ export class Wallet {
     const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
     this.#store = store;
+    this.#currencies = new CurrencyCache(session);
     const dependencies = { session, submitter, store, indexStore, accountId, walletId, firstNonce };
     this.#externalHistory = new ExternalHistory(dependencies);
     this.#windowOwner = new WindowOwner(dependencies, this.#externalHistory);
@@ -127,6 +140,32 @@ export class Wallet {
     };
     await Promise.all(Array.from({ length: Math.min(intents.length, activeRowCountMax) }, executeRows));
     return results;
+  }
+
+  /** Applies all legs or none. A cosigner may be asked again, for a later expiry height or after a lost nonce. */
+  async payAtomically(request: AtomicTransferRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(
+      await createAtomicTransfer(request, this.accountId, this.#createCurrencyFinder(request)),
+    );
+  }
+
+  /** Needs the wallet of an issuer of the account's currency. */
+  async issue(request: SupplyRequest): Promise<FinalOutcome> {
+    return this.#changeSupply("issue", request);
+  }
+
+  /** Needs the wallet of an issuer of the account's currency, and the account as a cosigner. */
+  async redeem(request: SupplyRequest): Promise<FinalOutcome> {
+    return this.#changeSupply("redeem", request);
+  }
+
+  /** Needs a compliance authority's wallet. The outcome is `unchanged` if the account is frozen already. */
+  async freeze(request: FreezeRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createFreezing(request, true));
+  }
+
+  async unfreeze(request: FreezeRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(createFreezing(request, false));
   }
 
   /** Needs a registrar's wallet. The result has `openedAccount` if its outcome is `applied`. */
@@ -174,6 +213,20 @@ export class Wallet {
   async #getCurrency(): Promise<WalletCurrency> {
     const { currency } = await this.#submitter.getAccount();
     return { code: currency, decimalCount: getDecimalCount(this.#session.chain, currency) };
+  }
+
+  async #changeSupply(kind: "issue" | "redeem", request: SupplyRequest): Promise<FinalOutcome> {
+    return this.#executeIntent(
+      await createSupplyChange(kind, request, this.accountId, this.#createCurrencyFinder(request)),
+    );
+  }
+
+  /** Its failures are unresolved, because an earlier call with the key may have executed. */
+  #createCurrencyFinder(request: IdempotentRequest): CurrencyFinder {
+    return (accountIds, code) =>
+      this.#currencies.findCurrency(accountIds, code).catch((error: unknown) => {
+        throw new UnresolvedError(request.idempotencyKey, toError(error));
+      });
   }
 
   async #validateBatch(requests: readonly PaymentRequest[]): Promise<Intent[]> {

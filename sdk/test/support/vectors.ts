@@ -17,6 +17,7 @@ export const vectors = JSON.parse(readFileSync(join(packageDirectory, "../docs/t
   transactions: { seed: string; hash: string; transaction: Transaction }[];
   addresses: { text: string; account_id?: number; canonical?: string }[];
   amounts: { text: string; decimal_count: number; minor_units?: string; canonical?: string }[];
+  registry_proofs: (ProofVector & { registry_proof: object })[];
   receipts: (ProofVector & { receipt: Receipt })[];
   account_proofs: (ProofVector & { account_proof: AccountProof; handovers?: Handover[] })[];
 };

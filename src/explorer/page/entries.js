@@ -16,8 +16,32 @@ export function describeEntry(entry) {
   if (operation.recipient === payoutLogRecipient && BigInt(nonce) >> 32n === 2n ** 31n) {
     return { ...entry, kind: "payout_log_entry", outcome: "recorded" };
   }
-  const { kind, recipient, amount, reference } = operation;
-  return { ...entry, kind, recipient, amount, reference: reference && formatReference(reference) };
+  const { recipient, amount, reference, account_id: account } = operation;
+  const freezingKind = operation.is_frozen ? "freeze" : "unfreeze";
+  const kind = operation.kind === "set_frozen" ? freezingKind : operation.kind;
+  const currencyAccount = kind === "transfer" ? entry.sender : (recipient ?? account);
+  return {
+    ...entry,
+    kind,
+    recipient,
+    account,
+    amount,
+    currencyAccount,
+    reference: reference && formatReference(reference),
+  };
+}
+
+/**
+ * Returns the accounts that pay `accountId` or that it pays.
+ *
+ * @param {any} entry A result of `describeEntry`.
+ * @param {number} accountId
+ */
+export function listCounterparties(entry, accountId) {
+  /** @type {{sender: number, recipient: number}[]} */
+  const legs = entry.kind === "transfer" ? [entry] : (entry.operation.legs ?? []);
+  const ownLegs = legs.filter(({ sender, recipient }) => sender === accountId || recipient === accountId);
+  return [...new Set(ownLegs.map(({ sender, recipient }) => (sender === accountId ? recipient : sender)))];
 }
 
 /** @param {number | undefined} accountId */

@@ -19,15 +19,44 @@ const pageSize = "20";
 /** A look-up yields this if its result can still change. */
 export const refreshRequest = Symbol("refresh");
 
+/** @type {Map<string, number>} */
+const decimalCounts = new Map();
+
 /** @param {string} currency */
 async function createMoneyFormatter(currency) {
-  const decimalCounts = await fetchJson("explorer/decimal-counts.json");
-  return (/** @type {string} */ minorUnits) => formatAmount(minorUnits, currency, decimalCounts[currency]);
+  if (!decimalCounts.has(currency)) {
+    const { currencies } = (await fetchPaymentData("v1/registry")).proof.registry;
+    for (const { code, decimal_count: decimalCount } of currencies) decimalCounts.set(code, decimalCount);
+  }
+  return (/** @type {string} */ minorUnits) => formatAmount(minorUnits, currency, Number(decimalCounts.get(currency)));
 }
 
-/** @param {number} sender A transfer is in the currency of its sender's account. */
-async function fetchMoneyFormatter(sender) {
-  return createMoneyFormatter((await fetchPaymentData(`v1/accounts/${sender}`)).final.currency);
+/** @param {number} accountId */
+async function fetchMoneyFormatter(accountId) {
+  return createMoneyFormatter((await fetchPaymentData(`v1/accounts/${accountId}`)).final.currency);
+}
+
+/**
+ * A scoped token may be unable to read the currency of every account.
+ *
+ * @param {string} minorUnits
+ * @param {number[]} accountIds
+ */
+async function fetchAmountText(minorUnits, accountIds) {
+  const formatMoney = await Promise.any(accountIds.map(fetchMoneyFormatter)).catch(() => undefined);
+  return formatMoney?.(minorUnits) ?? `${minorUnits} minor units`;
+}
+
+/** @param {{sender: number, recipient: number, amount: string}[]} legs */
+async function createLegTable(legs) {
+  const rows = await Promise.all(
+    legs.map(async (leg) => ({ ...leg, text: await fetchAmountText(leg.amount, [leg.sender, leg.recipient]) })),
+  );
+  return createTable(rows, [
+    { title: "Sender", render: (row) => createAccountLink(row.sender) ?? "" },
+    { title: "Recipient", render: (row) => createAccountLink(row.recipient) ?? "" },
+    { title: "Amount", isNumber: true, render: (row) => row.text },
+  ]);
 }
 
 export async function* lookUpBlock(heightText = "", offsetText = "0") {
@@ -50,17 +79,24 @@ export async function* lookUpBlock(heightText = "", offsetText = "0") {
   const page = await fetchPaymentData(`v1/blocks/${height}/outcomes`, { offset, limit: pageSize });
   /** @type {any[]} */
   const rows = page.outcomes.map(describeEntry);
-  const senders = new Set(rows.filter((row) => row.amount).map((row) => row.sender));
+  const accountIds = new Set(rows.filter((row) => row.amount).map((row) => row.currencyAccount));
   const formatters = Object.fromEntries(
-    await Promise.all([...senders].map(async (sender) => [sender, await fetchMoneyFormatter(sender)])),
+    await Promise.all([...accountIds].map(async (accountId) => [accountId, await fetchMoneyFormatter(accountId)])),
   );
   yield createTable(rows, [
     { title: "Index", render: (row) => formatCount(row.index) },
     { title: "Sender", render: (row) => createAccountLink(row.sender) ?? "" },
     { title: "Nonce", render: (row) => createLink(row.nonce, "transfer", row.sender, row.nonce) },
-    { title: "Recipient", render: (row) => createAccountLink(row.recipient) ?? formatName(row.kind) },
+    {
+      title: "Recipient",
+      render: (row) => (row.kind === "transfer" && createAccountLink(row.recipient)) || formatName(row.kind),
+    },
     { title: "Outcome", render: (row) => createOutcome(row.outcome) },
-    { title: "Amount", isNumber: true, render: (row) => (row.amount ? formatters[row.sender](row.amount) : "") },
+    {
+      title: "Amount",
+      isNumber: true,
+      render: (row) => (row.amount ? formatters[row.currencyAccount](row.amount) : ""),
+    },
   ]);
   if (page.next_offset !== undefined)
     yield createElement("nav", "", createLink("Next page", "block", block.height, page.next_offset));
@@ -76,6 +112,7 @@ export async function* lookUpAccount(accountText = "", fromDate = "", toDate = "
     "Pending balance": `${formatMoney(pending.balance)} at height ${formatCount(pending.height)}`,
     "Lowest unused nonce": final.next_nonce,
     Registrar: final.is_registrar ? "Yes" : "No",
+    Frozen: final.is_frozen ? "Yes" : "No",
     "Public key": createCode(final.key),
   });
   yield* renderStatement(accountId, { fromDate, toDate, text }, cursor, formatMoney);
@@ -111,10 +148,12 @@ export async function* lookUpTransfer(senderText = "", nonceText = "") {
     Operation: formatName(entry.kind),
     Sender: createAccountLink(sender),
     Recipient: createAccountLink(entry.recipient),
-    Amount: entry.amount && (await fetchMoneyFormatter(sender))(entry.amount),
+    Account: createAccountLink(entry.account),
+    Amount: entry.amount && (await fetchAmountText(entry.amount, [entry.currencyAccount])),
     Reference: entry.reference ? createCode(entry.reference) : undefined,
     "Opened account": isOpening ? createAccountLink(record.opened_account) : undefined,
     "Cancelled nonces": entry.operation.last_nonce && `${record.first_nonce} to ${record.last_nonce}`,
     "Transaction hash": createCode(record.transaction_hash),
   });
+  if (entry.operation.legs) yield await createLegTable(entry.operation.legs);
 }

@@ -2,7 +2,7 @@
 
 import { fetchPaymentData } from "./api.js";
 import { createCode, createElement, createFieldList, createLink, createTable, getElement } from "./dom.js";
-import { createAccountLink, createOutcome, describeEntry } from "./entries.js";
+import { createAccountLink, createOutcome, describeEntry, listCounterparties } from "./entries.js";
 import { formatAddress, formatCount, formatName, formatTime } from "./format.js";
 
 /** @typedef {{fromDate: string, toDate: string, text: string}} Filter Both dates are inclusive, in UTC. */
@@ -46,7 +46,11 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   if (rows.length > 0) {
     yield createTable(rows, [
       { title: "Time", render: (row) => createLink(row.timeText, "transfer", row.sender, row.nonce) },
-      { title: "Counterparty", render: (row) => createAccountLink(row.counterparty) ?? formatName(row.kind) },
+      {
+        title: "Counterparty",
+        render: (row) =>
+          (row.counterparties.length === 1 && createAccountLink(row.counterparties[0])) || formatName(row.kind),
+      },
       { title: "Reference", render: (row) => (row.reference ? createCode(row.reference) : "") },
       { title: "Outcome", render: (row) => createOutcome(row.outcome) },
       { title: "Change", isNumber: true, render: (row) => (row.change === "0" ? "" : formatMoney(row.change)) },
@@ -93,7 +97,7 @@ async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
     for (const { entry, change, balance } of page.entries) {
       const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
       const row = { ...describeEntry(entry), change, balance, timeText };
-      if (row.kind === "transfer") row.counterparty = row.sender === accountId ? row.recipient : row.sender;
+      row.counterparties = listCounterparties(row, accountId);
       if (matchesText(row, text.toLowerCase())) rows.push(row);
     }
     searchedCount += page.entries.length;
@@ -104,11 +108,11 @@ async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
 }
 
 /**
- * @param {{counterparty?: number, reference?: string}} row
+ * @param {{counterparties: number[], reference?: string}} row
  * @param {string} text In lower case.
  */
-function matchesText({ counterparty, reference = "" }, text) {
-  const names = counterparty === undefined ? [] : [String(counterparty), formatAddress(counterparty)];
+function matchesText({ counterparties, reference = "" }, text) {
+  const names = counterparties.flatMap((accountId) => [String(accountId), formatAddress(accountId)]);
   const isUuid = /^[0-9a-f-]{36}$/.test(text);
   return names.includes(text) || reference.toLowerCase().includes(isUuid ? text.replaceAll("-", "") : text);
 }

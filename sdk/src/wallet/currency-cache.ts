@@ -1,0 +1,42 @@
+import { LedgerError } from "../errors.js";
+import type { Session } from "../session.js";
+import { findDecimalCount } from "../verification/proofs.js";
+import type { WalletCurrency } from "./requests.js";
+
+const accountCountMax = 10_000;
+
+/** The verified currencies of accounts, which never change. */
+export class CurrencyCache {
+  /** A value resolves to undefined if the token may not read the account. */
+  readonly #codes = new Map<number, Promise<string | undefined>>();
+
+  constructor(private readonly session: Session) {}
+
+  /** Returns the currency of the first readable account, or else that of `defaultCode` if the registry has it. */
+  async findCurrency(accountIds: number[], defaultCode?: string): Promise<WalletCurrency | undefined> {
+    let code: string | undefined;
+    for (const accountId of accountIds) code ??= await this.#getCode(accountId);
+    code ??= defaultCode;
+    if (code === undefined) return undefined;
+    if (findDecimalCount(this.session.chain, code) === undefined) await this.session.fetchRegistry();
+    const decimalCount = findDecimalCount(this.session.chain, code);
+    return decimalCount === undefined ? undefined : { code, decimalCount };
+  }
+
+  #getCode(accountId: number): Promise<string | undefined> {
+    if (this.#codes.size > accountCountMax) this.#codes.clear();
+    const code = this.#codes.get(accountId) ?? this.#fetchCode(accountId);
+    this.#codes.set(accountId, code);
+    return code;
+  }
+
+  async #fetchCode(accountId: number): Promise<string | undefined> {
+    try {
+      return (await this.session.fetchAccount(accountId)).currency;
+    } catch (error) {
+      if (error instanceof LedgerError && error.code === "forbidden") return undefined;
+      this.#codes.delete(accountId);
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+// The requests for atomic transfers, supply and freezing, and their validation.
+
+import { LedgerError } from "../errors.js";
+import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import type { Signer } from "../signer.js";
+import type { Intent } from "./intent.js";
+import {
+  type Amount,
+  createReferencedIntent,
+  getMinorUnits,
+  type ReferencedRequest,
+  validateIdempotencyKey,
+  type WalletCurrency,
+} from "./requests.js";
+
+/** Signs for a debited account other than the wallet's. Its message is that of `getCosigningMessage`. */
+export interface Cosigner {
+  account: AccountName;
+  signer: Signer;
+}
+
+/** `currency` is checked. With `amount`, it is required if the token can read none of the accounts concerned. */
+type CurrencyAmount = Amount & { currency?: string };
+
+export type Leg = CurrencyAmount & { sender: AccountName; recipient: AccountName };
+
+export interface AtomicTransferRequest extends ReferencedRequest {
+  /** 1 to 16. They apply in order. */
+  legs: readonly Leg[];
+  cosigners?: readonly Cosigner[];
+}
+
+export type SupplyRequest = ReferencedRequest &
+  CurrencyAmount & { account: AccountName; cosigners?: readonly Cosigner[] };
+
+export interface FreezeRequest extends ReferencedRequest {
+  account: AccountName;
+}
+
+/** Returns the currency of the first readable account, or else the currency `code`, or undefined. */
+export type CurrencyFinder = (accountIds: number[], code?: string) => Promise<WalletCurrency | undefined>;
+
+const legCountMax = 16;
+const referenceFields: FieldTypes<ReferencedRequest> = {
+  idempotencyKey: parsedSeparately,
+  reference: parsedSeparately,
+  allowDuplicate: ["boolean"],
+};
+const amountFields: FieldTypes<CurrencyAmount> = {
+  amount: parsedSeparately,
+  minorUnits: parsedSeparately,
+  currency: ["string"],
+};
+const legFields: FieldTypes<Leg> = { ...amountFields, sender: parsedSeparately, recipient: parsedSeparately };
+const transferFields: FieldTypes<AtomicTransferRequest> = {
+  ...referenceFields,
+  legs: parsedSeparately,
+  cosigners: parsedSeparately,
+};
+const freezeFields: FieldTypes<FreezeRequest> = { ...referenceFields, account: parsedSeparately };
+const supplyFields: FieldTypes<SupplyRequest> = { ...freezeFields, ...amountFields, cosigners: parsedSeparately };
+
+export async function createAtomicTransfer(
+  request: AtomicTransferRequest,
+  sender: number,
+  findCurrency: CurrencyFinder,
+): Promise<Intent> {
+  validateFields("request_invalid", "request", request, transferFields);
+  validateIdempotencyKey(request.idempotencyKey);
+  if (!Array.isArray(request.legs) || request.legs.length === 0 || request.legs.length > legCountMax) {
+    throw new LedgerError("request_invalid", `legs is not an array of 1 to ${legCountMax} legs`);
+  }
+  const legs = await Promise.all(
+    Array.from(request.legs, async (leg: Leg, index) => {
+      validateFields("request_invalid", `legs[${index}]`, leg, legFields);
+      const parties = { sender: parseAccountName(leg.sender), recipient: parseAccountName(leg.recipient) };
+      return { ...parties, amount: await convertAmount(leg, Object.values(parties), findCurrency) };
+    }),
+  );
+  return {
+    ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
+    cosigners: selectCosigners(
+      request.cosigners,
+      legs.map((leg) => leg.sender),
+      sender,
+    ),
+  };
+}
+
+export async function createSupplyChange(
+  kind: "issue" | "redeem",
+  request: SupplyRequest,
+  sender: number,
+  findCurrency: CurrencyFinder,
+): Promise<Intent> {
+  validateFields("request_invalid", "request", request, supplyFields);
+  validateIdempotencyKey(request.idempotencyKey);
+  const accountId = parseAccountName(request.account);
+  const amount = await convertAmount(request, [accountId], findCurrency);
+  if (kind === "issue")
+    return createReferencedIntent(request, (reference) => ({ kind, recipient: accountId, amount, reference }));
+  return {
+    ...createReferencedIntent(request, (reference) => ({
+      kind,
+      account_id: accountId,
+      amount,
+      reference,
+      cosignatures: [],
+    })),
+    cosigners: selectCosigners(request.cosigners, [accountId], sender),
+  };
+}
+
+export function createFreezing(request: FreezeRequest, isFrozen: boolean): Intent {
+  validateFields("request_invalid", "request", request, freezeFields);
+  const accountId = parseAccountName(request.account);
+  return createReferencedIntent(request, (reference) => ({
+    kind: "set_frozen",
+    account_id: accountId,
+    is_frozen: isFrozen,
+    reference,
+  }));
+}
+
+async function convertAmount(
+  value: CurrencyAmount,
+  accountIds: number[],
+  findCurrency: CurrencyFinder,
+): Promise<string> {
+  if (value.amount === undefined && value.currency === undefined) return String(getMinorUnits(value, 0));
+  const currency = await findCurrency(accountIds, value.currency);
+  if (currency === undefined || (value.currency ?? currency.code) !== currency.code) {
+    throw createArgumentError(
+      "currency_invalid",
+      "currency",
+      value.currency,
+      `${currency?.code ?? "the code"} for account ${accountIds.join(" or ")}`,
+    );
+  }
+  return String(getMinorUnits(value, currency.decimalCount));
+}
+
+function selectCosigners(
+  cosigners: readonly Cosigner[] = [],
+  debitedIds: number[],
+  sender: number,
+): [number, Signer][] {
+  if (!Array.isArray(cosigners)) throw new LedgerError("request_invalid", "cosigners is not an array");
+  const signers = new Map(
+    cosigners.map(({ account, signer }: Partial<Cosigner>) => [parseAccountName(account ?? ""), signer]),
+  );
+  const accountIds = [...new Set(debitedIds)]
+    .filter((accountId) => accountId !== sender)
+    .sort((left, right) => left - right);
+  return accountIds.map((accountId) => {
+    const signer = signers.get(accountId);
+    if (typeof signer?.sign !== "function")
+      throw new LedgerError("request_invalid", `cosigners has no signer for the debited account ${accountId}`);
+    return [accountId, signer];
+  });
+}
