@@ -49,3 +49,7 @@ and revoke only present ones.
 Sixteen legs with sixteen cosigners take 2 KB, so 65,536 of them would exceed a block record fourfold. Batches and blocks now limit the sum of
 *weights*, a transaction's legs or signatures, whichever are more. The stand-in prover charges by weight too; charging by transaction would
 have made legs look almost free.
+
+The lease scheduler estimated by count, so one client's large transfers would have made every lessee late. Leases are now cut and timed by
+weight. Within a lease, segments still have equal counts, so a lease whose heavy transactions are bunched ends later than estimated.
+[Measured](../docs/currencies.md#performance): a leg of an exchange costs no more than a plain transfer, because three legs share two signatures.
