@@ -94,3 +94,21 @@ The next runs alternated on a quiet machine with AVX2 only and 40 million wallet
 | All three changes, 60 s | 140,000 | 257, 252, 243 | 393, 371, 362 | 10–11, 45–46, 109, 19 |
 
 So no regression without IFMA remains: producers take 38% of the baseline's CPU for each transfer. The proving stage has a mean of 116 to 128 ms.
+
+A repeat at the later commit `e0910e8` got a machine on an oversubscribed host, so it neither confirms nor refutes that result.
+
+| Offered/s | Wait for the host, core-seconds (above: under 3) | Result |
+|---|---|---|
+| 140,000 for 60 s | 494 | None: timeout at 150 s |
+| 140,000 for 30 s, a proposal every 50 ms | 290 | 98,516/s, p99 21.6 s |
+| 155,000 for 30 s | 16 | 148,430/s, p99 3.2 s, and one view change of unknown cause |
+
+## Other ledgers
+
+The [figures](../docs/performance.md#other-ledgers) are from these set-ups.
+
+| System | Set-up | Also tried |
+|---|---|---|
+| proofledger with the three changes | `bench/local_benchmark.py --validators 4 --seconds 15`; all runs passed their audits | |
+| OpenCBDC | 3 atomizers, 1 shard, 1 watchtower, 1 archiver, blocks of 250 ms; 4 sentinels and 4 signing load generators, each with 1,500 transactions in flight, of two inputs and two outputs | 2 generators: 5,344/s. With two shards almost nothing was confirmed, for a cause that I did not find. |
+| TigerBeetle, a build of commit `1e2826e` without a release number | `benchmark --account-count=1000000 --account-distribution=zipfian --transfer-count=2000000 --clients=4`, 2 GiB of grid cache, all replicas on one disk | 1 client: 98,856/s with a p99 of 158 ms. A tuning run with 4 gave 127,410/s. 4 million transfers filled the 24 GB disk. |
