@@ -7,7 +7,8 @@ import subprocess
 import tarfile
 import unittest
 
-from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, run_command, wait_until
+from currency_case import CurrencyCase
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, run_command, wait_until
 from write_stored_cluster import ARCHIVE, PAYMENT
 
 XXHASH = ctypes.CDLL("libxxhash.so.0")
@@ -21,7 +22,7 @@ def make_newer_header(content, magic=None):
     return header + struct.pack("<Q", XXHASH.XXH3_64bits(header, len(header))) + content[128:]
 
 
-class StoredFormatTest(ClusterTestCase):
+class StoredFormatTest(CurrencyCase):
     def extract_cluster(self, archive_path=ARCHIVE):
         with tarfile.open(archive_path) as archive:
             archive.extractall(self.get_path(archive_path.name))
@@ -32,6 +33,11 @@ class StoredFormatTest(ClusterTestCase):
             with self.subTest(archive_path.name):
                 self.check_cluster(self.extract_cluster(archive_path))
                 self.workspace.stop_clusters()
+
+    def test_stored_cluster_gains_a_currency(self):
+        self.cluster = self.extract_cluster()
+        self.cluster.start()
+        self.assert_state_is_kept(self.use_every_kind()[0])
 
     def check_cluster(self, cluster):
         expected = json.loads((cluster.directory / "expected.json").read_text())
