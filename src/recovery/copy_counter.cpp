@@ -24,7 +24,7 @@ void CopyCounter::sample_block() {
   std::erase_if(holders, [&](uint32_t index) {
     const HolderStatus& status = context_.holder.peers.get_status(index);
     return status.history.is_sharding && !holds_block(status, height) &&
-           !context_.shards.is_assigned(context_.shards.list_shards(height).back(), index);
+           !context_.shards.is_assigned(context_.shards.get_shard(height), index);
   });
   challenger_.start_challenge(
       {.heights = {height},

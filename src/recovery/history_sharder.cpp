@@ -62,7 +62,7 @@ void HistorySharder::update(Height snapshot_height) {
   const Height last_height = round_down(std::min(snapshot_height, context_.outcome_index.get_indexed_height()));
   const HeightSet surplus_heights = list_surplus_heights() & HeightInterval(0, last_height + 1);
   // A shard that too few holders have yet must not delay the later ones.
-  for (Height height = 1;; height = context_.shards.list_shards(height).back().heights.upper()) {
+  for (Height height = 1;; height = context_.shards.get_shard(height).heights.upper()) {
     const auto interval = surplus_heights.lower_bound(HeightInterval(height, height + 1));
     if (interval == surplus_heights.end()) return;
     height = std::max(height, interval->lower());
@@ -85,7 +85,7 @@ bool HistorySharder::claims_segment(uint32_t holder_index, const HeightInterval&
 
 std::set<uint32_t> HistorySharder::select_holders(const HeightInterval& heights) const {
   std::set<uint32_t> holders;
-  for (const uint32_t index : context_.shards.list_shards(heights.lower()).back().ranking) {
+  for (const uint32_t index : context_.shards.get_shard(heights.lower()).ranking) {
     if (index == context_.holder.self_index) break;
     if (context_.holder.get_time() < retry_times_[index] || !claims_segment(index, heights)) continue;
     holders.insert(index);
@@ -120,7 +120,7 @@ void HistorySharder::verify_blocks(const Verification& verification, Height firs
     for (const uint32_t index : verification.holders) {
       if (std::ranges::count(report->passed_holders, index) != 0) continue;
       // An unassigned holder may have deleted its copy meanwhile.
-      if (context_.shards.is_assigned(context_.shards.list_shards(end_height - 1).back(), index) ||
+      if (context_.shards.is_assigned(context_.shards.get_shard(end_height - 1), index) ||
           claims_segment(index, verification.heights)) {
         retry_times_[index] = context_.holder.get_time() + failed_holder_delay;
       }

@@ -36,7 +36,7 @@ std::vector<uint32_t> ShardAssignment::rank_holders(uint64_t shard_index) const 
   std::vector<HolderRank> ranks;
   for (uint32_t index = 0; index < holders_.size(); ++index) {
     if (holders_[index].is_vacant()) continue;
-    ranks.push_back({!holders_[index].is_archive, 0, hash_values(ranking_domain, shard_index, index).bytes, index});
+    ranks.push_back({!holders_[index].is_archive, 0, hash_values(ranking_domain, shard_index, index), index});
   }
   std::ranges::sort(ranks);
   std::map<uint32_t, uint32_t> counts_by_domain;

@@ -22,6 +22,8 @@ class ShardAssignment {
   uint64_t get_segment_height_count() const { return segment_height_count_; }
   /// Returns the shards from height 1 to the one that contains `last_height`, valid until the next call.
   std::span<const Shard> list_shards(Height last_height) const;
+  /// Returns the shard of `height` >= 1, valid until the next call.
+  const Shard& get_shard(Height height) const { return shards_[list_shards(height).size() - 1]; }
   /// Also true for every archive, and for a holder that was removed from its slot: neither deletes anything.
   bool is_assigned(const Shard& shard, uint32_t holder_index) const;
   /// Returns the heights up to `last_height` of the shards that the holder is not assigned to.

@@ -71,7 +71,7 @@ class ShardingTest : public LoadedClusterTest {
 
   std::vector<uint32_t> get_ranking(Height height) {
     const ShardAssignment assignment(cluster.get_plan().get_last_chain().membership, segment_height_count);
-    return assignment.list_shards(height).back().ranking;
+    return assignment.get_shard(height).ranking;
   }
 
   std::vector<ClusterMember*> list_honest_holders() {
@@ -111,10 +111,10 @@ class ShardingTest : public LoadedClusterTest {
   /// Sends every kind of query that reads old blocks. Returns the encoded answers, without what differs among holders.
   std::vector<Bytes> read_old_history(ClusterMember& holder) {
     std::vector<Bytes> answers;
-    const auto get_answer = [&]<typename Expected>(const Query& query, Expected expected) {
+    const auto get_answer = [&]<typename Expected>(const Query& query, const Expected&) {
       const Answer answer = send_query(cluster, holder, query);
       if (const auto* error = std::get_if<QueryError>(&answer)) throw CheckFailure(error->message);
-      return std::get<decltype(expected)>(answer);
+      return std::get<Expected>(answer);
     };
     for (const bool is_descending : {false, true}) {
       const StatementQuery query{
