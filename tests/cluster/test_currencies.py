@@ -93,6 +93,20 @@ class CurrencyTest(CurrencyCase):
         wallet = self.run_command("wallet", "open", registrar=41, public_key=public_key, currency="EUR")["wallet"]
         self.assertEqual(self.run_command("supply", "issue", wallet=wallet, amount="3")["sender"], 40)
 
+    def test_failed_registry_change_cannot_be_replayed(self):
+        change = self.get_path("failing-change.json")
+        public_key = run_command("key", "create", self.get_path("next.key"))["public_key"]
+        last_wallet = self.run_command("wallet", "open", registrar=0, public_key=public_key, currency="USD")["wallet"]
+        self.run_command("registry", "draft", change, add_issuer=f"USD:{last_wallet}")
+        edited = json.loads(change.read_text())
+        edited["registry_change"]["delta"]["grants"][0]["account_id"] += 1
+        change.write_text(json.dumps(edited))
+        self.run_command("registry", "sign", change, key_file=self.cluster.directory / "governance.key")
+        submit = ["registry", "submit", change, "--from", 43]
+        self.assertEqual(self.run_command(*submit, expected_exit_code=1)["outcome"], "unknown_account")
+        self.run_command("wallet", "open", registrar=0, public_key=public_key, currency="USD")
+        self.assert_error(self.run_command(*submit, expected_exit_code=1), "change_stale")
+
     def test_load_with_exchanges_applies_over_both_protocols(self):
         for protocol in ("binary", "http"):
             report = self.run_command("bench", rate=300, seconds=1, wallets=8, exchange_every=3, protocol=protocol)
