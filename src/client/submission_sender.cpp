@@ -167,7 +167,9 @@ void SubmissionSender::send_entry(SubmissionEntry& entry, std::vector<uint32_t>&
   link.batch.push_back(&entry);
   link.congestion.record_submission();
   if (link.throttle_credit < throttle_credit_max && !throttles_.is_throttled(sender)) ++link.throttle_credit;
-  if (link.batch.size() == submit_transaction_count_max) send_batch(*index);
+  const Operation& operation = entry.submission.transaction.operation;
+  link.batch_weight += is_governance_change(operation) ? submit_transaction_count_max : get_weight(operation);
+  if (link.batch_weight >= submit_transaction_count_max) send_batch(*index);
   if (!has_capacity(sender, *index, now) || link.awaits_probe()) std::erase(available, *index);
 }
 
@@ -182,6 +184,7 @@ void SubmissionSender::send_batch(uint32_t producer_index) {
     for (SubmissionEntry* entry : batch) enqueue_entry(*entry);
   }
   batch.clear();
+  links_[producer_index].batch_weight = 0;
 }
 
 void SubmissionSender::throttle_producer(uint32_t producer_index, Duration delay) {

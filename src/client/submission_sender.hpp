@@ -40,6 +40,8 @@ class SubmissionSender {
     /// The unanswered attempts, by send time.
     SubmissionQueue attempts;
     std::vector<SubmissionEntry*> batch;
+    /// Bounds the size of the request, because a producer closes the connection after one of over 1 MiB.
+    size_t batch_weight = 0;
     CongestionControl congestion;
     /// The last receipt which shows that the producer orders what it accepts.
     std::optional<TimePoint> last_delivery_time;

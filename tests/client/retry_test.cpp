@@ -35,6 +35,20 @@ TEST(ClientRetries, TakesTheReceiptOfAnOldPaymentForNoSignOfALoss) {
   EXPECT_LE(client.get_core().get_statistics().resend_count, 1800);
 }
 
+TEST(ClientRetries, LargeTransactionsStayWithinTheRequestLimit) {
+  SimulatedClient client;
+  client.ledger.is_halted = true;
+  const AtomicTransfer transfer{.legs = std::vector<Leg>(16), .cosignatures = std::vector<Cosignature>(16)};
+  std::vector transactions(2400, Transaction{.expiry_height = 1000, .operation = transfer});
+  for (Nonce nonce = 0; Transaction& transaction : transactions) transaction.nonce = nonce++;
+  ASSERT_TRUE(client.submit_transactions(transactions));
+  client.simulator.run_for(200ms);
+  size_t received_count = 0;
+  for (const ProducerBehavior& behavior : client.behaviors) received_count += behavior.received.size();
+  EXPECT_EQ(received_count, transactions.size());
+  EXPECT_EQ(client.get_core().get_statistics().resend_count, 0);
+}
+
 size_t send_for_one_tick(CongestionControl& control, TimePoint now) {
   size_t count = 0;
   for (; control.can_send(now); ++count) control.record_submission();

@@ -13,6 +13,7 @@ FakeProducer::FakeProducer(Runtime runtime, FakeLedger& ledger, ProducerBehavior
 
 Status FakeProducer::on_message(NodeId peer, Channel channel, ByteSpan message) {
   if (channel == Channel::membership) return {};
+  if (message.size() > size_t{1} << 20) return make_error("request_too_large", "the request exceeds 1 MiB");
   return decode<ClientRequest>(message).map([&](const ClientRequest& request) {
     if (const auto* query = std::get_if<QueryRequest>(&request)) {
       send_response(peer, QueryResponse{query->request_id, answer_query(query->query)});
