@@ -15,7 +15,7 @@ class TokenBucket {
   size_t take_up_to(size_t count, uint32_t rate_per_second, TimePoint now) {
     refill_balance(rate_per_second, now);
     const size_t taken_count = std::min(count, static_cast<size_t>(std::max<int64_t>(balance_, 0) / unit));
-    balance_ -= static_cast<int64_t>(taken_count) * unit;
+    charge_units(taken_count);
     return taken_count;
   }
 
@@ -24,9 +24,12 @@ class TokenBucket {
   bool take_all(size_t count, uint32_t rate_per_second, TimePoint now) {
     refill_balance(rate_per_second, now);
     if (balance_ < unit) return false;
-    balance_ -= static_cast<int64_t>(count) * unit;
+    charge_units(count);
     return true;
   }
+
+  /// Takes `count` units, even if that leaves a deficit.
+  void charge_units(size_t count) { balance_ -= static_cast<int64_t>(count) * unit; }
 
  private:
   /// The balance counts millionths, so a microsecond adds a whole number.

@@ -18,7 +18,7 @@ void Pipeline::execute_block(OrderedBlockPtr block, const std::optional<Hash>& n
   const BlockDescriptor& descriptor = block->block->descriptor;
   PROOFLEDGER_ASSERT(descriptor.parent_ordering_id == get_key(get_executed_height()).ordering_id,
                      "block {} is not the child of the executed block {}", descriptor.height, get_executed_height());
-  const uint64_t transaction_total = finalized_transaction_total_ + count_transactions() + descriptor.transaction_count;
+  const uint64_t transaction_total = finalized_transaction_total_ + count_transactions() + block->weight;
   ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
   if (executed->change_index && descriptor.rules_version == RulesVersion::version_1 &&
       adds_mixed_order_key(executed->membership->membership, executed->next_membership->membership)) {

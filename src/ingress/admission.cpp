@@ -111,7 +111,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
       refuse_skipped_candidate(client, candidate, *reason);
     } else {
       is_accepted = available_count > 0 && try_start_verification(client, candidate, usage_keys[index]);
-      if (is_accepted) --available_count;
+      if (is_accepted) available_count = subtract_saturating(available_count, candidate.get_weight());
     }
     if (!is_accepted) sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
   }
@@ -191,13 +191,15 @@ size_t Admission::get_lane_share(NodeId client) const {
 
 void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates) {
   signature_check_count_ += candidates.size();
+  size_t weight = 0;
+  for (const Candidate& candidate : candidates) weight += candidate.get_weight();
   auto work = [&chain = dependencies_.chain, candidates = std::move(candidates)]() mutable {
     std::vector<Transaction> transactions(candidates.size());
     std::ranges::transform(candidates, transactions.begin(), &Candidate::transaction);
     return VerifiedBatch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
   };
-  run_job(job_queue_, std::move(work), [this, &queue, client](const VerifiedBatch& batch) {
-    queue.finish_batch(client, batch.candidates.size());
+  run_job(job_queue_, std::move(work), [this, &queue, client, weight](const VerifiedBatch& batch) {
+    queue.finish_batch(client, weight);
     for (size_t index = 0; index < batch.candidates.size(); ++index) {
       if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);
     }
@@ -247,13 +249,14 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
 }
 
 void Admission::accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
-                                 std::vector<Transaction>& accepted) {
+                                 AcceptedBatch& accepted) {
   if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {
     return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
   }
   if (delivery_.subscribe_to_unused_nonce(client, candidate.get_submitted(), candidate.reports_pending,
-                                          accepted.size() < lane_capacity)) {
-    accepted.push_back(candidate.transaction);
+                                          accepted.weight < lane_capacity)) {
+    accepted.transactions.push_back(candidate.transaction);
+    accepted.weight += candidate.get_weight();
     verification_times_.add_samples(dependencies_.runtime.scheduler.get_time() - candidate.arrival_time, 1);
   }
 }
@@ -268,8 +271,8 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   // It may have changed during verification.
   const bool is_ready = host.is_ready();
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  std::vector<Transaction> accepted;
-  accepted.reserve(batch.candidates.size());
+  AcceptedBatch accepted;
+  accepted.transactions.reserve(batch.candidates.size());
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
     const Candidate& candidate = batch.candidates[index];
     if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
@@ -279,14 +282,14 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       continue;
     }
     const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
-    if (!waiting_.has_item_ahead(rank) && accepted.size() < host.get_window_capacity(rank)) {
+    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank)) {
       accept_candidate(client, candidate, lane_capacity, accepted);
     } else {
       if (waiting_.get_size() == 0) schedule_release();
       waiting_.push_item(rank, now, {client, candidate});
     }
   }
-  append_to_lane(std::move(accepted));
+  append_to_lane(std::move(accepted.transactions));
 }
 
 void Admission::schedule_release() {
@@ -297,11 +300,11 @@ void Admission::release_waiting_candidates() {
   const IngressHost& host = dependencies_.host;
   const bool is_ready = host.is_ready();
   const size_t lane_capacity = host.get_lane_capacity();
-  std::vector<Transaction> accepted;
+  AcceptedBatch accepted;
   waiting_.take_items(
       dependencies_.runtime.scheduler.get_time(),
       [&](uint32_t rank) {
-        return !is_ready || accepted.size() < std::min(lane_capacity, host.get_window_capacity(rank));
+        return !is_ready || accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank));
       },
       [&](const WaitingCandidate& waiting) {
         if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;
@@ -310,7 +313,7 @@ void Admission::release_waiting_candidates() {
       [&](const WaitingCandidate& waiting) {
         sessions_.send_refusal(waiting.client, waiting.candidate.get_submitted(), RefusalReason::overloaded);
       });
-  append_to_lane(std::move(accepted));
+  append_to_lane(std::move(accepted.transactions));
   if (waiting_.get_size() > 0) schedule_release();
 }
 

@@ -30,6 +30,11 @@ class Admission {
     TimePoint arrival_time;
 
     SubmittedTransaction get_submitted() const { return {{transaction.sender, transaction.nonce}, hash}; }
+    size_t get_weight() const { return proofledger::get_weight(transaction.operation); }
+  };
+  struct AcceptedBatch {
+    std::vector<Transaction> transactions;
+    size_t weight = 0;
   };
   struct VerifiedBatch {
     std::vector<Candidate> candidates;
@@ -57,8 +62,7 @@ class Admission {
   bool check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
                    bool is_ready);
   /// Subscribes the client, and adds the transaction to `accepted` unless it is refused or already in the lane.
-  void accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
-                        std::vector<Transaction>& accepted);
+  void accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity, AcceptedBatch& accepted);
   void append_to_lane(std::vector<Transaction> transactions);
   void schedule_release();
   void release_waiting_candidates();

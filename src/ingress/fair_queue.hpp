@@ -11,7 +11,7 @@
 namespace proofledger {
 
 /// Queues items by client, and starts batches of one client's items: in round-robin order among owners, and among the
-/// clients of each owner.
+/// clients of each owner. In all counts and sizes, an item that has get_weight() counts as that many.
 template <typename Item>
 class FairQueue {
  public:
@@ -37,7 +37,7 @@ class FairQueue {
   /// Returns false if the owner's share is exhausted. The item waits for start_batches().
   bool push_item(NodeId client, Item item, bool uses_reserve = false) {
     if (uses_reserve ? !quota_.has_reserve(client) : quota_.get_available_count(client) == 0) return false;
-    quota_.acquire(client, 1);
+    quota_.acquire(client, get_item_weight(item));
     std::deque<Item>& items = items_by_client_[client];
     if (items.empty()) enqueue_client(client);
     items.push_back(std::move(item));
@@ -50,9 +50,7 @@ class FairQueue {
            !waiting_owners_.empty()) {
       const NodeId client = dequeue_client();
       ++running_batch_count_;
-      std::vector<Item> batch = take_batch(client);
-      running_item_count_ += batch.size();
-      handler_(client, std::move(batch));
+      handler_(client, take_batch(client));
     }
   }
 
@@ -64,6 +62,11 @@ class FairQueue {
   }
 
  private:
+  static size_t get_item_weight(const Item& item) {
+    if constexpr (requires { item.get_weight(); }) return item.get_weight();
+    return 1;
+  }
+
   void enqueue_client(NodeId client) {
     const QuotaOwner owner = quota_.get_owner(client);
     std::deque<NodeId>& clients = waiting_clients_[owner];
@@ -88,7 +91,10 @@ class FairQueue {
     std::deque<Item>& items = items_by_client_.at(client);
     const size_t size_target =
         std::clamp(quota_.get_total_count() / limits_.parallelism, limits_.batch_size_min, limits_.batch_size_max);
-    const auto end = items.begin() + static_cast<ptrdiff_t>(std::min(size_target, items.size()));
+    auto end = items.begin();
+    size_t weight = 0;
+    while (end != items.end() && weight < size_target) weight += get_item_weight(*end++);
+    running_item_count_ += weight;
     std::vector<Item> batch(std::make_move_iterator(items.begin()), std::make_move_iterator(end));
     items.erase(items.begin(), end);
     if (items.empty()) {

@@ -58,8 +58,9 @@ void RequestGate::filter_transactions(NodeId client, std::vector<Transaction>& t
   std::erase_if(transactions, is_forbidden);
 
   if (!grant.submissions_per_second) return;
-  const size_t count = usage_by_token_[grant.token_id.value()].submissions.take_up_to(
-      transactions.size(), *grant.submissions_per_second, scheduler_.get_time());
+  TokenBucket& bucket = usage_by_token_[grant.token_id.value()].submissions;
+  const size_t count = bucket.take_up_to(transactions.size(), *grant.submissions_per_second, scheduler_.get_time());
+  bucket.charge_units(sum_weights(std::span(transactions).first(count)) - count);
   sessions_.send_refusals(client, std::span(transactions).subspan(count), RefusalReason::quota_exceeded);
   transactions.resize(count);
 }

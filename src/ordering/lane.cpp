@@ -15,7 +15,6 @@ Lane::Lane(const Runtime& runtime, Options options)
       next_position_{.producer_index = options_.producer_index, .incarnation = runtime.random.draw_uint64()} {}
 
 void Lane::append(std::span<const Transaction> transactions) {
-  appended_count_ += transactions.size();
   for (const Transaction& transaction : transactions) {
     const uint32_t weight = get_weight(transaction.operation);
     // A change has a batch of its own, because holders may drop that batch.
@@ -23,6 +22,7 @@ void Lane::append(std::span<const Transaction> transactions) {
     if ((is_change && !unsealed_.empty()) || unsealed_weight_ + weight > batch_transaction_count_max) seal();
     unsealed_.push_back(transaction);
     unsealed_weight_ += weight;
+    appended_count_ += weight;
     if (is_change || unsealed_weight_ == batch_transaction_count_max) seal();
   }
   if (!is_waiting_) seal_and_wait();

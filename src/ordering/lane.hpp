@@ -22,7 +22,8 @@ class Lane {
   Lane(const Runtime& runtime, Options options);
 
   void append(std::span<const Transaction> transactions);
-  size_t get_unsealed_count() const { return unsealed_.size(); }
+  // Both count each transaction by its weight, as the BatchPool does.
+  size_t get_unsealed_count() const { return unsealed_weight_; }
   uint64_t get_appended_count() const { return appended_count_; }
 
  private:

@@ -204,7 +204,7 @@ void OrderingService::broadcast_status(HolderStatus status) {
 
 void OrderingService::handle_executed(const OrderedBlock& block) {
   pool_.mark_executed(block);
-  executed_transaction_count_ += block.block->transactions.size();
+  executed_transaction_count_ += block.weight;
 }
 
 void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {

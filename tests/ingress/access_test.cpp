@@ -131,6 +131,18 @@ TEST_F(IngressAccessTest, ConnectionsOfOneTokenShareItsQuotas) {
   EXPECT_EQ(get_query_code(sibling, LookupQuery{}), "ok");
 }
 
+TEST_F(IngressAccessTest, QuotaCountsEachLeg) {
+  const NodeId client = connect_client(issue_token({.accounts = {AccountRange()}, .submissions_per_second = 5}));
+  const Transaction transaction{.expiry_height = 100, .operation = AtomicTransfer{std::vector(16, Leg{0, 1, 1})}};
+  submit(client, {sign_test_transaction(chain.get_context().chain_id, transaction)});
+  run_for(2s);
+  submit(client, make_transfers(1, 1));
+  EXPECT_THAT(take_refusal_reasons(client), ElementsAre(quota_exceeded));
+  run_for(1s);
+  submit(client, make_transfers(1, 1));
+  EXPECT_THAT(lane, SizeIs(2));
+}
+
 TEST_F(IngressAccessTest, MoreConnectionsGainATokenNoLargerShare) {
   settings.subscription_count_max = 400;
   restart_service();

@@ -98,6 +98,24 @@ TEST_F(AdmissionTest, FloodIsBoundedAndFullyAnsweredAndDoesNotDelayAnotherClient
   EXPECT_EQ(std::ranges::count(reasons, overloaded), 3 * 4096);
 }
 
+TEST_F(AdmissionTest, VerificationQueueAndLaneCountWeights) {
+  settings.verifier_thread_count = 1;
+  restart_service();
+  std::vector transactions(
+      300, Transaction{.expiry_height = 100, .operation = AtomicTransfer{std::vector(16, Leg{0, 1, 1})}});
+  for (Nonce nonce = 0; Transaction& transaction : transactions) {
+    transaction.nonce = nonce++;
+    transaction = sign_test_transaction(chain.get_context().chain_id, transaction);
+  }
+  send_request(first_client, SubmitRequest{transactions});
+  EXPECT_EQ(get_status_number("ingress_verifying_transactions"), 4096);
+  lane_capacity = 32;
+  ASSERT_TRUE(simulator.run_until([&] { return !lane.empty(); }, 1s));
+  EXPECT_THAT(lane, SizeIs(2));
+  run_for();
+  EXPECT_EQ(get_status_number("ingress_verifying_transactions"), 0);
+}
+
 TEST_F(AdmissionTest, OneRequestIsSpreadOverAllVerifierThreads) {
   scheduler->pause_queue("verify");
   submit(first_client, make_transfers(0, 64));
