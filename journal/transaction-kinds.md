@@ -44,6 +44,16 @@ cosignature, so an issuer cannot confiscate.
 An outcome must determine its inverse. Freezing a frozen account is therefore `unchanged`, and a registry change may grant only absent roles
 and revoke only present ones.
 
+## Independent review
+
+A naive model written from the documentation agreed with the code. Reading the code found the following.
+
+| Fault | Fix |
+|---|---|
+| A registry change that failed as `unknown_account` stayed valid, so whoever later got that id could replay it and take the role | It consumes its sequence. A skip would have left it valid too. |
+| An untrusted registry was validated in roles × currencies steps, with no limit on either | The limits are checked first. |
+| The client put 4,096 transactions of any size into a request, of which a producer accepts 1 MiB | It counts weights, as the verification queue, quotas, the lane and the tail now do. |
+
 ## Sizes
 
 Sixteen legs with sixteen cosigners take 2 KB, so 65,536 of them would exceed a block record fourfold. Batches and blocks now limit the sum of

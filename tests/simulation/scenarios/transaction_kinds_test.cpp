@@ -33,7 +33,7 @@ TEST_F(TransactionKindsTest, ProducerCannotIssueInTheNameOfAnIssuer) {
   }
 }
 
-TEST_F(TransactionKindsTest, SnapshotSyncRejectsAnInventedSupplyAndRestoresTheRegistry) {
+TEST_F(TransactionKindsTest, SnapshotSyncRejectsAnInventedSupply) {
   ClusterMember& target = get_follower(cluster, 2);
   get_follower(cluster, 1).restart("forge-registry");
   cluster.wait_until_ready();
@@ -42,6 +42,14 @@ TEST_F(TransactionKindsTest, SnapshotSyncRejectsAnInventedSupplyAndRestoresTheRe
   target.restart();
   cluster.wait_until("the source is banned", [&] { return target.get_number("banned_recovery_sources") == 1; });
   cluster.get_network().heal();
+  expect_complete_history(cluster, target);
+  cluster.finish();
+}
+
+TEST_F(TransactionKindsTest, SnapshotSyncRestoresTheRegistry) {
+  ClusterMember& target = get_follower(cluster, 2);
+  target.restore_disk({});
+  target.restart();
   expect_complete_history(cluster, target);
   EXPECT_EQ(target.get_number("snapshot_syncs_total"), 1);
   cluster.run_for(5s);
