@@ -12,6 +12,19 @@ constexpr Height durable_lag_max = 20;
 
 }  // namespace
 
+void LeaseScheduler::renew_leases(Height proven_height) {
+  for (Height height = proven_height + 1; context_.is_provable(height); ++height) {
+    LeaseGrant grant{.view = view_, .block = context_.pipeline.get_key(height)};
+    for (const LeaseTable::Record& record : table_.get_records(grant.block)) grant.leases.push_back(record.lease);
+    if (!grant.leases.empty()) publish_grant(grant);
+  }
+}
+
+void LeaseScheduler::publish_grant(const LeaseGrant& grant) const {
+  context_.holder.peers.broadcast(Channel::proving, encode_shared<ProvingMessage>(grant));
+  apply_grant_(grant);
+}
+
 void LeaseScheduler::update(Height proven_height) {
   for (Height height = proven_height + 1; context_.is_provable(height); ++height) {
     const Block& block = context_.get_block(height);
@@ -21,8 +34,7 @@ void LeaseScheduler::update(Height proven_height) {
       // For an older block, a probed producer would have to move its state tree back.
       if (!table_.has_leases_above(height)) add_probes(grant.block, grant.leases);
       grant.leased_height = is_leased ? height : height - 1;
-      context_.holder.peers.broadcast(Channel::proving, encode_shared<ProvingMessage>(grant));
-      apply_grant_(grant);
+      publish_grant(grant);
     }
     if (!is_leased) {
       has_backlog_ = true;
@@ -152,7 +164,9 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
         index == holder.self_index || (holder.peers.is_responsive(index) && status.view == view_ &&
                                        status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
-      candidates.push_back({index, status.prover_thread_count, lessees.estimate_start_delay(index, lease_duration_)});
+      candidates.push_back(
+          {index, status.prover_thread_count,
+           lessees.estimate_start_delay(index, lease_duration_) + holder.peers.get_excess_delay(index)});
     }
   }
   return candidates;
@@ -173,11 +187,12 @@ std::optional<LeaseScheduler::Candidate> LeaseScheduler::find_candidate(
     if (is_excluded(candidate.producer_index)) continue;
     if (!best || rank(candidate) < rank(*best)) best = candidate;
   }
-  // Any prover serves any producer, so the leader can use the provers of producers that it cannot lease to.
-  const uint32_t connected_thread_count = context_.provers.count_connected_threads();
-  if ((!best || lessees.is_late(best->producer_index)) && connected_thread_count > 0 &&
-      !is_excluded(holder.self_index)) {
-    return Candidate{holder.self_index, connected_thread_count};
+  // Any prover serves any producer, so the leader can use the provers of producers that it cannot lease to. While it
+  // has provers of its own, those get all its jobs.
+  const uint32_t own_thread_count = context_.provers.count_preferred_threads();
+  const uint32_t thread_count = own_thread_count > 0 ? own_thread_count : context_.provers.count_connected_threads();
+  if ((!best || lessees.is_late(best->producer_index)) && thread_count > 0 && !is_excluded(holder.self_index)) {
+    return Candidate{holder.self_index, thread_count};
   }
   return best;
 }

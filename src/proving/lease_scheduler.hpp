@@ -14,6 +14,8 @@ class LeaseScheduler {
                  std::function<void(const LeaseGrant&)> apply_grant)
       : context_(context), table_(table), merger_(merger), view_(view), apply_grant_(std::move(apply_grant)) {}
 
+  /// Grants the leases of former leaders again. Their lessees may not have received them, or have dropped them.
+  void renew_leases(Height proven_height);
   void update(Height proven_height);
   uint64_t get_repeated_transaction_count() const { return repeated_transaction_count_; }
 
@@ -25,6 +27,7 @@ class LeaseScheduler {
     Duration delay{};
   };
 
+  void publish_grant(const LeaseGrant& grant) const;
   /// Returns true if every range of the block is now leased or proven.
   bool schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases);
   /// Repeats the leases of `range` if all their lessees are late.

@@ -64,18 +64,18 @@ void LeaseTable::start_view() {
     });
   }
   std::erase_if(records_, [](const auto& entry) { return entry.second.empty(); });
+  // The former leader may have sent leases here that never reached their lessees.
+  lessees_.reset_workers();
   for (auto& [block, records] : records_) {
     for (Record& record : records) {
-      // The timeout of record.assignment may include the time for leases that were dropped above.
       const uint32_t index = record.lease.producer_index;
+      record.assignment = lessees_.add_assignment(index, estimate_lease(record.lease));
       const Duration remaining_duration =
           context_.costs.estimate_range(record.lease.get_weight(), get_leased_count(index), get_thread_count(index));
       record.expiry_time =
           std::min(record.expiry_time, context_.holder.get_time() + 2 * lessees_.get_timeout(remaining_duration));
     }
   }
-  // The former leader may have sent leases here that it withheld from their lessees.
-  lessees_.reset_probe_times();
 }
 
 bool LeaseTable::retire_if_ended(const BlockKey& key, const Record& record) {
@@ -104,6 +104,12 @@ void LeaseTable::retire_lease(const Record& record, bool is_delivered) {
   }
   leased_counts_[record.lease.producer_index] -= record.lease.get_weight();
   --record_count_;
+}
+
+bool LeaseTable::has_lease(const BlockKey& block, const Lease& lease) const {
+  return std::ranges::any_of(get_records(block), [&](const Record& record) {
+    return record.lease.range == lease.range && record.lease.producer_index == lease.producer_index;
+  });
 }
 
 std::span<const LeaseTable::Record> LeaseTable::get_records(const BlockKey& block) const {

@@ -28,11 +28,13 @@ class LeaseTable {
   void update();
   void handle_tick();
   /// Bounds what a former leader leaves behind. Drops the leases of unexecuted blocks, and those of a producer that has
-  /// more than an honest leader grants. The others expire after twice their timeout.
+  /// more than an honest leader grants. The others start anew, and expire after twice their timeout. No lessee stays
+  /// late.
   void start_view();
 
   /// In order of their grant. Valid until the table changes.
   std::span<const Record> get_records(const BlockKey& block) const;
+  bool has_lease(const BlockKey& block, const Lease& lease) const;
   bool has_leases_above(Height height) const { return !records_.empty() && records_.rbegin()->first.height > height; }
   /// Returns the weight of the outstanding leases of a producer.
   uint64_t get_leased_count(uint32_t producer_index) const { return leased_counts_[producer_index]; }

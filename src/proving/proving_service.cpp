@@ -57,6 +57,8 @@ void ProvingService::handle_tick() {
 
 void ProvingService::start_leading() {
   scheduler_.emplace(context_, table_, merger_, view_, [this](const LeaseGrant& grant) { apply_grant(grant); });
+  table_.update();
+  scheduler_->renew_leases(get_proven_height());
 }
 
 void ProvingService::handle_rollback() {
@@ -134,7 +136,9 @@ Status ProvingService::handle_grant(uint32_t sender_index, const LeaseGrant& gra
                         lease.range.begin, lease.range.end, lease.producer_index);
     }
   }
-  for (const Lease& lease : grant.leases) table_.add_lease(grant.block, lease);
+  for (const Lease& lease : grant.leases) {
+    if (lease.is_probe || !table_.has_lease(grant.block, lease)) table_.add_lease(grant.block, lease);
+  }
   apply_grant(grant);
   context_.holder.request_update();
   return {};

@@ -144,10 +144,9 @@ void WorkerTracker::set_probe_required(uint32_t worker_index, bool is_required) 
   worker.change_time = worker.next_probe_time = scheduler_.get_time();
 }
 
-void WorkerTracker::reset_probe_times() {
+void WorkerTracker::reset_workers() {
   for (Worker& worker : workers_) {
-    worker.next_probe_time = scheduler_.get_time();
-    worker.probe_backoff = {};
+    worker = {.slowdown = worker.slowdown, .current_slowdown = worker.slowdown, .sample_time = worker.sample_time};
   }
 }
 

@@ -33,8 +33,8 @@ class WorkerTracker {
   void mark_late(uint32_t worker_index);
   /// Sets whether a worker must pass a probe first, without counting that against it.
   void set_probe_required(uint32_t worker_index, bool is_required);
-  /// Makes the probes of all late workers due.
-  void reset_probe_times();
+  /// Cancels all assignments, and forgets all but the slowdowns.
+  void reset_workers();
 
   bool is_late(uint32_t worker_index) const { return workers_[worker_index].is_late; }
   /// Returns true if the worker is late, or far slower than the median.

@@ -88,6 +88,27 @@ TEST_F(LeaseSchedulerTest, RepeatsAllLeasesOfALesseeAtItsFirstTimeout) {
   for (const Lease& lease : leases) EXPECT_EQ(lease.producer_index == 3, lease.is_probe);
 }
 
+TEST_F(LeaseSchedulerTest, RenewsInheritedLeasesWithoutBlamingTheirLessees) {
+  schedule_block(64 * 30);
+  run_for(400ms);
+  table.start_view();
+  leases.clear();
+  scheduler.renew_leases(0);
+  EXPECT_EQ(leases.size(), 4);
+  run_for(50ms);
+  EXPECT_EQ(schedule_block(64 * 30).size(), 4);
+  EXPECT_EQ(scheduler.get_repeated_transaction_count(), 0);
+}
+
+TEST_F(LeaseSchedulerTest, LeaderWithoutLesseesTakesOnlyTheWindowOfItsOwnProvers) {
+  for (uint32_t index = 0; index < peers.get_count(); ++index) peers.set_status(index, {.view = 1});
+  for (uint32_t index = 0; index < 8; ++index)
+    ASSERT_TRUE(provers.handle_message(index, encode(ProverResponse(ProverCapacity{1}))));
+  schedule_block(3000);
+  EXPECT_GT(table.get_leased_count(0), 0);
+  EXPECT_LT(table.get_leased_count(0), 2 * costs.get_window_size(2));
+}
+
 class SlowLesseeTest : public LeaseSchedulerTest {
  protected:
   /// Has producer 0, whose proofs this fixture can publish, deliver leases of one transaction after `duration`.
