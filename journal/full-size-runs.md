@@ -35,6 +35,8 @@ the slowest transfer took 3.6 s. I expected the opposite order. That domain take
 upstreams with it, and no connection is reset, so my guess is that their timeouts run one after another. I did not trace it. The first
 thing to try is one shared suspicion of a producer, by which leases, custody and the overlay all fail over at once.
 
+That guess was wrong, and the domain did have the leader: see [the trace](domain-failover.md).
+
 The test had a flaw: the domain's load host was cut off with it. Its backlog arrived after the healing, and raised every latency to about
 3 s for 8 s. Keep load hosts out of both sides of a partition.
 
