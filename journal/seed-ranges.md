@@ -59,4 +59,5 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 | 2 in 8,600, once settings were drawn | An `inflate-aggregates` validator lags | With direct fan-out it took itself for a relay, and kept itself banned. | It counts as a relay only with a link to a validator. |
 | 8600225, 8650230, 8650600, `9baf0ca` | 600 CPU seconds | Clusters with hubs replaced every validator's disk in turn. Without the limit all three pass, in 200 to 700 CPU seconds. | The phase replaces at most 30 validators. The check of a vote copies only the voting files. |
 | 8782351, `430bed5` | A producer cannot read header 1 | It skipped headers at the threshold, when the checker had seen only the height below. Its target is a certificate, which precedes every stored header. | The target is bounded by the highest voted height. |
-| 8838423, `e0910e8` | A removal never gets a receipt | It was rightly refused once blocks were pruned. The scenario cancelled such a change only if pruning had begun within 5 s, and here it took 6. | It waits for either. |
+| 8838423, `e0910e8`; 8916143, `0587caa` | A removal never gets a receipt | It was rightly refused once blocks were pruned. The scenario cancelled such a change only if pruning had begun within 5 s, and here it took longer. | It waits for either. |
+| 8928675, `0587caa` | That cancellation gets no receipt | The load went on at 1.5 times the capacity, and the cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load stops first, as in `finish()`. |

@@ -22,6 +22,8 @@ void cancel_refused_removal(SimulatedCluster& cluster) {
   cluster.wait_until("the change is final or may be refused",
                      [&] { return !is_pending() || std::ranges::any_of(cluster.get_members(), deletes_blocks); });
   if (!is_pending()) return;
+  // The load can exceed the capacity, and its hot sender then has no guarantee of admission.
+  cluster.stop_load();
   const Submission& cancellation = cluster.get_workload().cancel_membership_change();
   cluster.wait_until("the nonce of the change is used",
                      [&] { return cancellation.record && cluster.get_finalized_height() >= cancellation.height; });
