@@ -36,6 +36,8 @@ belong to accounts, not to bare keys, which gives an issuer nonces, receipts, st
 The sender signs last, and covers the cosignatures. Otherwise a producer could replace one by a signature with another key, and burn the
 sender's nonce with a failure. A cosigner's wrong key is an outcome and not a skip, so that no refusal depends on a second account.
 
+A cosignature first named no account. The review showed that it then served every debited wallet of one custodial key, so it now covers the id.
+
 Legs apply in order. Checking only the net effect would let two empty wallets pay each other any amount. A redemption needs the holder's
 cosignature, so an issuer cannot confiscate.
 

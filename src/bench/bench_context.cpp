@@ -2,6 +2,7 @@
 
 #include "client/development_keys.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "ledger/cosigner_message.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
@@ -46,7 +47,7 @@ void TransferSigner::cosign_exchanges(std::span<Transaction> transactions) const
   for (Transaction& transaction : transactions) {
     if (find_kind<AtomicTransfer>(transaction.operation) == nullptr || transaction.sender == provider_wallet) continue;
     exchanges.push_back(&transaction);
-    digests.push_back(compute_cosigned_digest(transaction, chain_id_));
+    digests.push_back(compute_cosigner_message(compute_cosigned_digest(transaction, chain_id_), provider_wallet));
   }
   if (exchanges.empty()) return;
   const SigningKeyList keys(std::vector(exchanges.size(), derive_development_key(wallet_seed_, provider_wallet)));

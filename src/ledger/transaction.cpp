@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "ledger/cosigner_message.hpp"
 
 namespace proofledger {
 namespace {
@@ -80,7 +81,8 @@ void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountI
   std::vector<Cosignature> cosignatures(existing.begin(), existing.end());
   std::erase_if(cosignatures, [&](const Cosignature& cosignature) { return cosignature.account_id == account_id; });
   cosignatures.push_back(
-      {account_id, key.get_public_key(), key.sign(compute_cosigned_digest(transaction, chain_id).bytes)});
+      {account_id, key.get_public_key(),
+       key.sign(compute_cosigner_message(compute_cosigned_digest(transaction, chain_id), account_id).bytes)});
   std::ranges::sort(cosignatures, {}, &Cosignature::account_id);
   transaction.operation = replace_cosignatures(transaction.operation, cosignatures);
 }
@@ -119,7 +121,8 @@ std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> trans
     if (const std::span<const Cosignature> cosignatures = get_cosignatures(transaction.operation);
         !cosignatures.empty()) {
       const Hash digest = compute_cosigned_digest(transaction, chain_id);
-      for (const Cosignature& entry : cosignatures) digests.push_back({entry.public_key, digest, entry.signature});
+      for (const Cosignature& entry : cosignatures)
+        digests.push_back({entry.public_key, compute_cosigner_message(digest, entry.account_id), entry.signature});
     }
     transaction_indexes.resize(digests.size(), index);
   }

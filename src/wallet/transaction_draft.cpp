@@ -3,6 +3,7 @@
 #include "api/batch_json.hpp"
 #include "api/json.hpp"
 #include "chain/json_codec.hpp"
+#include "ledger/cosigner_message.hpp"
 #include "ledger/effects.hpp"
 #include "net/host.hpp"
 
@@ -29,7 +30,9 @@ Status verify_present_signatures(const TransactionDraft& draft) {
     return make_error("signature_invalid", "cosignatures is not an ascending list of debited wallets");
   }
   for (const Cosignature& cosignature : cosignatures) {
-    if (verify_signature(cosignature.public_key, digest.bytes, cosignature.signature)) continue;
+    if (verify_signature(cosignature.public_key, compute_cosigner_message(digest, cosignature.account_id).bytes,
+                         cosignature.signature))
+      continue;
     return make_error("signature_invalid", "the transaction was changed after wallet {} signed it",
                       cosignature.account_id);
   }

@@ -51,6 +51,15 @@ TEST_F(AtomicTransferTest, CosignatureIsValidForOneNonceAndOneListOfLegs) {
   EXPECT_EQ(execute(original), "nonce_used");
 }
 
+TEST_F(AtomicTransferTest, CosignatureDoesNotServeAnotherAccountWithTheSameKey) {
+  Transaction transaction = sign_operation(1, AtomicTransfer{.legs = {{2, 1, 5}, {3, 1, 5}}});
+  const Cosignature first = get_cosignatures(transaction.operation).front();
+  transaction.operation =
+      replace_cosignatures(transaction.operation, std::array{first, Cosignature{3, first.public_key, first.signature}});
+  transaction = sign_test_transaction(chain.chain_id, transaction);
+  EXPECT_EQ(find_invalid_signatures({&transaction, 1}, chain.chain_id).size(), 1);
+}
+
 TEST_F(AtomicTransferTest, DecoderRejectsASeventeenthLeg) {
   const auto can_decode = [](size_t leg_count) {
     return decode<Operation>(encode(Operation(AtomicTransfer{.legs = std::vector<Leg>(leg_count)}))).has_value();

@@ -164,10 +164,15 @@ export function getSigningMessage(chainId: string, transaction: UnsignedTransact
   return hashForSigning("transaction signing", chainId, encodeValue(unsignedTransactionCodec, transaction));
 }
 
-/** Returns what each debited account other than the sender signs. */
-export function getCosigningMessage(chainId: string, transaction: UnsignedTransaction): Buffer {
+/** Returns what `accountId`, a debited account other than the sender, signs. */
+export function getCosigningMessage(chainId: string, transaction: UnsignedTransaction, accountId: number): Buffer {
   const operation = removeCosignatures(transaction.operation);
-  return hashForSigning("cosigning", chainId, encodeValue(cosignedTransactionCodec, { ...transaction, operation }));
+  const digest = hashForSigning(
+    "cosigning",
+    chainId,
+    encodeValue(cosignedTransactionCodec, { ...transaction, operation }),
+  );
+  return Buffer.from(hashBytes("cosigner", Buffer.concat([digest, encodeValue(uint32, accountId)])), "hex");
 }
 
 function removeCosignatures(operation: Operation): Operation {

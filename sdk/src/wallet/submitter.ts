@@ -204,12 +204,11 @@ async function addCosignatures(
   cosigners: [number, Signer][],
 ): Promise<UnsignedTransaction> {
   if (!("cosignatures" in transaction.operation)) return transaction;
-  const message = getCosigningMessage(chainId, transaction);
   const cosignatures = await Promise.all(
     cosigners.map(async ([accountId, signer]) => ({
       account_id: accountId,
       public_key: encodePublicKey("signer.publicKey", signer.publicKey),
-      signature: await signMessage(signer, message, transaction),
+      signature: await signMessage(signer, getCosigningMessage(chainId, transaction, accountId), transaction),
     })),
   );
   return { ...transaction, operation: { ...transaction.operation, cosignatures } };

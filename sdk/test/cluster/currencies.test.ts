@@ -43,7 +43,7 @@ void describe("a currency that governance added", () => {
     const checkingSigner: Signer = {
       publicKey: signer.publicKey,
       sign(message, transaction) {
-        assert.deepEqual(message, getCosigningMessage(client.chainId, transaction));
+        assert.deepEqual(message, getCosigningMessage(client.chainId, transaction, provider));
         return signer.sign(message, transaction);
       },
     };
