@@ -5,8 +5,9 @@
 namespace proofledger {
 namespace {
 
-/// A window that is in use grows by at least a quarter in this time.
 constexpr Duration growth_interval = 100ms;
+/// After a refusal, a window first grows by this fraction of its size. Under a lasting overload, the growth is refused.
+constexpr uint32_t initial_growth_divisor = 64;
 constexpr Duration throttle_idle_timeout = 2s;
 
 }  // namespace
@@ -25,7 +26,8 @@ void SenderThrottles::record_refusal(AccountId sender, uint32_t producer_index, 
   const uint32_t attempt_count = get_attempt_count(sender, producer_index);
   Throttle& throttle = throttles_[sender];
   Window& window = throttle.windows[producer_index];
-  window = {std::min(window.size, attempt_count - 1), now + delay};
+  const uint32_t size = std::min(window.size, attempt_count - 1);
+  window = {size, now + delay, size / initial_growth_divisor + 1};
   throttle.last_refusal_time = now;
 }
 
@@ -41,7 +43,7 @@ void SenderThrottles::handle_tick(TimePoint now) {
     auto& [sender, throttle] = *next;
     for (auto& [producer_index, window] : throttle.windows) {
       if (now < window.growth_time || get_attempt_count(sender, producer_index) < window.size / 2) continue;
-      window = {window.size + window.size / 4 + window.increment, now + growth_interval, 2 * window.increment};
+      window = {window.size + window.increment, now + growth_interval, 2 * window.increment};
     }
     const bool is_idle =
         throttle.backlog.get_front() == nullptr && now >= throttle.last_refusal_time + throttle_idle_timeout;

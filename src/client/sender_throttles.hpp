@@ -27,6 +27,7 @@ class SenderThrottles {
 
   void add_attempt(AccountId sender, uint32_t producer_index) { ++attempt_counts_[{sender, producer_index}]; }
   void remove_attempt(AccountId sender, uint32_t producer_index);
+  uint32_t get_attempt_count(AccountId sender, uint32_t producer_index) const;
   /// Shrinks the window to the other unanswered attempts, for `delay`.
   void record_refusal(AccountId sender, uint32_t producer_index, TimePoint now, Duration delay);
   bool is_throttled(AccountId sender) const { return throttles_.contains(sender); }
@@ -37,8 +38,6 @@ class SenderThrottles {
   std::map<AccountId, Throttle>& get_throttles() { return throttles_; }
 
  private:
-  uint32_t get_attempt_count(AccountId sender, uint32_t producer_index) const;
-
   boost::unordered_flat_map<std::pair<AccountId, uint32_t>, uint32_t> attempt_counts_;
   std::map<AccountId, Throttle> throttles_;
 };

@@ -89,6 +89,12 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
   // First retries are spread, because all those of one producer could overload a single successor.
   const uint32_t routed = available[route / producer_count_max % available.size()];
   if (!entry.is_resent && routed != entry.producer_index) return routed;
+  // A producer that holds other attempts of the sender gives it a share. Trying all others would only move the
+  // overload.
+  if (entry.refusal == RefusalReason::overloaded && !entry.has_abandoned_attempt &&
+      routed != entry.rejecting_producer && throttles_.get_attempt_count(transaction.sender, routed) > 0) {
+    return routed;
+  }
   const std::optional<uint32_t> successor = find_successor(available);
   if (successor && successor != entry.producer_index) return successor;
   // The only healthy producer may be the one that lies, so unhealthy ones are tried as well.
@@ -240,11 +246,13 @@ bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
   if (!is_silent && link.hedged_send_time >= cutoff_time && link.attempts.get_front_before(cutoff_time) == nullptr) {
     return false;
   }
-  // Under overload every producer is late at times, and moving its attempts would add load.
-  const size_t healthy_count = std::ranges::count_if(pool_.get_indexes(), [&](uint32_t index) {
-    return index != producer_index && pool_.is_healthy(index) && !pool_.is_silent(index) &&
-           (is_silent || links_[index].last_overload_time < now - settings_.attempt_timeout);
-  });
+  size_t healthy_count = 0;
+  for (const uint32_t index : pool_.get_indexes()) {
+    if (index == producer_index) continue;
+    // Under overload every producer is late at times, and moving its attempts would add load.
+    if (!is_silent && links_[index].last_overload_time >= now - settings_.attempt_timeout) return false;
+    if (pool_.is_healthy(index) && !pool_.is_silent(index)) ++healthy_count;
+  }
   return healthy_count > 0 && 3 * healthy_count >= 2 * (pool_.get_indexes().size() - 1);
 }
 

@@ -58,6 +58,11 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
     }
   }
 
+  void sync() override {
+    log_.sync();
+    synced_size_ = log_.get_end_offset();
+  }
+
   void commit() override {
     PROOFLEDGER_ASSERT(missing_count_ == 0, "{} lacks {} accounts", path_.string(), missing_count_);
     if (!chunk_.get_bytes().empty()) write_chunk();
@@ -70,9 +75,7 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
   void write_chunk() {
     log_.append_record(chunk_.get_bytes());
     chunk_.clear();
-    if (log_.get_end_offset() - synced_size_ < unsynced_size_max) return;
-    log_.sync();
-    synced_size_ = log_.get_end_offset();
+    if (log_.get_end_offset() - synced_size_ >= unsynced_size_max) sync();
   }
 
   FileSystem& file_system_;

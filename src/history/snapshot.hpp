@@ -35,6 +35,8 @@ class SnapshotWriter {
   virtual ~SnapshotWriter() = default;
 
   virtual void append_accounts(std::span<const Account> accounts) = 0;
+  /// Writes the complete chunks to the disk now, which otherwise happens every 8 MiB.
+  virtual void sync() = 0;
   /// Makes the snapshot durable under its name. All of info.account_count accounts must have been appended.
   virtual void commit() = 0;
 };

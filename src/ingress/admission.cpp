@@ -282,7 +282,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
       continue;
     }
     const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
-    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank)) {
+    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank <= light_sender_rank_max)) {
       accept_candidate(client, candidate, lane_capacity, accepted);
     } else {
       if (waiting_.get_size() == 0) schedule_release();
@@ -304,7 +304,8 @@ void Admission::release_waiting_candidates() {
   waiting_.take_items(
       dependencies_.runtime.scheduler.get_time(),
       [&](uint32_t rank) {
-        return !is_ready || accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank));
+        return !is_ready ||
+               accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank <= light_sender_rank_max));
       },
       [&](const WaitingCandidate& waiting) {
         if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;

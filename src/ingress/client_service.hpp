@@ -31,8 +31,8 @@ class IngressHost {
   virtual void confirm_state(std::function<void(bool is_confirmed)> on_done) = 0;
   /// Returns how many more transactions the lane accepts now; 0 once the unproven tail is at its limit.
   virtual size_t get_lane_capacity() const = 0;
-  /// The same for transactions of `sender_rank` (see SenderUsage), within the delay that a backlog may add.
-  virtual size_t get_window_capacity(uint32_t sender_rank) const = 0;
+  /// The same for light senders (see SenderUsage) or for the others, within the delay that a backlog may add.
+  virtual size_t get_window_capacity(bool is_light) const = 0;
   /// Returns true if `delta` must wait, because it removes a holder whose blocks too few others have.
   virtual bool removes_needed_copies(const MembershipDelta& delta) const = 0;
   /// Orders transactions whose signatures were verified.

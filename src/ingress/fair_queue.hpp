@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -34,13 +35,14 @@ class FairQueue {
 
   const FairQuota& get_quota() const { return quota_; }
 
-  /// Returns false if the owner's share is exhausted. The item waits for start_batches().
-  bool push_item(NodeId client, Item item, bool uses_reserve = false) {
-    if (uses_reserve ? !quota_.has_reserve(client) : quota_.get_available_count(client) == 0) return false;
+  /// Returns false if the owner's share is exhausted. The item waits for start_batches(). With `has_priority`, it may
+  /// use the reserve, and overtakes the other items of `client`.
+  bool push_item(NodeId client, Item item, bool has_priority = false) {
+    if (has_priority ? !quota_.has_reserve(client) : quota_.get_available_count(client) == 0) return false;
     quota_.acquire(client, get_item_weight(item));
-    std::deque<Item>& items = items_by_client_[client];
-    if (items.empty()) enqueue_client(client);
-    items.push_back(std::move(item));
+    const auto [entry, is_new] = items_by_client_.try_emplace(client);
+    if (is_new) enqueue_client(client);
+    entry->second[has_priority ? 0 : 1].push_back(std::move(item));
     return true;
   }
 
@@ -62,6 +64,9 @@ class FairQueue {
   }
 
  private:
+  /// Those with priority, and the others.
+  using ClientItems = std::array<std::deque<Item>, 2>;
+
   static size_t get_item_weight(const Item& item) {
     if constexpr (requires { item.get_weight(); }) return item.get_weight();
     return 1;
@@ -88,16 +93,19 @@ class FairQueue {
   }
 
   std::vector<Item> take_batch(NodeId client) {
-    std::deque<Item>& items = items_by_client_.at(client);
+    ClientItems& queues = items_by_client_.at(client);
     const size_t size_target =
         std::clamp(quota_.get_total_count() / limits_.parallelism, limits_.batch_size_min, limits_.batch_size_max);
-    auto end = items.begin();
+    std::vector<Item> batch;
     size_t weight = 0;
-    while (end != items.end() && weight < size_target) weight += get_item_weight(*end++);
+    for (std::deque<Item>& items : queues) {
+      auto end = items.begin();
+      while (end != items.end() && weight < size_target) weight += get_item_weight(*end++);
+      batch.insert(batch.end(), std::make_move_iterator(items.begin()), std::make_move_iterator(end));
+      items.erase(items.begin(), end);
+    }
     running_item_count_ += weight;
-    std::vector<Item> batch(std::make_move_iterator(items.begin()), std::make_move_iterator(end));
-    items.erase(items.begin(), end);
-    if (items.empty()) {
+    if (queues[0].empty() && queues[1].empty()) {
       items_by_client_.erase(client);
     } else {
       enqueue_client(client);
@@ -108,7 +116,7 @@ class FairQueue {
   Limits limits_;
   BatchHandler handler_;
   FairQuota quota_;
-  std::map<NodeId, std::deque<Item>> items_by_client_;
+  std::map<NodeId, ClientItems> items_by_client_;
   std::map<QuotaOwner, std::deque<NodeId>> waiting_clients_;
   std::deque<QuotaOwner> waiting_owners_;
   size_t running_batch_count_ = 0;

@@ -13,8 +13,8 @@ namespace proofledger {
 
 /// A sender's rank is the bit width of its recent transaction count, so it rises by one when its rate doubles.
 inline constexpr uint32_t sender_rank_count = 17;
-/// Fewer than 16 recent transactions at one producer.
-inline constexpr uint32_t light_sender_rank_max = 4;
+/// Fewer than 32 recent transactions at one producer.
+inline constexpr uint32_t light_sender_rank_max = 5;
 
 /// Counts the recent transactions of each key in constant memory, as a count-min sketch whose counts decay.
 class SenderUsage {

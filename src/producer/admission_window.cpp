@@ -1,27 +1,43 @@
 #include "producer/admission_window.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
+#include <span>
 
 namespace proofledger {
 namespace {
 
-constexpr double lane_window_min = 128;
+constexpr double lane_window_min = 96;
 /// The delay allows for the proof of one block, as this many transfers and merged children in sequence.
 constexpr int sequential_proof_step_count = 64;
-/// The capacity is the higher of the rates over one target delay and over this many.
-constexpr int long_average_factor = 6;
-/// Offsets the noise of the short average, which would otherwise enlarge the window.
-constexpr double short_average_weight = 0.9;
-constexpr Duration saturation_timeout = 5s;
-/// Without saturation, the window is this multiple of what the provers can prove at best, which absorbs a view change.
-constexpr double nominal_window_factor = 1.3;
-/// How far any sender rank can exceed that.
-constexpr double light_nominal_factor = 1.1;
-/// The window by sender rank. Lower ranks get more, so that a light sender at one producer takes precedence over a
-/// heavy one at another, and does not wait when the heavy ones have just filled the window.
-constexpr std::array rank_factors{1.3, 1.3, 1.28, 1.24, 1.18, 1.12, 1.08, 1.05, 1.04, 1.03, 1.02, 1.01, 1.0};
+/// The capacity is an average over at most this many target delays.
+constexpr int history_factor = 6;
+/// A saturation lasts while blocks wait for this part of queue_delay_max.
+constexpr double queue_delay_fraction_min = 0.3;
+/// The target for the mean wait, as a part of queue_delay_max. A longer queue lowers the capacity of slow links.
+constexpr double queue_delay_fraction_target = 0.7;
+/// The window exceeds the capacity by the factor exp((t / growth_time)^2), t target delays after the last queue. That
+/// is 6% after one, and no limit in effect after ten.
+constexpr double growth_time = 4;
+constexpr double growth_exponent_max = 40;
+/// The rate changes by this part of the backlog's distance from its target. A higher gain causes bursts.
+constexpr double backlog_gain = 0.4;
+/// Light senders may exceed the rate of the others by this part of the window.
+constexpr double light_rate_fraction = 0.25;
+/// A saturation began with a stall if the departures had fallen below this part of their earlier rate.
+constexpr double stall_rate_fraction = 0.75;
+/// For this many target delays after a stall, the earlier load is admitted, with a margin for resends. All senders then
+/// share the delay of a view change, instead of the heaviest bearing it alone.
+constexpr double grace_time = 10;
+constexpr double grace_rate_factor = 1.15;
+/// That ends early if the backlog exceeds this many target delays of that load.
+constexpr double grace_backlog_max = 4;
+/// A lane may be ahead of its pace or behind it by the admissions of this part of a target delay.
+constexpr double burst_fraction = 0.125;
+/// Without a recent queue, this part of the window needs no pacing, so that a burst or a deep tail enters at once.
+constexpr double unpaced_fraction = 0.5;
+/// The demand of another lane is taken to be this multiple of its recent rate, so that it can grow to an equal share.
+constexpr double lane_demand_factor = 1.25;
 
 }  // namespace
 
@@ -41,38 +57,97 @@ uint64_t StageMeter::count_departures_since(TimePoint time) const {
   return first == departures_.end() ? 0 : departed_count_ - first->total_count;
 }
 
-AdmissionWindow::AdmissionWindow(const ProofProfile& profile, Duration queue_delay_max)
+AdmissionWindow::AdmissionWindow(const ProofProfile& profile, Duration queue_delay_max, uint32_t lane_index)
     : transfer_proving_time_(std::max<Duration>(Duration(profile.transfer_cpu_us), 1us)),
-      queue_delay_max_(
-          std::max(queue_delay_max,
-                   sequential_proof_step_count * (transfer_proving_time_ + Duration(profile.merged_child_cpu_us)))) {}
+      queue_delay_max_(std::max(queue_delay_max, sequential_proof_step_count *
+                                                     (transfer_proving_time_ + Duration(profile.merged_child_cpu_us)))),
+      lane_index_(lane_index) {}
+
+void AdmissionWindow::record_executed_batch(uint32_t lane_index, uint32_t transaction_count) {
+  // A faulty leader can order a batch with any lane_index.
+  if (lane_index < executed_counts_.size()) executed_counts_[lane_index] += transaction_count;
+}
 
 void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
-  const Duration target_delay = base_delay_ + queue_delay_max_;
-  const Duration history_length = long_average_factor * target_delay;
-  const double size_min = lane_window_min * sample.lane_count;
-  lane_.add_sample(now, sample.lane, history_length);
-  if (tail_.add_sample(now, sample.tail, history_length)) {
-    const bool has_lane_traffic = lane_.count_departures_since(now - tail_.get_delay() - target_delay) > 0;
-    const Duration delay = tail_.get_delay() + (has_lane_traffic ? lane_.get_delay() : Duration::zero());
-    update_base_delay(now, delay);
-    const Duration threshold = now < saturation_end_time_ ? target_delay * 8 / 10 : target_delay * 13 / 10;
-    if (delay > threshold) saturation_end_time_ = now + std::max(saturation_timeout, history_length);
+  if (backlog_.add_sample(now, sample.backlog, history_factor * get_target_delay())) {
+    update_base_delay(now, backlog_.get_delay() + sample.link_delay);
+    update_capacity(now, backlog_.get_delay() + sample.link_delay);
   }
-  tail_count_ = static_cast<double>(sample.tail.pending);
-  const double nominal_count =
-      static_cast<double>(sample.prover_thread_count) * static_cast<double>(target_delay / transfer_proving_time_);
-  if (tail_count_ > std::min(2 * size_min, nominal_count / 4)) last_busy_time_ = now;
+  const double size_min = lane_window_min * sample.lane_count;
+  const double nominal_size =
+      static_cast<double>(sample.prover_thread_count) / normalize_duration(transfer_proving_time_);
+  const auto pending_count = static_cast<double>(sample.backlog.pending);
+  if (pending_count > std::min(2 * size_min, nominal_size / 4)) last_busy_time_ = now;
 
-  const auto count_recent = [&](const StageMeter& meter) {
-    return std::max(short_average_weight * static_cast<double>(meter.count_departures_since(now - target_delay)),
-                    static_cast<double>(meter.count_departures_since(now - history_length)) / long_average_factor);
+  size_ = std::max(nominal_size, size_min);
+  if (saturation_) {
+    const double exponent = std::pow(normalize_duration(now - saturation_->last_queue_time) / growth_time, 2);
+    size_ = std::min(size_, std::max(capacity_, size_min) * std::exp(std::min(exponent, growth_exponent_max)));
+    const double saturated_time = normalize_duration(now - saturation_->first_late_time);
+    if (saturated_time > grace_time || pending_count > grace_backlog_max * earlier_rate_) earlier_rate_ = 0;
+  }
+  advance_limits(normalize_duration(now - std::exchange(sample_time_, now)), sample);
+}
+
+void AdmissionWindow::advance_limits(double elapsed_time, const Sample& sample) {
+  const double decay_factor = std::exp(-elapsed_time);
+  for (double& count : std::span(executed_counts_).first(sample.lane_count))
+    count = std::max(count * decay_factor, 1.0);
+  const double lane_share = compute_lane_share(sample.lane_count);
+  // Batches on the links count too. A lane that waits longer than the others counts as if they all did.
+  const double unseen_count =
+      std::max(capacity_ * normalize_duration(sample.link_delay),
+               static_cast<double>(sample.lane_pooled_count) / lane_share - static_cast<double>(sample.pooled_count));
+  const double backlog_count = static_cast<double>(sample.backlog.pending) + unseen_count;
+  const double mean_delay_target = normalize_duration(base_delay_ + queue_delay_fraction_target * queue_delay_max_);
+  const double heavy_rate = size_ + backlog_gain * (mean_delay_target * size_ - backlog_count);
+  const bool is_paced = saturation_ && normalize_duration(sample_time_ - saturation_->last_queue_time) < history_factor;
+  const double unpaced_count = is_paced ? 0 : (unpaced_fraction * size_ - backlog_count) * lane_share;
+  const auto advance_limit = [&](double& limit, double total_rate) {
+    const double rate = std::max(total_rate, grace_rate_factor * earlier_rate_) * lane_share;
+    const auto count = static_cast<double>(sample.appended_count);
+    limit = std::clamp(limit + rate * elapsed_time, count - rate * burst_fraction, count + rate * burst_fraction);
+    if (unpaced_count > 0) limit = std::max(limit, count + unpaced_count);
   };
-  const double measured_size = count_recent(tail_);
-  const double nominal_size = nominal_window_factor * nominal_count;
-  size_ = std::max(size_min, now < saturation_end_time_ ? std::min(measured_size, nominal_size) : nominal_size);
-  light_size_max_ = std::max(nominal_size * light_nominal_factor, size_min * rank_factors.front());
-  lane_share_ = std::clamp(count_recent(lane_) / std::max(measured_size, 1.0), 1.0 / sample.lane_count, 1.0);
+  advance_limit(heavy_limit_, heavy_rate);
+  advance_limit(light_limit_, heavy_rate + light_rate_fraction * size_);
+}
+
+uint64_t AdmissionWindow::get_appended_limit(bool is_light) const {
+  return static_cast<uint64_t>(std::ceil(std::max(is_light ? light_limit_ : heavy_limit_, 0.0)));
+}
+
+double AdmissionWindow::compute_lane_share(uint32_t lane_count) const {
+  double competing_lane_count = 1;
+  for (uint32_t index = 0; index < lane_count; ++index) {
+    if (index == lane_index_) continue;
+    competing_lane_count += std::min(lane_demand_factor * executed_counts_[index] / executed_counts_[lane_index_], 1.0);
+  }
+  return 1 / competing_lane_count;
+}
+
+// A rate of departures is the capacity only while there is a queue. Otherwise a step from idle would meet a slow start.
+void AdmissionWindow::update_capacity(TimePoint now, Duration delay) {
+  if (delay <= base_delay_ + queue_delay_fraction_min * queue_delay_max_) return;
+  const TimePoint history_start_time = now - history_factor * get_target_delay();
+  if (!saturation_ || saturation_->last_queue_time < history_start_time) {
+    if (delay <= get_target_delay() || last_busy_time_ < now - delay) return;
+    saturation_ = {.start_time = now - (delay - base_delay_), .first_late_time = now};
+    const auto later_count = static_cast<double>(backlog_.count_departures_since(saturation_->start_time));
+    const TimePoint earlier_time = saturation_->start_time - 2 * get_target_delay();
+    const double earlier_rate = (static_cast<double>(backlog_.count_departures_since(earlier_time)) - later_count) / 2;
+    const double later_rate = later_count / normalize_duration(now - saturation_->start_time);
+    earlier_rate_ = later_rate < stall_rate_fraction * earlier_rate ? earlier_rate : 0;
+  }
+  saturation_->last_queue_time = now;
+  const auto measure_rate = [&](TimePoint start_time, Duration stall_duration) {
+    return static_cast<double>(backlog_.count_departures_since(start_time)) /
+           normalize_duration(std::max<Duration>(now - start_time - stall_duration, queue_delay_max_));
+  };
+  // Either the load rose, and the earlier rate is too low, or the first block was late through a stall.
+  const TimePoint start_time = std::max(saturation_->start_time, history_start_time);
+  const Duration stall_duration = std::max(saturation_->first_late_time, start_time) - start_time;
+  capacity_ = std::max(measure_rate(start_time, 0s), measure_rate(history_start_time, stall_duration));
 }
 
 // A queue would raise its own limit if it counted, and so would one stall.
@@ -84,12 +159,6 @@ void AdmissionWindow::update_base_delay(TimePoint now, Duration delay) {
   if (now - light_period_->start_time < queue_delay_max_) return;
   base_delay_ = light_period_->delay_min;
   light_period_.reset();
-}
-
-size_t AdmissionWindow::get_lane_limit(uint32_t sender_rank) const {
-  const double factor = rank_factors[std::min<size_t>(sender_rank, rank_factors.size() - 1)];
-  return static_cast<size_t>(
-      std::ceil(std::max(std::min(size_ * factor, light_size_max_) - tail_count_, 0.0) * lane_share_));
 }
 
 }  // namespace proofledger

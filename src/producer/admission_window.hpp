@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "base/time.hpp"
@@ -38,25 +39,31 @@ class StageMeter {
   Duration delay_{};
 };
 
-/// Limits this producer's lane, so that the backlog of all lanes is what the cluster completes within a target delay.
-/// Every producer sees the same blocks, so they need not exchange anything. See journal/admission.md.
+/// Paces this producer's lane, so that the backlog of all lanes is what the cluster completes within a target delay.
+/// Every producer sees the same batches and blocks, so they need not exchange anything. See journal/admission.md.
 class AdmissionWindow {
  public:
   struct Sample {
-    /// From this producer's lane to execution.
-    StageMeter::Counts lane;
-    /// Of all lanes, from execution until only the validators' votes are missing.
-    StageMeter::Counts tail;
+    /// Of all lanes, from the arrival of a batch until only the validators' votes are missing.
+    StageMeter::Counts backlog;
+    /// The time that a batch spends between two producers, where `backlog` does not count it.
+    Duration link_delay{};
+    /// Transactions that ever entered this producer's lane.
+    uint64_t appended_count = 0;
+    /// Those that are not executed yet, and the same of all lanes.
+    uint64_t lane_pooled_count = 0;
+    uint64_t pooled_count = 0;
     uint32_t lane_count = 1;
     uint64_t prover_thread_count = 0;
   };
 
-  AdmissionWindow(const ProofProfile& profile, Duration queue_delay_max);
+  AdmissionWindow(const ProofProfile& profile, Duration queue_delay_max, uint32_t lane_index);
 
+  void record_executed_batch(uint32_t lane_index, uint32_t transaction_count);
   void add_sample(TimePoint now, const Sample& sample);
-  /// Returns how many transactions the lane may hold when it takes one of `sender_rank`; see SenderUsage.
-  size_t get_lane_limit(uint32_t sender_rank) const;
-  /// Returns the limit on the backlog of all lanes, for the heaviest senders.
+  /// Returns the appended_count up to which the lane takes transactions of light senders, or of the others.
+  uint64_t get_appended_limit(bool is_light) const;
+  /// Returns how many transactions the cluster is taken to complete in one target delay.
   uint64_t get_size() const { return static_cast<uint64_t>(size_); }
 
  private:
@@ -65,23 +72,43 @@ class AdmissionWindow {
     Duration delay_min;
   };
 
+  /// A period with a queue. It starts with a late block: one that took longer than the target delay.
+  struct Saturation {
+    /// When that block would have left the backlog under a light load.
+    TimePoint start_time;
+    TimePoint first_late_time;
+    TimePoint last_queue_time;
+  };
+
+  Duration get_target_delay() const { return base_delay_ + queue_delay_max_; }
+  /// Returns `duration` in target delays, which are also the unit of time of all rates.
+  double normalize_duration(std::chrono::duration<double> duration) const { return duration / get_target_delay(); }
+  /// Returns this lane's max-min fair share of all admissions.
+  double compute_lane_share(uint32_t lane_count) const;
+  void advance_limits(double elapsed_time, const Sample& sample);
+  void update_capacity(TimePoint now, Duration delay);
   void update_base_delay(TimePoint now, Duration delay);
 
   Duration transfer_proving_time_;
   Duration queue_delay_max_;
-  /// The delay of both stages under a light load. It starts at a block interval and two round trips between regions.
+  uint32_t lane_index_;
+  /// The delay under a light load. It starts at a block interval and two round trips between regions.
   Duration base_delay_ = 100ms;
-  /// When the tail was last too long for a sample of base_delay_.
+  /// When the backlog was last too long for a sample of base_delay_.
   TimePoint last_busy_time_ = TimePoint::min();
   std::optional<LightPeriod> light_period_;
-  StageMeter lane_;
-  StageMeter tail_;
-  /// Until this time, the rate of departures is taken to be the capacity.
-  TimePoint saturation_end_time_ = TimePoint::min();
+  StageMeter backlog_;
+  /// By lane. They decay with the target delay as the time constant.
+  std::array<double, producer_count_max> executed_counts_{};
+  std::optional<Saturation> saturation_;
+  /// The rate of departures at Saturation::last_queue_time.
+  double capacity_ = 0;
+  /// The rate of departures before the saturation, while it is still admitted; otherwise 0.
+  double earlier_rate_ = 0;
+  TimePoint sample_time_;
   double size_ = 0;
-  double light_size_max_ = 0;
-  double tail_count_ = 0;
-  double lane_share_ = 1;
+  double light_limit_ = 0;
+  double heavy_limit_ = 0;
 };
 
 }  // namespace proofledger

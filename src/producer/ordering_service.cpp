@@ -205,6 +205,8 @@ void OrderingService::broadcast_status(HolderStatus status) {
 void OrderingService::handle_executed(const OrderedBlock& block) {
   pool_.mark_executed(block);
   executed_transaction_count_ += block.weight;
+  for (const auto& batch : block.batches)
+    window_.record_executed_batch(batch.position.producer_index, batch.transaction_count);
 }
 
 void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& dropped_blocks) {
@@ -312,8 +314,13 @@ void OrderingService::update_window(Height proven_height, Height final_height) {
   // Votes take the same time for any number of transactions. Final blocks that are not finalized here are a backlog.
   const uint64_t voting_count =
       pipeline.count_transactions(std::max(proven_height, final_height)) - pipeline.count_transactions(final_height);
-  AdmissionWindow::Sample sample{.lane = {lane_.get_appended_count(), get_lane_backlog()},
-                                 .tail = {executed_transaction_count_, pipeline.count_transactions() - voting_count},
+  const uint64_t pooled_count = pool_.get_transaction_count() + lane_.get_unsealed_count();
+  AdmissionWindow::Sample sample{.backlog = {executed_transaction_count_ + pooled_count,
+                                             pooled_count + pipeline.count_transactions() - voting_count},
+                                 .link_delay = delay_meter_.get_usual_round_trip() / 2,
+                                 .appended_count = lane_.get_appended_count(),
+                                 .lane_pooled_count = get_lane_backlog(),
+                                 .pooled_count = pooled_count,
                                  .lane_count = holder_.peers.get_count()};
   for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
     sample.prover_thread_count += holder_.peers.get_status(index).prover_thread_count;
@@ -325,9 +332,9 @@ size_t OrderingService::get_lane_backlog() const {
   return pool_.get_transaction_count(holder_.self_index) + lane_.get_unsealed_count();
 }
 
-size_t OrderingService::get_window_capacity(uint32_t sender_rank) const {
-  const size_t limit = window_.get_lane_limit(sender_rank);
-  return limit - std::min(limit, get_lane_backlog());
+size_t OrderingService::get_window_capacity(bool is_light) const {
+  const uint64_t limit = window_.get_appended_limit(is_light);
+  return limit - std::min(limit, lane_.get_appended_count());
 }
 
 size_t OrderingService::get_lane_capacity() const {

@@ -74,7 +74,7 @@ class OrderingService {
   /// The blocks up to `proven_height` have a proof and custody. `final_height` may be ahead of the pipeline.
   void update_window(Height proven_height, Height final_height);
   size_t get_lane_capacity() const;
-  size_t get_window_capacity(uint32_t sender_rank) const;
+  size_t get_window_capacity(bool is_light) const;
   uint64_t get_window_size() const { return window_.get_size(); }
   /// Returns the last block that the leader of the current view, this producer or another, is known to have ordered.
   std::optional<BlockKey> find_head() const { return is_leading() ? tree_.get_tip() : find_leader_head(); }
@@ -129,7 +129,7 @@ class OrderingService {
   BlockClock clock_;
   ChangeGuard change_guard_;
   ProducerContext context_;
-  AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max};
+  AdmissionWindow window_{holder_.chain->genesis.proof_profile, context_.settings.queue_delay_max, holder_.self_index};
   uint64_t executed_transaction_count_ = 0;
 
   std::optional<ActiveView> view_;

@@ -69,7 +69,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
     ordering_.get_freshness().request_confirmation(std::move(on_done));
   }
   size_t get_lane_capacity() const override { return ordering_.get_lane_capacity(); }
-  size_t get_window_capacity(uint32_t sender_rank) const override { return ordering_.get_window_capacity(sender_rank); }
+  size_t get_window_capacity(bool is_light) const override { return ordering_.get_window_capacity(is_light); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;

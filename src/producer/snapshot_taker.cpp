@@ -7,6 +7,10 @@ namespace {
 constexpr uint32_t chunk_account_count = 16384;
 /// Limits a snapshot to about 170 MB/s, so that it leaves the disk and the caches to the block log.
 constexpr Duration chunk_interval = 4ms;
+/// While this many executed blocks are not durable, a chunk waits, but no longer than the maximum. A snapshot would
+/// otherwise take most of a saturated disk. See journal/admission.md.
+constexpr Height undurable_block_count_min = 3;
+constexpr Duration chunk_wait_max = 2s;
 constexpr size_t retained_snapshot_count = 2;
 constexpr uint64_t derived_interval_min = 1'000'000;
 /// A derived interval elapses at no more than 200,000 transactions a second. A higher rate would otherwise make all
@@ -64,6 +68,7 @@ void SnapshotTaker::start_snapshot(Height height) {
   current_ = SnapshotInfo{height, executor.begin_snapshot()};
   if (executor.get_finalized_registry().sequence != 0) current_->registry = executor.get_finalized_registry();
   written_count_ = 0;
+  is_disk_contended_ = false;
   status_ = {};
   dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
     current_->tree_root = compute_tree_root(proof).value();
@@ -84,7 +89,7 @@ void SnapshotTaker::open_writer() {
       [this] { write_next_chunk(); });
 }
 
-void SnapshotTaker::write_next_chunk() {
+void SnapshotTaker::write_next_chunk(Duration waited_duration) {
   if (written_count_ == current_->account_count) {
     run_step(
         [this] {
@@ -95,12 +100,19 @@ void SnapshotTaker::write_next_chunk() {
         [this] { finish_snapshot(); });
     return;
   }
+  if (waited_duration < chunk_wait_max &&
+      dependencies_.pipeline.get_executed_height() >= dependencies_.get_durable_height() + undurable_block_count_min) {
+    is_disk_contended_ = true;
+    return dependencies_.runtime.scheduler.schedule(chunk_interval,
+                                                    [=, this] { write_next_chunk(waited_duration + chunk_interval); });
+  }
   // The accounts are copied even after a failure, because only the last copy unpins the state.
   AccountChunkReader read_chunk = dependencies_.pipeline.get_executor().copy_snapshot_accounts(chunk_account_count);
   written_count_ += std::min(chunk_account_count, current_->account_count - written_count_);
   run_step(
-      [this, read_chunk = std::move(read_chunk)] {
+      [this, read_chunk = std::move(read_chunk), syncs_chunk = is_disk_contended_] {
         writer_->append_accounts(read_chunk());
+        if (syncs_chunk) writer_->sync();
         return Status();
       },
       [this] { dependencies_.runtime.scheduler.schedule(chunk_interval, [this] { write_next_chunk(); }); });

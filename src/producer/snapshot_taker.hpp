@@ -20,6 +20,7 @@ class SnapshotTaker {
     uint64_t interval_transactions = 0;
     uint32_t holder_index = 0;
     uint32_t holder_count = 1;
+    std::function<Height()> get_durable_height;
   };
 
   explicit SnapshotTaker(Dependencies dependencies);
@@ -37,7 +38,8 @@ class SnapshotTaker {
   void draw_interval();
   void start_snapshot(Height height);
   void open_writer();
-  void write_next_chunk();
+  /// `waited_duration` is how long the chunk has yielded to the block log.
+  void write_next_chunk(Duration waited_duration = {});
   /// Runs `step` on queue_ unless an earlier one has failed, and then `on_done`.
   void run_step(std::function<Status()> step, Callback on_done);
   void finish_snapshot();
@@ -53,6 +55,8 @@ class SnapshotTaker {
   TimePoint next_start_time_;
   std::optional<SnapshotInfo> current_;
   uint32_t written_count_ = 0;
+  /// Once a chunk has waited, each is synced, so that the block log never waits for more than one.
+  bool is_disk_contended_ = false;
   /// Used only by jobs of queue_.
   std::unique_ptr<SnapshotWriter> writer_;
   /// The first failure of the current snapshot. Used only by the one running job and its continuation.

@@ -162,7 +162,7 @@ class IngressTest : public testing::Test, private IngressHost {
     holds_confirmations ? held_confirmations.push_back(std::move(on_done)) : on_done(true);
   }
   size_t get_lane_capacity() const override { return lane_capacity - std::min(lane_capacity, lane.size()); }
-  size_t get_window_capacity(uint32_t) const override { return window_size - std::min(window_size, lane.size()); }
+  size_t get_window_capacity(bool) const override { return window_size - std::min(window_size, lane.size()); }
   bool removes_needed_copies(const MembershipDelta&) const override { return false; }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }

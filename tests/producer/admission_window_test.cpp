@@ -24,7 +24,8 @@ struct ModelledCluster {
         report.completed_count += served.front().second;
       }
       add_sample();
-      const uint64_t count = std::min<uint64_t>(rate / 20, window.get_lane_limit(16));
+      const uint64_t count = std::min<uint64_t>(
+          rate / 20, std::max(window.get_appended_limit(/*is_light=*/false), tail.arrived) - tail.arrived);
       report.refused_count += rate / 20 - count;
       tail = {tail.arrived + count, tail.pending + count};
       unserved_count += count;
@@ -34,12 +35,14 @@ struct ModelledCluster {
     return report;
   }
 
-  void add_sample() { window.add_sample(now, {.lane = {tail.arrived, 0}, .tail = tail, .prover_thread_count = 200}); }
+  void add_sample() {
+    window.add_sample(now, {.backlog = tail, .appended_count = tail.arrived, .prover_thread_count = 200});
+  }
 
   uint64_t capacity = 0;
   Duration fixed_delay = 100ms;
   /// The provers could prove 2 million transfers a second.
-  AdmissionWindow window{find_proof_profile("dev").value(), 400ms};
+  AdmissionWindow window{find_proof_profile("dev").value(), 400ms, 0};
   TimePoint now{1h};
   StageMeter::Counts tail;
   uint64_t unserved_count = 0;
@@ -58,13 +61,22 @@ TEST(AdmissionWindowTest, FollowsTheCapacityDownAndUp) {
   ModelledCluster cluster;
   for (const uint64_t capacity : {100'000, 30'000, 200'000}) {
     cluster.capacity = capacity;
-    cluster.run_load(2 * capacity, 4s);
+    cluster.run_load(2 * capacity, 8s);
     const auto report = cluster.run_load(2 * capacity, 60s);
     EXPECT_GE(report.completed_count, 59 * capacity);
     EXPECT_LE(report.backlog_max, capacity * 6 / 10);
   }
   cluster.run_load(100'000, 1s);
   EXPECT_EQ(cluster.run_load(100'000, 10s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, StallIsNotTakenForALowCapacity) {
+  ModelledCluster cluster{.capacity = 240'000};
+  cluster.run_load(150'000, 5s);
+  cluster.capacity = 0;
+  cluster.run_load(150'000, 800ms);
+  cluster.capacity = 240'000;
+  EXPECT_EQ(cluster.run_load(150'000, 10s).refused_count, 0);
 }
 
 TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {

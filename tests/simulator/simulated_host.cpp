@@ -172,11 +172,16 @@ Duration SimulatedHost::run_job_work(const Callback& work) {
   const Duration initial_cpu_time = cpu_time_;
   const uint64_t initial_sync_count = file_system_.get_sync_count();
   const auto initial_signature_time = signature_cpu_time;
+  const uint64_t initial_used_size = settings.disk_bytes_per_second == 0 ? 0 : file_system_.get_used_size();
   work();
   auto duration = std::chrono::ceil<Duration>((cpu_time_ - initial_cpu_time) * settings.cpu_slowdown);
   if (settings.charges_signatures) duration += std::chrono::ceil<Duration>(signature_cpu_time - initial_signature_time);
   for (uint64_t count = initial_sync_count; count < file_system_.get_sync_count(); ++count) {
     duration += random_.draw_duration(settings.sync_duration);
+  }
+  if (settings.disk_bytes_per_second != 0) {
+    const uint64_t added_size = std::max(file_system_.get_used_size(), initial_used_size) - initial_used_size;
+    duration += Duration(added_size * Duration::period::den / settings.disk_bytes_per_second);
   }
   return duration;
 }

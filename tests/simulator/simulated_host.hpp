@@ -23,6 +23,8 @@ struct HostSettings {
   /// Virtual time of a job, excluding CpuBurner time and syncs. It elapses before the job's work takes effect.
   DurationRange job_duration{20us, 300us};
   DurationRange sync_duration{300us, 3ms};
+  /// A job also takes the time to write what it adds to the disk, at this rate. 0 is unlimited.
+  uint64_t disk_bytes_per_second = 0;
   /// Virtual time that passes per unit of CpuBurner time.
   double cpu_slowdown = 1;
   /// Whether signature_cpu_time lengthens jobs.
@@ -104,7 +106,7 @@ class SimulatedHost final : private Scheduler, private CpuBurner {
   void schedule_callback_id(Duration delay, uint64_t callback_id);
   void run_callback(uint64_t callback_id);
   void run_in_process(const Callback& callback);
-  /// Runs `work`, and returns the virtual time of its CpuBurner use and its syncs.
+  /// Runs `work`, and returns the virtual time of its CpuBurner use, its writes and its syncs.
   Duration run_job_work(const Callback& work);
   void end_process(bool closes_links);
 

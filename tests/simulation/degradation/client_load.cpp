@@ -8,6 +8,9 @@ namespace proofledger {
 
 ClientLoad::ClientLoad(Simulator& simulator, const ChainContext& chain, uint32_t failure_domain_count)
     : simulator_(simulator), chain_(chain), next_nonces_(chain.genesis.account_count) {
+  draw_sender_ = [&random = simulator.get_random(), &chain] {
+    return static_cast<AccountId>(random.draw_chance(50) ? 0 : random.draw_index(chain.genesis.account_count));
+  };
   for (uint32_t domain = 0; domain < failure_domain_count; ++domain) {
     hosts_.push_back(&simulator.add_host({NodeRole::client, domain}));
     hosts_.back()->start([&chain, domain](Runtime& runtime) {
@@ -25,7 +28,7 @@ void ClientLoad::schedule_transfers(uint32_t transfers_per_second, Duration dura
 
 void ClientLoad::submit_transfer(size_t transfer_index) {
   SeededRandom& random = simulator_.get_random();
-  const auto sender = static_cast<AccountId>(random.draw_chance(50) ? 0 : random.draw_index(next_nonces_.size()));
+  const AccountId sender = transfers_[transfer_index].sender = draw_sender_();
   const Submission submission{.transaction = sign_test_transaction(chain_.chain_id, {.sender = sender,
                                                                                      .nonce = next_nonces_[sender]++,
                                                                                      .expiry_height = UINT64_MAX,
@@ -34,6 +37,7 @@ void ClientLoad::submit_transfer(size_t transfer_index) {
     PROOFLEDGER_CHECK(results.front().status == SubmissionStatus::finalized, "transfer {} ended as {}", transfer_index,
                       get_submission_status_name(results.front().status));
     transfers_[transfer_index].receipt_time = simulator_.get_time();
+    transfers_[transfer_index].refusal = results.front().refusal;
   };
   const Status status = random.draw_element(hosts_)->get_node<ClientCore>().submit({&submission, 1}, record_receipt);
   PROOFLEDGER_CHECK(status, "the client refused transfer {}: {}", transfer_index, status.error().message);
@@ -43,10 +47,16 @@ bool ClientLoad::is_complete() const {
   return std::ranges::all_of(transfers_, [](const auto& transfer) { return transfer.receipt_time.has_value(); });
 }
 
+uint64_t ClientLoad::count_resends() const {
+  uint64_t count = 0;
+  for (const SimulatedHost* host : hosts_) count += host->get_node<ClientCore>().get_statistics().resend_count;
+  return count;
+}
+
 Duration ClientLoad::get_latency(size_t percentile, TimePoint start_time) const {
   std::vector<Duration> latencies;
-  for (const auto& [submit_time, receipt_time] : transfers_) {
-    if (submit_time >= start_time) latencies.push_back(receipt_time.value() - submit_time);
+  for (const TimedTransfer& transfer : transfers_) {
+    if (transfer.submit_time >= start_time) latencies.push_back(transfer.receipt_time.value() - transfer.submit_time);
   }
   std::ranges::sort(latencies);
   return latencies.at((latencies.size() - 1) * percentile / 100);

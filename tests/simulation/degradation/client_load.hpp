@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/messages.hpp"
 #include "chain/chain_context.hpp"
 #include "ledger/transaction.hpp"
 #include "simulator/simulator.hpp"
@@ -9,6 +10,9 @@ namespace proofledger {
 struct TimedTransfer {
   TimePoint submit_time;
   std::optional<TimePoint> receipt_time;
+  AccountId sender = 0;
+  /// The last one before the receipt.
+  std::optional<RefusalReason> refusal;
 };
 
 /// Open-loop transfers through the shipped client library, whose failover is part of the latency under a fault.
@@ -18,7 +22,11 @@ class ClientLoad {
   ClientLoad(Simulator& simulator, const ChainContext& chain, uint32_t failure_domain_count);
 
   void schedule_transfers(uint32_t transfers_per_second, Duration duration);
+  /// By default, account 0 sends half of the transfers, and the other senders are uniformly distributed.
+  void set_sender_distribution(std::function<AccountId()> draw_sender) { draw_sender_ = std::move(draw_sender); }
   bool is_complete() const;
+  uint64_t count_resends() const;
+  const std::vector<TimedTransfer>& get_transfers() const { return transfers_; }
   const HostList& get_hosts() const { return hosts_; }
 
   /// Returns a percentile of the latency of the transfers that were submitted since `start_time`. Requires
@@ -34,6 +42,7 @@ class ClientLoad {
   const ChainContext& chain_;
   HostList hosts_;
   std::vector<Nonce> next_nonces_;
+  std::function<AccountId()> draw_sender_;
   std::vector<TimedTransfer> transfers_;
 };
 

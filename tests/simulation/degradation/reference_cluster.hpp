@@ -11,6 +11,7 @@ struct LoadScale {
   /// As at peak, a block needs the provers of most producers.
   uint32_t transfer_cpu_us = 12000;
   uint32_t prover_thread_count = 1;
+  void (*modify_options)(ClusterOptions&) = nullptr;
 };
 
 /// As at peak, the provers are two-thirds busy, and a client's budget for hedges covers few of its transfers.
@@ -29,6 +30,7 @@ class ReferenceCluster : public SimulatedCluster {
   /// Runs the load for two seconds, then calls `inject_fault`, and waits for the receipts of `duration` more of it.
   void run_load(const Callback& inject_fault, Duration duration);
   const ClientLoad& get_load() const { return load_; }
+  ClientLoad& get_load() { return load_; }
   /// Requires a running load.
   LinkBottleneck& get_bottleneck() { return bottleneck_.value(); }
 
