@@ -72,6 +72,11 @@ void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
   if (backlog_.add_sample(now, sample.backlog, history_factor * get_target_delay())) {
     update_base_delay(now, backlog_.get_delay() + sample.link_delay);
     update_capacity(now, backlog_.get_delay() + sample.link_delay);
+  } else if (const auto arrival_time = backlog_.find_oldest_arrival_time();
+             arrival_time && (!saturation_ || *arrival_time > saturation_->last_queue_time)) {
+    // An overload can hold up all blocks, so the first late one counts before it leaves.
+    const auto delay = std::chrono::duration_cast<Duration>(now - *arrival_time) + sample.link_delay;
+    if (delay > get_target_delay()) update_capacity(now, delay);
   }
   const double size_min = lane_window_min * sample.lane_count;
   const double nominal_size =

@@ -23,6 +23,10 @@ class StageMeter {
   uint64_t count_departures_since(TimePoint time) const;
   /// Returns the longest time in the stage among the transactions that left last.
   Duration get_delay() const { return delay_; }
+  /// Returns when the oldest transaction in the stage entered it.
+  std::optional<TimePoint> find_oldest_arrival_time() const {
+    return arrivals_.empty() ? std::nullopt : std::optional(arrivals_.front().time);
+  }
 
  private:
   struct Step {

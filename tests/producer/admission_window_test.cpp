@@ -79,6 +79,10 @@ TEST(AdmissionWindowTest, StallIsNotTakenForALowCapacity) {
   EXPECT_EQ(cluster.run_load(150'000, 10s).refused_count, 0);
 }
 
+TEST(AdmissionWindowTest, OverloadIsThrottledBeforeItsFirstBlockCompletes) {
+  EXPECT_LE(ModelledCluster{.capacity = 0}.run_load(100'000, 2s).backlog_max, 60'000);
+}
+
 TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {
   ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
   cluster.run_load(100, 15s);
