@@ -52,13 +52,13 @@ std::optional<std::string_view> LeaderMonitor::find_stall(const std::optional<Bl
   const Duration message_timeout = context_.leader_timeout / message_timeout_divisor + transfer_duration_;
   is_data_overdue_ = measure_data_wait(leader_head) > message_timeout;
   const bool awaits_no_disk = awaits_custody && is_height_durable(available_height + 1);
-  are_chains_split_ =
+  const bool are_chains_split =
       split_timer_.update(awaits_no_disk ? std::optional(available_height) : std::nullopt, now) > message_timeout;
   // An honest leader grants no lease to a producer whose disk lags.
   const bool expects_lease = leader_head && unleased_height <= tree.get_durable_height();
   const Duration lease_wait = lease_timer_.update(expects_lease ? unleased_height : std::nullopt, now);
   if (is_data_overdue_) return "no holder delivers the data of its block";
-  if (are_chains_split_) return "the holders have synced its blocks, but attest no common one";
+  if (are_chains_split) return "the holders have synced its blocks, but attest no common one";
   if (lease_wait > message_timeout) return "it leaves provers idle while a block has no lease";
   if (custody_wait > custody_timeout + transfer_duration_) return "its blocks get no custody certificate";
   if (is_any_lane_stalled) return "it does not order a lane";

@@ -14,8 +14,6 @@ class LeaderMonitor {
   std::optional<std::string_view> find_stall(const std::optional<BlockKey>& leader_head,
                                              std::optional<Height> unleased_height);
   void count_rollback() { ++rollback_count_; }
-  /// Returns true if the leader has ordered blocks that it gives to too few holders for a custody certificate.
-  bool is_tail_withheld() const { return is_data_overdue_ || are_chains_split_; }
   /// Returns the holders that claim to have a block whose data is overdue.
   std::vector<uint32_t> list_withholders() const;
 
@@ -55,7 +53,6 @@ class LeaderMonitor {
   StallTimer<Height> split_timer_;
   StallTimer<Height> lease_timer_;
   bool is_data_overdue_ = false;
-  bool are_chains_split_ = false;
   /// The time that links and queues add, whoever leads.
   Duration transfer_duration_{};
   std::vector<LaneState> lanes_;

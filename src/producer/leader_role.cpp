@@ -24,8 +24,11 @@ constexpr uint64_t backlog_block_size_min = 256;
 
 }  // namespace
 
-LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_tail_withheld)
-    : context_(context), view_(view), is_tail_withheld_(is_tail_withheld), start_time_(context.holder.get_time()) {}
+LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, bool follows_working_view)
+    : context_(context),
+      view_(view),
+      follows_working_view_(follows_working_view),
+      start_time_(context.holder.get_time()) {}
 
 std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips) {
   if (!has_selected_tail_) return select_tail(inherited_tips);
@@ -50,14 +53,14 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
   const Duration elapsed = context_.holder.get_time() - start_time_;
   if (is_awaiting_reports() && !have_holders_reported()) return std::nullopt;
 
-  // Withheld blocks are hardly locked, and nothing can be ordered above them, so they are not awaited. If they are
-  // locked, this view fails, and the next leader keeps them.
+  // After a working view, the custody certificate of a locked block is known here unless a faulty leader has hidden it.
+  // So missing blocks without one are not awaited. If they are locked, this view fails, and the next leader keeps them.
   Height inherited_height = base.height;
   Duration timeout = report_timeout;
   for (const BlockKey& inherited : inherited_tips) {
     const Linkage linkage = tree.find_linkage(inherited);
     timeout += ancestry_timeout;
-    if (linkage.state == Linkage::State::incomplete && elapsed < timeout && !is_tail_withheld_) return linkage.key;
+    if (linkage.state == Linkage::State::incomplete && elapsed < timeout && !follows_working_view_) return linkage.key;
     if (linkage.state != Linkage::State::linked || linkage.key.height < base.height) continue;
     if (!tree.is_on_chain(inherited)) tree.select_tip(inherited);
     inherited_height = inherited.height;
@@ -74,7 +77,7 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (!tree.is_on_chain(certified)) tree.select_tip(certified);
     kept_height = certified.height;
   }
-  if (is_tail_withheld_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
+  if (follows_working_view_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.
   const Height stored_height = std::min(tree.get_durable_height(), kept_height + kept_uncertified_count_max);
   tree.select_tip(tree.get_key(std::max({kept_height, inherited_height, stored_height})));

@@ -13,8 +13,8 @@ class LeaderRole {
     Height ordered_height = 0;
   };
 
-  /// `is_tail_withheld` is the last verdict of the previous view's LeaderMonitor.
-  LeaderRole(const ProducerContext& context, const ActiveView& view, bool is_tail_withheld);
+  /// `follows_working_view` says that this process has followed the previous view, and that no lock made it fail.
+  LeaderRole(const ProducerContext& context, const ActiveView& view, bool follows_working_view);
 
   /// Selects the tail, and drops unprovable blocks from it. Returns a block whose manifest must be fetched first, if
   /// any. ConsensusHost explains `inherited_tips`.
@@ -43,7 +43,7 @@ class LeaderRole {
 
   const ProducerContext& context_;
   ActiveView view_;
-  bool is_tail_withheld_;
+  bool follows_working_view_;
   TimePoint start_time_;
   bool has_selected_tail_ = false;
   std::optional<TimePoint> last_block_time_;

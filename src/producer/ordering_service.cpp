@@ -93,14 +93,14 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 
 void OrderingService::start_view(const ActiveView& view) {
   failed_view_count_ = view_ && !inherited_tips_.empty() ? failed_view_count_ + 1 : 0;
-  const bool is_tail_withheld = monitor_ && monitor_->is_tail_withheld();
+  const bool follows_working_view = monitor_ && failed_view_count_ == 0;
   view_ = view;
   leader_.reset();
   monitor_.reset();
   writer_.get_fork_meter() = {};
   fetcher_.set_leader(view.leader);
   if (view.leader == holder_.self_index) {
-    leader_.emplace(context_, view, is_tail_withheld);
+    leader_.emplace(context_, view, follows_working_view);
   } else {
     monitor_.emplace(context_, view);
     custody_.resend_attestations(view.leader);
