@@ -1,4 +1,4 @@
-// Measures one TLS link between two hosts of this process, on loopback. docs/network.md has the results.
+// Measures one TLS link between two hosts of this process, on loopback. journal/earlier-measurements.md has results.
 
 #include <fmt/core.h>
 

@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `fee517678dc4`, of 2027-01-07: the first on which every cluster test of the main job passed.
+The baseline is commit `fee517678dc4`, of 2027-01-07: the first on which every cluster test of the main job passed.
 Later versions are measured against it. It still had a few clang-tidy findings.
 
 ## One machine
@@ -19,7 +19,7 @@ is TLS and decoding. Peak memory was 314 MiB for a producer, 15 MiB for a prover
 
 ## Other sizes
 
-These ran on commits of the same hour, shortly before the tag.
+These ran on commits of the same hour, shortly before it.
 
 | Commit | Set-up | Result |
 |---|---|---|
