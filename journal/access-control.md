@@ -1,5 +1,7 @@
 # API tokens, and fairness under a flood of polls
 
+> Later: [Salted accounts](rules-version-2.md#the-sibling-hash) replaced the random nonce.
+
 ## Tokens
 
 The client interfaces served payment data to anyone. A token has to work at every producer, so that clients fail over.

@@ -1,5 +1,7 @@
 # Availability
 
+> Later: [Custody](custody.md) revises which attestations count.
+
 Decided 2027-01-07.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Block log
 
+> Later: Old headers are now [repaired](recovery.md#headers), and blocks are [packed](data-path.md).
+
 ## Problem
 
 A holder attests to a block only after it is on disk, so the log's answer to "what do I have?" is a safety input. At

@@ -1,5 +1,7 @@
 # Consensus
 
+> Later: The first round now [overlaps proving](overlap.md), and [restored records](restored-records.md) are detected.
+
 ## Problem
 
 About 4,000 validators on home links must agree on headers that none of them executed. A vote round over those links takes

@@ -1,5 +1,7 @@
 # Review of the curve code, and of replaced tests
 
+> Later: One [recovery](halt-recovery.md#ordered-blocks) now suffices after a withheld ordered block.
+
 2027-01-08, at `f243791`, by a model that wrote none of the reviewed code.
 
 ## Curve code

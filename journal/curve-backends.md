@@ -1,5 +1,7 @@
 # One Ed25519 implementation for three instruction sets
 
+> Later: [One machine](one-machine.md) has runs on processors with only AVX2, and the code had a [review](curve-and-test-review.md).
+
 2027-01-08. Times are thread CPU time from `signature_benchmark`, on a shared AMD EPYC machine with a load average of 20 to 45
 on 32 logical cores. AVX2 ran there under `PROOFLEDGER_INSTRUCTION_SET_MAX`. No processor without AVX-512 was measured.
 

@@ -1,5 +1,7 @@
 # Bytes between producers and on their disks
 
+> Later: [Admission](admission.md) addresses the collapse under overload.
+
 Decided 2027-01-08.
 
 ## Problem and roofline

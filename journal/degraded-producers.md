@@ -1,5 +1,7 @@
 # Judging producers against their peers
 
+> Later: [Domain failover](domain-failover.md) settles three of the misses: the 7 s after a pause, the longer round trip and the relays. The later runs have [moved](earlier-measurements.md#slow-and-silent-producers-on-separate-machines).
+
 ## Problem
 
 A slow producer hurt more than a dead one. Every check was a fixed timeout, so a leader that stayed just inside them was never

@@ -1,5 +1,7 @@
 # Diagnosing a stall
 
+> Later: The [explorer's diagnosis](explorer-diagnosis.md) corrected the stake and the age, and a [sudden full disk](environment-faults.md#a-sudden-full-disk) is handled.
+
 ## Whose stake is missing
 
 Home validators have no open port, so only producers can tell.

@@ -1,5 +1,7 @@
 # Surviving the three failures
 
+> Later: Large proofs are now [paced](vote-latency.md#large-proofs), and a deep tail is [no longer the default](admission.md).
+
 ## Problem
 
 Slow proving, withheld data and faulty relays each had a mechanism and small tests. None had run at the stated size, or

@@ -1,5 +1,7 @@
 # Fan-out
 
+> Later: [Provisional votes](vote-latency.md), [hubs](vote-hubs.md) and the [overlap](overlap.md) met the latency goal with relays.
+
 ## Problem
 
 Each proposal must reach 4,000 validators, and their votes must return, about ten times a second. Sent directly, that takes

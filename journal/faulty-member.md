@@ -1,5 +1,7 @@
 # What one member can fill or replay
 
+> Later: One [recovery](halt-recovery.md#ordered-blocks) now suffices after a withheld ordered block.
+
 An independent review of `f0f3f5e` showed four ways in which one member stops or disturbs the chain. I then asked three questions of
 the tables, queues and signed messages of ordering, custody, proving, consensus and the overlay: can one member fill it, keep it full
 after losing the lead, or replay it in another context? The client server, snapshot transfer, backfill and the exchange of hand-overs

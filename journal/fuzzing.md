@@ -1,5 +1,7 @@
 # Fuzzing: what to mutate, and where
 
+> Later: Validator traffic is within its target on the [reference deployment](../docs/performance.md).
+
 ## Problem
 
 Unit tests feed each decoder the bad inputs that its author thought of. The binary codec is one generic function, so plain

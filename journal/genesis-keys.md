@@ -1,5 +1,7 @@
 # Deriving 40 million development keys
 
+> Later: Processors with AVX2 now have [vector code](curve-backends.md) too.
+
 ## Problem
 
 The genesis accounts of 40 million wallets are too large to copy to 16 producer hosts, so each host derives them from the

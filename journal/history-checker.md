@@ -1,5 +1,7 @@
 # The history checker, and what it found
 
+> Later: The [reference deployment](reference-deployment.md) found why a proposal carried only four blocks. [Overlapping faults](overlapping-faults.md) lists what these checks missed.
+
 ## Problem
 
 The simulator, the audit and the load generator link the system's own encoders and state transition, so a mistake in those is

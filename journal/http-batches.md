@@ -1,5 +1,7 @@
 # Batches and the stream over HTTP
 
+> Later: [One machine](one-machine.md#http-batches-and-payouts) compares the protocols on 32 idle cores.
+
 ## Problem
 
 A batch of 15,000 is 6 MB of JSON, which must not be parsed on the protocol thread. It can exceed a client's share of the

@@ -1,5 +1,7 @@
 # Independent check after the speed work
 
+> Later: A [review](curve-and-test-review.md#replaced-tests) tightened most of the weaker tests, one [recovery](halt-recovery.md#ordered-blocks) now suffices, and [random seeds](seed-ranges.md) include hubs.
+
 ## Problem
 
 The history checker last ran in depth at `cac92a7`, and never through a whole round of its schedule. Since then, main got

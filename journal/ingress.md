@@ -1,5 +1,7 @@
 # Ingress: receipts without races, and fair limits
 
+> Later: Most duplicates now [skip the signature check](access-control.md#the-flood), and [admission](admission.md) adds fairness among senders.
+
 ## Problem
 
 A producer must answer every submitted transaction, at 150,000 a second, on a protocol thread that also executes blocks.

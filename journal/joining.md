@@ -1,5 +1,7 @@
 # Joining, the genesis ceremony and governance commands
 
+> Later: The gaps were [corrected](finality-gap.md), and their table has [moved](earlier-measurements.md#the-pause-of-a-membership-change).
+
 ## The problem
 
 The ledger could apply a membership change, but nobody could type one. The only way to get a genesis was a cluster directory

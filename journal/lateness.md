@@ -1,5 +1,7 @@
 # One rule for late provers and lessees
 
+> Later: A silent lessee is now [suspected before its timeout](domain-failover.md).
+
 2027-01-08. It replaces the mechanisms of [slow lessees](slow-lessees.md) and steps 3 to 6 of [segment size](segment-size.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Changing the membership
 
+> Later: New holders now [attest without the history](history-readiness.md#signals), and [removals](custody.md#removals) are guarded instead.
+
 **Problem.** Home validators come and go, and servers and keys get replaced, while the ledger runs at 150,000 transfers/s.
 Every node was built around one immutable `ChainContext`, and every table was indexed by position in its lists.
 

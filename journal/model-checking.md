@@ -1,5 +1,7 @@
 # Model checking
 
+> Later: Under the [later rules](overlap.md), the schedule of finding 1 [no longer forks](curve-and-test-review.md#made-stricter).
+
 ## Problem
 
 The consensus rules had a written safety argument and a random simulation. One error in them, rejoining on a view

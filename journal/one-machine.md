@@ -1,5 +1,7 @@
 # One machine
 
+> Later: [Performance](../docs/performance.md) has the figure with IFMA.
+
 The goals on 32 cores, load generator included, are 180,000 transfers a second with a p99 of 500 ms, and 140,000/s with AVX2
 only. Without IFMA, the previous release had shown no gain over the [baseline](baseline.md).
 

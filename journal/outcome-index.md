@@ -1,5 +1,7 @@
 # Outcome index
 
+> Later: The index now also has [accounts](account-history.md) and [pages](index-pages.md), and is [backfilled](recovery.md#history) from peers' results.
+
 ## Problem
 
 Every producer must find the block that consumed any `(sender, nonce)`, forever. That is 150,000 new outcomes a second

@@ -1,5 +1,7 @@
 # Checking overlapping faults and stale answers
 
+> Later: Reads now have a [stricter floor](current-answers.md#quorum-intersection).
+
 ## Problem
 
 An outside review lost final blocks, forked the chain and got wrong answers at `f0f3f5e`, while the history checker and 100,800

@@ -1,5 +1,7 @@
 # Proof scheduling
 
+> Later: [Lateness](lateness.md) has the present rule for overdue ranges, and [prover jobs](prover-jobs.md) the witnesses.
+
 Decided 2027-01-07.
 
 ## Problem

@@ -1,5 +1,7 @@
 # One job for each prover
 
+> Later: The [limit of the tail](tail-limit.md) now follows the proof profile.
+
 2027-01-08.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Recovery
 
+> Later: A start now loads the newest snapshot. [History readiness](history-readiness.md) has that, and runs at peak load.
+
 Decided 2027-01-07.
 
 ## Problem

@@ -1,5 +1,7 @@
 # The reference deployment
 
+> Later: The untried steps led to [slow lessees](slow-lessees.md), [prover jobs](prover-jobs.md) and a longer [snapshot interval](retention.md#snapshot-interval). Retries now [follow the refusals](client-retries.md#the-rate-limit-grew-without-feedback).
+
 2027-01-08. All runs: 16 producers, 32 provers and 4,000 validator processes on 116 machines of 8 cores, 40 million wallets,
 profile `reference`, 150,000 transfers a second. Runs marked * were not audited, so they explain decisions and are not
 results. Each is a single run; there was no alternation between versions.

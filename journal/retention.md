@@ -1,5 +1,7 @@
 # Retention, custody challenges and backups
 
+> Later: A soak test of one hour [passed](../docs/retention.md#soak-test). [Removals](custody.md#removals) now protect pruned blocks.
+
 ## Problem
 
 Peak load writes 2 TB of blocks a day to each holder and 1.5 GB of headers to each home validator, and nothing was ever

@@ -1,5 +1,7 @@
 # Review of the fixes since `f0f3f5e`
 
+> Later: SDK stores now [fence each other](sdk-idempotency-store.md#fencing), [mistyped names](payout-repeats.md#mistyped-names) are detected, and every holder guards [removals](custody.md#removals).
+
 2027-01-08, by someone who wrote none of them. I ran the 19 reproductions of lost history, wrong answers, payouts, environment faults and
 unread responses once each at `cbb397c`, at a load average of 32 to 87. All passed. I then tried other cases of each kind, read the
 code that [the survey](faulty-member.md) had left out, and compared every changed test with its predecessor.

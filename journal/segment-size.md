@@ -1,5 +1,7 @@
 # Segment size, merge arity and lease size
 
+> Later: [One rule for lateness](lateness.md) replaced steps 3 to 6.
+
 Decided 2027-01-08.
 
 ## Problem

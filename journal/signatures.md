@@ -1,5 +1,7 @@
 # Ed25519 in eight lanes
 
+> Later: [Three backends](curve-backends.md) replaced the fallback to libsodium, and added tables for busy keys.
+
 2027-01-08. Times are CPU time on a shared AMD EPYC machine with a load average of 25 on 32 logical cores, from
 `signature_benchmark`. All rows are from one run.
 

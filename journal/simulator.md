@@ -1,5 +1,7 @@
 # Deterministic simulation
 
+> Later: The reactive adversary was [built](mutation-testing.md). [Seed ranges](seed-ranges.md) has the later runs.
+
 ## Problem
 
 The promises concern interleavings: a power loss between a write and its sync, a view request that one producer sees and

@@ -1,5 +1,7 @@
 # Slow lessees
 
+> Later: [One rule for lateness](lateness.md) replaced these mechanisms, and provers now [merge their own segments](prover-jobs.md).
+
 2027-01-08. On the reference deployment the proving stage took 284 ms on average, against 93 ms in the simulator. Nothing
 measured where the difference went, and two earlier guesses had been [wrong](reference-deployment.md).
 

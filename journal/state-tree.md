@@ -1,5 +1,7 @@
 # State tree, rollback and finalized reads
 
+> Later: [Producer CPU](producer-cpu.md) moved the tree to level 2. New account keys are now [checked at admission](../docs/ledger.md#rules).
+
 ## Problem
 
 At 40 million accounts a producer has about 5 GiB for state. The records take 2.38 GiB, and so does a full binary tree.

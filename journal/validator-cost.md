@@ -1,5 +1,7 @@
 # What a vote costs a validator
 
+> Later: Incremental sums of keys were [built](vote-hubs.md#cpu-time).
+
 ## Problem
 
 A validator may use 12% of a core and a relay 30%, at about ten proposals a second. The full-size measurement also runs 62

@@ -1,5 +1,7 @@
 # Vote hubs
 
+> Later: [Full-size runs](full-size-runs.md) has the reference deployment.
+
 ## Problem
 
 A transfer waits for up to two and a half vote rounds. A round took 229 ms on the reference deployment, and 192 ms in the

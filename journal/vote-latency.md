@@ -1,5 +1,7 @@
 # Vote latency
 
+> Later: [Hubs](vote-hubs.md) use round trips and defer verification after all. [Full-size runs](full-size-runs.md) has the reference deployment.
+
 ## Problem
 
 On the [reference deployment](reference-deployment.md), a block took 590 ms on average from its proof to finality, the largest
