@@ -80,7 +80,10 @@ class PrivateForker final : public ForwardingTransport {
   void freeze_head() {
     is_head_frozen_ = true;
     scheduler_.schedule(fork_timeout, [this] {
-      for (const NodeId holder : misled_holders_) send_fork(holder, last_fork_block_count);
+      // One at a time, because the simulator takes over 20,000 messages in 10 ms for a loop.
+      for (Duration delay{}; const NodeId holder : misled_holders_) {
+        scheduler_.schedule(delay += 5ms, [this, holder] { send_fork(holder, last_fork_block_count); });
+      }
       scheduler_.schedule(fork_timeout, [this] { is_silent_ = true; });
       scheduler_.schedule(fork_timeout + silence_duration, [this] { has_ended_ = true; });
     });

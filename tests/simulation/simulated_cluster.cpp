@@ -40,8 +40,9 @@ void SimulatedCluster::wait_until_ready(Duration timeout) {
   const auto is_ready = [](const ClusterMember& member) { return member.get_status().is_ready; };
   const auto are_all_ready = [&] { return is_true_for_running_members(is_ready); };
   // A holder that the leader misleads gets each block late, and rightly stays degraded for as long as that lasts.
+  const std::set<std::string> misleading_faults{"mislead-one-holder", "order-private-forks"};
   const auto is_degraded_by_leader = [&, deadline = simulator_.get_time() + timeout / 2] {
-    return simulator_.get_time() >= deadline && get_leader().get_fault_name() == "mislead-one-holder" &&
+    return simulator_.get_time() >= deadline && misleading_faults.contains(get_leader().get_fault_name()) &&
            is_true_for_running_members(
                [&](const ClusterMember& member) { return is_ready(member) || member.get_number("degraded") != 0; });
   };
