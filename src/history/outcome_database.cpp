@@ -108,6 +108,8 @@ rocksdb::Options make_options(const rocksdb::CompactionFilter& filter) {
   options.max_background_jobs = 4;
   options.listeners.push_back(std::make_shared<CompactionPriorityListener>());
   options.bytes_per_sync = size_t{1} << 20;
+  // Otherwise a whole table can be queued at the disk, and the sync of the block log waits behind it.
+  options.strict_bytes_per_sync = true;
   // Otherwise a look-up that holds the last reference to compacted tables deletes their files.
   options.avoid_unnecessary_blocking_io = true;
   options.max_open_files = 256;

@@ -23,6 +23,16 @@ TEST_F(SenderFairnessTest, LightSenderOvertakesTheBacklogOfItsOwnSession) {
   EXPECT_EQ(get_status_number("ingress_waiting_transactions"), 0);
 }
 
+TEST_F(SenderFairnessTest, LightSenderIsVerifiedBeforeTheBurstOfItsOwnSession) {
+  settings.verifier_thread_count = 1;
+  restart_service();
+  std::vector<Transaction> transfers = make_transfers(0, 1000);
+  transfers.push_back(make_transfer({.sender = 2}));
+  submit(first_client, transfers);
+  ASSERT_THAT(lane, SizeIs(transfers.size()));
+  EXPECT_LT(std::ranges::find(lane, transfers.back()) - lane.begin(), settings.verifier_batch_size);
+}
+
 TEST_F(SenderFairnessTest, HeavySenderIsRefusedWithoutASignatureCheck) {
   window_size = 0;
   submit(first_client, make_transfers(0, 1000));

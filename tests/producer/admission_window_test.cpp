@@ -83,6 +83,19 @@ TEST(AdmissionWindowTest, OverloadIsThrottledBeforeItsFirstBlockCompletes) {
   EXPECT_LE(ModelledCluster{.capacity = 0}.run_load(100'000, 2s).backlog_max, 60'000);
 }
 
+TEST(AdmissionWindowTest, BusyLanesGetEqualSharesAndIdleLanesNone) {
+  const auto compute_limit = [](std::array<uint32_t, 4> executed_counts) {
+    AdmissionWindow window(find_proof_profile("dev").value(), 400ms, 0);
+    for (uint32_t index = 0; index < 4; ++index) window.record_executed_batch(index, executed_counts[index]);
+    window.add_sample(TimePoint(), {.lane_count = 4, .prover_thread_count = 200});
+    return static_cast<double>(window.get_appended_limit(/*is_light=*/false));
+  };
+  const double equal_limit = compute_limit({10'000, 10'000, 10'000, 10'000});
+  EXPECT_EQ(compute_limit({12'000, 10'000, 10'000, 10'000}), equal_limit);
+  EXPECT_EQ(compute_limit({0, 10'000, 10'000, 10'000}), equal_limit);
+  EXPECT_NEAR(compute_limit({10'000, 0, 0, 0}) / equal_limit, 4, 0.01);
+}
+
 TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {
   ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
   cluster.run_load(100, 15s);
