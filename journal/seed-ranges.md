@@ -61,5 +61,5 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 | 8600225, 8650230, 8650600, `9baf0ca` | 600 CPU seconds | Clusters with hubs replaced every validator's disk in turn. Without the limit all three pass, in 200 to 700 CPU seconds. | The phase replaces at most 30 validators. The check of a vote copies only the voting files. |
 | 8782351, `430bed5` | A producer cannot read header 1 | It skipped headers at the threshold, when the checker had seen only the height below. Its target is a certificate, which precedes every stored header. | The target is bounded by the highest voted height. |
 | 8838423, `e0910e8`; 8916143, `0587caa` | A removal never gets a receipt | It was rightly refused once blocks were pruned. The scenario cancelled such a change only if pruning had begun within 5 s, and here it took longer. | It waits for either. |
-| 8928675, `0587caa` | That cancellation gets no receipt | The load went on at 1.5 times the capacity, and the cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load stops first, as in `finish()`. |
+| 8928675, `0587caa`; 9029365, `48370f5` | That cancellation, or the backlog after it, gets no receipt | A load above the capacity went on during those waits. The cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load ends with the faults, as in all other seeds. |
 | 20003235, 20032531, 20063571, `0587caa` | Over 20,000 messages in 10 ms | In the larger clusters with sharding, `order-private-forks` itself sent that many. | It sends one fork every 5 ms. The check is unchanged. |

@@ -17,13 +17,13 @@ void cancel_refused_removal(SimulatedCluster& cluster) {
            (member.get_number("pruned_height") != 0 || cluster.get_settings().producer.unsharded_block_count != 0);
   };
   if (!is_pending() || std::ranges::none_of(cluster.get_members(), is_removed_holder)) return;
+  // The load can exceed the capacity, so it ends with the faults, as it does without a pending removal.
+  cluster.stop_load();
   cluster.run_for(5s);
   // After a halt, the first pruning can precede the admission of the change.
   cluster.wait_until("the change is final or may be refused",
                      [&] { return !is_pending() || std::ranges::any_of(cluster.get_members(), deletes_blocks); });
   if (!is_pending()) return;
-  // The load can exceed the capacity, and its hot sender then has no guarantee of admission.
-  cluster.stop_load();
   const Submission& cancellation = cluster.get_workload().cancel_membership_change();
   cluster.wait_until("the nonce of the change is used",
                      [&] { return cancellation.record && cluster.get_finalized_height() >= cancellation.height; });
