@@ -22,6 +22,7 @@ export type Request =
   | { type: "block_changes"; height: number }
   | { type: "probe"; credential: string; path: string; is_permitted: boolean }
   | { type: "account"; account_id: number }
+  | { type: "registry" }
   | { type: "status" }
   | { type: "header"; height: number }
   | { type: "block_data"; height: number };

@@ -12,7 +12,7 @@ import { parseHex } from "./format/encoding.js";
 import { createHistoryFile, SCOPED_ACCOUNT_ID, type WriteEvent } from "./history.js";
 import { type RecorderSettings, startRecording } from "./recorder/recorder.js";
 import { Random } from "./support/random.js";
-import { getTimeMs, sleep } from "./support/time.js";
+import { getTimeMs, sleep, waitUntil } from "./support/time.js";
 
 export interface LocalRunSettings extends Omit<RecorderSettings, "chain" | "walletSeed" | "governanceSeed" | "nodes"> {
   program: string;
@@ -23,6 +23,8 @@ export interface LocalRunSettings extends Omit<RecorderSettings, "chain" | "wall
   nodeCounts: Record<string, number>;
   seconds: number;
   benchRate: number;
+  /** The faults begin once a holder has deleted the blocks of other holders' shards. */
+  waitsForSharding: boolean;
   fixedEpisodes: PlannedFault[][] | undefined;
 }
 
@@ -40,6 +42,16 @@ async function injectFaults(injector: FaultInjector, settings: LocalRunSettings)
     if (!settings.fixedEpisodes && getTimeMs() > deadlineMs) return;
     if (!(await injector.runEpisode(episode, `${settings.seed}/episode/${index++}`))) return;
   }
+}
+
+async function waitForSharding({ cluster, writeEvent }: NodeController, timeoutMs: number): Promise<void> {
+  const producers = cluster.listNodes().filter((node) => node.role === "producer");
+  const is_satisfied = await waitUntil(async () => {
+    const statuses = await Promise.all(producers.map((node) => cluster.fetchStatus(node)));
+    return statuses.some((status) => status?.omitted_blocks);
+  }, timeoutMs);
+  const description = `a holder must delete a segment within ${timeoutMs} ms`;
+  writeEvent({ kind: "assertion", check: "recovery", is_satisfied, description });
 }
 
 async function runBench(
@@ -116,6 +128,7 @@ async function recordWithFaults(
     let haveFaultsEnded = false;
     const bench = runBench(controller, settings, benchWalletCount, signal);
     const load = Promise.all([bench, payouts.run(() => haveFaultsEnded, writeEvent, signal)]);
+    if (settings.waitsForSharding) await waitForSharding(controller, settings.timeoutMs);
     await injectFaults(injector, settings);
     haveFaultsEnded = true;
     await injector.superviseDuring(load);

@@ -64,7 +64,7 @@ const RECORD_OPTIONS = {
   "token-file": ["", "API token for all accounts; otherwise client.token beside the genesis, if it exists"],
   "ca-file": ["", "Issuer of the producers' certificates; otherwise ca.pem beside the genesis, if it exists"],
   "scoped-token-file": ["", "Token for account 1 alone; otherwise scoped.token beside the genesis, if it exists"],
-  "governance-key-file": ["", "Signs the changes of --change-stake-at, and changes that break a rule"],
+  "governance-key-file": ["", "Signs registry changes, those of --change-stake-at, and changes that break a rule"],
   "change-stake-at": ["", "SECONDS,... after the start, at which the recorder changes one validator's stake"],
   history: [undefined, "File to create"],
   ...RECORDER_OPTIONS,
@@ -134,6 +134,7 @@ async function runRunCommand(args: string[]): Promise<boolean> {
     ...getRecorderSettings(options),
     program: options.getString("program"),
     benchRate: options.getInteger("bench-rate"),
+    waitsForSharding: nodeSettings.some((setting) => /^producer\.unsharded_block_count=[1-9]/.test(setting)),
     fixedEpisodes: options.getString("faults") ? parseEpisodes(options.getString("faults")) : undefined,
     nodeCounts: {
       producer_count: options.getInteger("producers"),

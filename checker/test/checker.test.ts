@@ -7,7 +7,13 @@ import { ZERO_HASH } from "../src/format/encoding.js";
 import { hashTransaction } from "../src/format/transaction.js";
 import type { Exchange, Fault } from "../src/history.js";
 import { createRange } from "../src/support/collections.js";
-import { type Corruption, type CorruptionTable, type FullHistoryCheck, getElement } from "./corruptions.js";
+import {
+  type Corruption,
+  type CorruptionTable,
+  type CurrencyCheck,
+  type FullHistoryCheck,
+  getElement,
+} from "./corruptions.js";
 import { OTHER_HASH, type RealTimeCheck, runChecker, testCorruptions, testPermittedChanges } from "./corruptions.js";
 import { type BlockContent, chain, signVote } from "./test-chain.js";
 import { conflictingPayment, createTransfer, expiredPayment, forgedPayment, payment } from "./test-history.js";
@@ -120,7 +126,7 @@ const removeAccountProofs = corruptEvents((history) => {
 const PAYMENT_LOOKUP = { type: "lookup", sender: 1, nonce: "0" } as const;
 const PRODUCERS_AND_PROVER = [...createRange(5).map((index) => `producer-${index}`), "prover-0"];
 
-const CORRUPTIONS: Omit<CorruptionTable, FullHistoryCheck | RealTimeCheck> = {
+const CORRUPTIONS: Omit<CorruptionTable, FullHistoryCheck | RealTimeCheck | CurrencyCheck | "shard-copies"> = {
   evidence: [
     [
       "a changed outcome",

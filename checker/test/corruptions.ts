@@ -13,6 +13,8 @@ export type CorruptionTable = Record<CheckName, [string, RegExp, Corruption][]>;
 /** The checks that only a FullHistory exercises. */
 export type FullHistoryCheck = "membership" | "statuses" | "statements" | "stream" | "access" | "retention" | "payouts";
 export type RealTimeCheck = "staleness" | "permanent-answers" | "copies" | "readiness" | "dates" | "reported-gap";
+export const CURRENCY_CHECKS = ["supply", "cosignatures", "roles", "freezing"] as const;
+export type CurrencyCheck = (typeof CURRENCY_CHECKS)[number];
 
 export function runChecker(history: TestHistory, clockSkewMs = 0) {
   return checkHistory(chain, history.events, { clockSkewMs, threadCount: 1 });

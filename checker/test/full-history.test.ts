@@ -308,7 +308,7 @@ testPermittedChanges([
     "an open statement of a period that the chain has not reached",
     corrupt((history) => {
       const range = { from_time: new Date(9000).toISOString() };
-      const fields = { from_height: 4, closed: false, opening_balance: "30", entries: [] };
+      const fields = { from_height: 6, to_height: 5, closed: false, opening_balance: "30", entries: [] };
       history.addAnswer(
         { type: "statement", account_id: 1, range, earlier_entry_count: 0 },
         { ...history.statement, ...fields },
@@ -326,9 +326,12 @@ testPermittedChanges([
   ],
 ]);
 
-test("the correct history exercises and passes every check", async () => {
+test("the correct history passes every check, and exercises all but those of currencies and shards", async () => {
   const report = await runChecker(new FullHistory());
   assert.ok(report.isSuccess, formatReport(report));
-  assert.doesNotMatch(formatReport(report), /not exercised/);
+  const unexercised = Object.entries(report.verdicts).flatMap(([check, { caseCount }]) =>
+    caseCount > 0 ? [] : [check],
+  );
+  assert.deepEqual(unexercised, ["supply", "cosignatures", "freezing", "shard-copies"]);
   assert.deepEqual(report.gaps, [{ name: "test fault", durationMs: 500, gapMs: 1000 }]);
 });

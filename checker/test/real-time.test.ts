@@ -25,6 +25,13 @@ function addAfterMajority(addAnswer: (history: FullHistory) => unknown): Corrupt
 const addOldBalance = (history: FullHistory) =>
   history.addExchange("producer-4", 5400, ACCOUNT_REQUEST, 200, history.getBlock(1).createAccountReport(1));
 
+/** The first receipt of block 2 arrives at 2,100 ms, and the look-up begins 10 ms before `endMs`. */
+function addOldLookup(endMs: number): Corruption {
+  return corrupt((history) =>
+    history.addExchange("producer-4", endMs, { type: "lookup", sender: 1, nonce: "0" }, 200, createUnknownResponse(1)),
+  );
+}
+
 function addOldStatus(timeMs: number): Corruption {
   return addAfterMajority((history) => {
     history.addStatus("producer-4", timeMs, 1);
@@ -75,6 +82,20 @@ function changeDates(timeMs: number, ...indexes: number[]): Corruption {
 
 const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTable> = {
   staleness: [
+    ["a look-up that misses the receipt of a single other holder", /height 1, below 2/, addOldLookup(2111)],
+    [
+      "an open statement that ends below a receipt",
+      /height 3, below 4/,
+      corrupt((history) =>
+        history.addExchange(
+          "producer-4",
+          4200,
+          { type: "statement", account_id: 1, range: { from_height: 2 }, earlier_entry_count: 0 },
+          200,
+          { ...history.statement, closed: false },
+        ),
+      ),
+    ],
     ["an old balance from a paused holder", /height 1, below 5/, addAfterMajority(addOldBalance)],
     ["an isolated holder that stays ready", /height 1, below 5/, addOldStatus(9400)],
     [
@@ -162,6 +183,7 @@ const CORRUPTIONS: Pick<CorruptionTable, RealTimeCheck> & Partial<CorruptionTabl
 testCorruptions(CORRUPTIONS);
 
 testPermittedChanges([
+  ["a look-up that is concurrent with the first receipt", addOldLookup(2109)],
   ["a ready status within the confirmation's lifetime", addOldStatus(5400)],
   ["a retryable refusal of a key before its rotation", refuseNewKey(5900, true)],
   [

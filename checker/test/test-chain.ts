@@ -2,7 +2,15 @@
 import { bls12_381 } from "@noble/curves/bls12-381";
 import { SIGNATURE_DOMAIN } from "../src/checker/signatures.js";
 import type { Account, AccountReport, Certificate, FinalityProof, Header, Hex } from "../src/format/api.js";
-import type { Outcome, OutcomeRecord, Receipt, Transaction, Vote } from "../src/format/api.js";
+import type {
+  FinalRegistryProof,
+  Outcome,
+  OutcomeRecord,
+  Receipt,
+  Registry,
+  Transaction,
+  Vote,
+} from "../src/format/api.js";
 import {
   createChain,
   hashAccount,
@@ -19,6 +27,7 @@ import {
   parseHex,
   ZERO_HASH,
 } from "../src/format/encoding.js";
+import { createInitialRegistry, hashRegistry } from "../src/format/registry.js";
 import { createKeyPair, hashTransaction, listNonces } from "../src/format/transaction.js";
 import { createRange, requireValue } from "../src/support/collections.js";
 
@@ -89,6 +98,7 @@ export interface BlockContent {
   timestampMs: number;
   executions: Execution[];
   accounts: Account[];
+  registry?: Registry;
   headerFields?: Partial<Header>;
 }
 
@@ -106,6 +116,8 @@ function createRecord({ transaction, outcome, openedAccount = 0 }: Execution): O
 export class TestBlock {
   readonly header: Header;
   private readonly outcomeLeaves: Hex[];
+  private readonly treeRoot: Hex;
+  private readonly registry: Registry;
 
   constructor(
     parent: Header,
@@ -113,6 +125,8 @@ export class TestBlock {
   ) {
     const { timestampMs, executions, accounts } = content;
     this.outcomeLeaves = executions.map(createRecord).map(hashOutcomeRecord);
+    this.treeRoot = computeMerkleRoot(accounts.map(hashAccount));
+    this.registry = content.registry ?? createInitialRegistry(chain.genesis);
     this.header = {
       ...parent,
       height: Number(parent.height) + 1,
@@ -121,7 +135,7 @@ export class TestBlock {
       outcome_count: executions.length,
       parent_hash: hashHeader(parent),
       ordering_id: hashParts("ordering id", [parseHex(parent.ordering_id)]),
-      state_root: hashStateRoot(accounts.length, computeMerkleRoot(accounts.map(hashAccount))),
+      state_root: hashStateRoot(accounts.length, this.treeRoot, hashRegistry(this.registry)),
       outcome_root: computeMerkleRoot(this.outcomeLeaves),
       ...content.headerFields,
     };
@@ -138,9 +152,21 @@ export class TestBlock {
     const { accounts } = this.content;
     const account = requireValue(accounts[id], `account ${id}`);
     const siblings = listSiblings(accounts.map(hashAccount), id);
-    const proof = { account_id: id, account, account_count: accounts.length, siblings };
+    const registry_hash = hashRegistry(this.registry);
+    const proof = {
+      account_id: id,
+      account,
+      account_count: accounts.length,
+      siblings,
+      ...(registry_hash && { registry_hash }),
+    };
     const final = { ...account, height: Number(this.header.height) };
     return structuredClone({ final, account_proof: { proof, finality: this.createFinality() } });
+  }
+
+  createRegistryProof(): FinalRegistryProof {
+    const proof = { registry: this.registry, account_count: this.content.accounts.length, tree_root: this.treeRoot };
+    return structuredClone({ proof, finality: this.createFinality() });
   }
 
   private createFinality(): FinalityProof {

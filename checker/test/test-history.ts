@@ -7,7 +7,7 @@ import type { Exchange, Fault, HistoryEvent, Request } from "../src/history.js";
 import { requireValue } from "../src/support/collections.js";
 import { type BlockContent, chain, type Execution, TestBlock } from "./test-chain.js";
 
-const getKey = (id: number) => deriveDevelopmentKey(ZERO_HASH, id);
+export const getKey = (id: number) => deriveDevelopmentKey(ZERO_HASH, id);
 
 export function sign(
   sender: number,
@@ -158,8 +158,8 @@ export class TestHistory {
       outcome: "applied",
       height: 2,
     });
-    // A holder that lags behind another is correct, provided that it names its height.
-    this.addExchange("producer-2", 2150, { type: "lookup", sender: 1, nonce: "0" }, 200, createUnknownResponse(1));
+    // This look-up begins before the first receipt has arrived.
+    this.addExchange("producer-2", 2105, { type: "lookup", sender: 1, nonce: "0" }, 200, createUnknownResponse(1));
     this.addSubmission("producer-1", 2200, conflictingPayment, 409, { code: "nonce_conflict", receipt });
     this.addSubmission("producer-1", 2200, expiredPayment, 422, { code: "expired" });
     this.addSubmission("producer-1", 2200, forgedPayment, 422, { code: "signature_invalid" });
@@ -189,7 +189,7 @@ export function createUnknownResponse(finalizedHeight: number) {
   return { status: "unknown", resubmit: true, finalized_height: finalizedHeight };
 }
 
-function createFinalResponse(receipt: Receipt) {
+export function createFinalResponse(receipt: Receipt) {
   const { records, finality } = receipt.proof;
   return {
     status: "final",

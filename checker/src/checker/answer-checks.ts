@@ -3,8 +3,8 @@ import type { TransactionResponse } from "../format/api.js";
 import { isOccupied } from "../format/membership.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
-import type { Observations } from "./observations.js";
-import { describeOutcome, findWalletOpenings, listKeyPeriods, listSubmissions } from "./outcome-checks.js";
+import { describeOutcome, type Observations } from "./observations.js";
+import { findWalletOpenings, listKeyPeriods, listSubmissions } from "./outcome-checks.js";
 import { createOrderingTimeBound, HeightTimeline } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
@@ -49,14 +49,25 @@ function listStateAnswers(observations: Observations): { exchange: Exchange; hei
   return [...claims, ...refusals, ...unknownAccounts];
 }
 
-/** A paused, isolated or lagging holder must not present its own state as the current one. */
+/**
+ * A read reflects every receipt and state that any honest holder gave before the request. A status is no read, and only
+ * has to keep up with most holders.
+ */
 export function checkStaleness(observations: Observations, verdict: Verdict): void {
   const getMajorityFloor = createMajorityFloor(observations);
   const timeline = new HeightTimeline(observations.claims);
+  const releaseTimeline = new HeightTimeline(
+    observations.claims.filter(({ exchange: { request } }) => request.type !== "status" && request.type !== "header"),
+  );
   let highestAgeMs = 0;
   for (const { exchange, height } of listStateAnswers(observations)) {
     const isStatus = exchange.request.type === "status";
-    const floor = getMajorityFloor(exchange.start_ms - (isStatus ? STATUS_AGE_MAX_MS : 0));
+    const floor = isStatus
+      ? getMajorityFloor(exchange.start_ms - STATUS_AGE_MAX_MS)
+      : Math.max(
+          getMajorityFloor(exchange.start_ms),
+          releaseTimeline.getHeightBefore(exchange.start_ms - observations.clockSkewMs),
+        );
     const ageMs = Math.round(exchange.start_ms - timeline.getFirstReportMs(height + 1));
     if (!isStatus) highestAgeMs = Math.max(highestAgeMs, ageMs);
     const { code = "an answer" } = exchange.body as TransactionResponse;

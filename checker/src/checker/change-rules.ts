@@ -1,5 +1,5 @@
 // The rules of a membership change, from docs/membership.md and docs/formats.md.
-import type { Delta, Hex, Member, Membership, MembershipChange } from "../format/api.js";
+import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange } from "../format/api.js";
 import { applyDelta, computeGovernanceMessage, encodeDelta, getMemberKey, hasCustody } from "../format/membership.js";
 import { hasQuorum, isOccupied, MEMBER_LISTS } from "../format/membership.js";
 import { verifySignature } from "../format/transaction.js";
@@ -9,14 +9,22 @@ const NEW_VOTING_KEY_COUNT_MAX = 64;
 const DELTA_SIZE_MAX = 65_536;
 const HOLDER_COUNT_MIN = 3;
 
-export function isAuthorized(chainId: Hex, membership: Membership, { delta, signatures }: MembershipChange): boolean {
-  const message = computeGovernanceMessage(chainId, delta);
+export function hasGovernanceSignatures(
+  membership: Membership,
+  message: Buffer,
+  signatures: GovernanceSignature[],
+): boolean {
   const signers = signatures.filter(({ key_index, signature }) => {
     const key = membership.governance_keys[key_index];
     return key !== undefined && verifySignature(key, message, signature);
   });
   const signerCount = new Set(signers.map((signer) => signer.key_index)).size;
-  return delta.epoch === membership.epoch && signerCount >= Math.max(1, membership.governance_threshold);
+  return signerCount >= Math.max(1, membership.governance_threshold);
+}
+
+export function isAuthorized(chainId: Hex, membership: Membership, { delta, signatures }: MembershipChange): boolean {
+  const message = computeGovernanceMessage(chainId, delta);
+  return delta.epoch === membership.epoch && hasGovernanceSignatures(membership, message, signatures);
 }
 
 /** Returns each key and the slot that has it. */

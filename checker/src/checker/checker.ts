@@ -3,7 +3,8 @@ import type { HistoryEvent } from "../history.js";
 import { checkPermanentAnswers, checkStaleness } from "./answer-checks.js";
 import { checkAccess, checkRetention, checkStatuses } from "./api-checks.js";
 import { checkAgreement, checkAssertions, checkAvailability, checkFreshness, checkRecovery } from "./chain-checks.js";
-import { checkCopies, checkReadiness } from "./disk-checks.js";
+import { checkCosignatures, checkFreezing, checkRoles, checkSupply } from "./currency-checks.js";
+import { checkCopies, checkReadiness, checkShardCopies } from "./disk-checks.js";
 import { checkHalt, lacksCustody, lacksProof, lacksQuorum } from "./halt-checks.js";
 import { checkStatements, checkStream } from "./listing-checks.js";
 import { checkMembership } from "./membership-checks.js";
@@ -49,6 +50,10 @@ function runChecks(observations: Observations) {
     staleness: runCheck(checkStaleness),
     replay: runCheck(checkReplay),
     conservation: runCheck(checkConservation),
+    supply: runCheck(checkSupply),
+    cosignatures: runCheck(checkCosignatures),
+    roles: runCheck(checkRoles),
+    freezing: runCheck(checkFreezing),
     agreement: runCheck(checkAgreement),
     validity: runCheck(checkValidity),
     membership: runCheck(checkMembership),
@@ -66,6 +71,7 @@ function runChecks(observations: Observations) {
     resolution: runCheck(checkResolution),
     availability: runCheck(checkAvailability),
     copies: runCheck(checkCopies),
+    "shard-copies": runCheck(checkShardCopies),
     readiness: runCheck(checkReadiness),
     recovery: runCheck(checkRecovery),
     "reported-gap": runCheck(checkReportedGaps),

@@ -2,10 +2,10 @@
 import type { OutcomeEntry, OutcomePage, Statement } from "../format/api.js";
 import { hashOutcomeRecord } from "../format/chain.js";
 import { computeMerkleRoot } from "../format/encoding.js";
-import { encodeOperation } from "../format/transaction.js";
+import { encodeOperation, listCosignerIds, listPostings, sumBalanceChanges } from "../format/transaction.js";
 import type { Exchange, Request } from "../history.js";
 import { groupBy } from "../support/collections.js";
-import { findCompleteHeight, listDistinctOutcomes } from "./model-checks.js";
+import { findCompleteHeight } from "./model-checks.js";
 import type { Observations } from "./observations.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
@@ -32,28 +32,30 @@ function describeEntry(entry: Entry): string {
   return [formatPosition(entry), `${sender}/${nonce}`, outcome, opened_account, transaction_hash, operation].join(" ");
 }
 
-export function isOnStatement({ sender, operation, outcome, opened_account }: Entry, accountId: number): boolean {
-  const isRecipient = operation.kind === "transfer" && operation.recipient === accountId;
-  const isOpening = operation.kind === "open_account" && opened_account === accountId;
-  return sender === accountId || (outcome === "applied" && (isRecipient || isOpening));
+export function isOnStatement(entry: Entry, accountId: number): boolean {
+  const { sender, operation, outcome, opened_account } = entry;
+  const isAffected =
+    listPostings(entry).some(({ creditedId }) => creditedId === accountId) ||
+    (operation.kind === "open_account" && opened_account === accountId) ||
+    (operation.kind === "set_frozen" && operation.account_id === accountId);
+  const isCosigner =
+    listCosignerIds(entry).includes(accountId) && outcome !== "wrong_cosigner_key" && outcome !== "unknown_account";
+  return sender === accountId || isCosigner || (outcome === "applied" && isAffected);
 }
 
-function computeChange({ sender, operation, outcome }: Entry, accountId: number): bigint {
-  if (operation.kind !== "transfer" || outcome !== "applied") return 0n;
-  return BigInt(operation.amount) * (BigInt(operation.recipient === accountId) - BigInt(sender === accountId));
+function computeChange(entry: Entry, accountId: number): bigint {
+  return entry.outcome === "applied" ? sumBalanceChanges(listPostings(entry), accountId) : 0n;
 }
 
 /** Returns the outcomes of all receipts, in ledger order. */
 function listProvenEntries(observations: Observations): Entry[] {
-  return listDistinctOutcomes(observations)
-    .map(({ height, index, record, transaction: { nonce, operation } }) => ({
-      ...record,
-      height,
-      index,
-      nonce,
-      operation,
-    }))
-    .sort(comparePositions);
+  return observations.listDistinctOutcomes().map(({ height, index, record, transaction: { nonce, operation } }) => ({
+    ...record,
+    height,
+    index,
+    nonce,
+    operation,
+  }));
 }
 
 function createComparer(exchange: Exchange, verdict: Verdict): ExpectEqual {

@@ -1,22 +1,25 @@
 // Turns the raw events of a history into verified facts, which the checks compare.
 import type { Account, AccountReport, Certificate, FinalityProof, Header, Hex } from "../format/api.js";
 import type {
+  FinalRegistryProof,
   Handover,
   NodeStatus,
   OutcomeEntry,
   OutcomePage,
+  Registry,
   Statement,
   Transaction,
   TransactionResponse,
 } from "../format/api.js";
 import { type Chain, hashAccount, hashHeader } from "../format/chain.js";
+import { createInitialRegistry } from "../format/registry.js";
 import { formatNonceKey, hashTransaction, hasSameOperation, hasValidSignature } from "../format/transaction.js";
 import { listNonces } from "../format/transaction.js";
 import type { Exchange, HistoryEvent, Signing } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { splitBatch } from "./batch-rows.js";
 import { Epochs } from "./epochs.js";
-import { type ProvenOutcome, requireEqual, verifyAccountProof, verifyReceipt } from "./proofs.js";
+import { type ProvenOutcome, requireEqual, verifyAccountProof, verifyReceipt, verifyRegistryProof } from "./proofs.js";
 import { describeExchange, Verdict } from "./verdict.js";
 
 export interface SignedTransaction extends Signing {
@@ -29,10 +32,23 @@ export interface ObservedOutcome extends ProvenOutcome {
   exchange: Exchange;
 }
 
+export function describeOutcome({ record, height, index }: ObservedOutcome): string {
+  const { sender, first_nonce, outcome, transaction_hash } = record;
+  return `${outcome} for nonce ${sender}/${first_nonce} at ${height}.${index} by transaction ${transaction_hash}`;
+}
+
+export interface ObservedRegistry {
+  registry: Registry;
+  height: number;
+  stateRoot: Hex;
+  exchange: Exchange;
+}
+
 export interface ObservedAccount {
   id: number;
   account: Account;
   accountCount: number;
+  registryHash: Hex | undefined;
   height: number;
   stateRoot: Hex;
   exchange: Exchange;
@@ -60,6 +76,7 @@ export class Observations {
   /** The first outcome that was observed for each nonce key. */
   readonly outcomesByNonce = new Map<string, ObservedOutcome>();
   readonly accounts: ObservedAccount[] = [];
+  readonly registries: ObservedRegistry[] = [];
   readonly headers = new Map<Header, { hash: Hex; exchange: Exchange }>();
   readonly headersByHeight = new Map<number, Header>();
   /** By end time. */
@@ -121,6 +138,21 @@ export class Observations {
     return this.outcomesByNonce.get(formatNonceKey(sender, nonce));
   }
 
+  /** Returns each outcome once, in ledger order. */
+  listDistinctOutcomes(): ObservedOutcome[] {
+    const distinct = new Map(this.outcomes.map((outcome) => [describeOutcome(outcome), outcome]));
+    return [...distinct.values()].sort((a, b) => a.height - b.height || a.index - b.index);
+  }
+
+  /** Returns the registry before the first recorded outcome. That of sequence 0 is unproven, so the genesis supplies it. */
+  getInitialRegistry(): Registry {
+    const [first] = this.registries;
+    const precedesOutcomes = first && this.outcomes.every((outcome) => outcome.height > first.height);
+    return precedesOutcomes && first.registry.sequence !== "0"
+      ? first.registry
+      : createInitialRegistry(this.chain.genesis);
+  }
+
   /** Runs `addFacts`, and reports what it throws as invalid evidence. */
   private addOrReject(exchange: Exchange, addFacts: () => void): void {
     try {
@@ -146,8 +178,11 @@ export class Observations {
     if (request.type === "submit" || request.type === "lookup") return this.addTransactionResponse(exchange);
     if (status !== 200) return false;
     if (request.type === "stream") this.addStreamPage(exchange, body as OutcomePage, request.receipts);
-    if (request.type === "statement")
-      this.claims.push({ height: (body as Statement).to_height, isLatest: false, exchange });
+    if (request.type === "statement") {
+      const { to_height: height, closed } = body as Statement;
+      this.claims.push({ height, isLatest: !closed && request.cursor === undefined, exchange });
+    }
+    if (request.type === "registry") this.addRegistry(exchange, body as FinalRegistryProof);
     if (request.type === "block_changes") this.listedChanges.push(...(body as OutcomeEntry[]));
     if (request.type === "status") this.addStatus(exchange, body as NodeStatus);
     if (request.type === "account") this.addAccount(exchange, request.account_id, body as AccountReport);
@@ -158,7 +193,15 @@ export class Observations {
       this.addHeader(exchange, header, header.header_hash);
       this.claims.push({ height: request.height, isLatest: false, exchange });
     }
-    return request.type === "account" || request.type === "header";
+    return request.type === "account" || request.type === "registry" || request.type === "header";
+  }
+
+  private addRegistry(exchange: Exchange, report: FinalRegistryProof): void {
+    const header = verifyRegistryProof(this.epochs.all, report);
+    const height = Number(header.height);
+    this.addFinality(exchange, report.finality);
+    this.registries.push({ registry: report.proof.registry, height, stateRoot: header.state_root, exchange });
+    this.claims.push({ height, isLatest: true, exchange });
   }
 
   private addStatus(exchange: Exchange, status: NodeStatus): void {
@@ -208,8 +251,8 @@ export class Observations {
     requireEqual(report.final.height, height, "final.height");
     requireEqual(hashAccount(report.final), hashAccount(proof.account), "the hash of the final account");
     this.addFinality(exchange, finality);
-    const { account, account_count: accountCount } = proof;
-    this.accounts.push({ id, account, accountCount, height, stateRoot: header.state_root, exchange });
+    const { account, account_count: accountCount, registry_hash: registryHash } = proof;
+    this.accounts.push({ id, account, accountCount, registryHash, height, stateRoot: header.state_root, exchange });
     this.claims.push({ height, isLatest: true, exchange });
   }
 

@@ -1,18 +1,14 @@
 // Checks of what clients were told about their transactions.
-import type { Hex, TransactionResponse } from "../format/api.js";
+import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
-import { listNonces } from "../format/transaction.js";
+import { AMOUNT_MAX, listCosignatures, listCosignerIds, listNonces, listPostings } from "../format/transaction.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { findChangeDefect, isSuperseded } from "./membership-checks.js";
-import type { Observations, ObservedOutcome, SignedTransaction } from "./observations.js";
+import { describeOutcome, type Observations, type ObservedOutcome, type SignedTransaction } from "./observations.js";
+import { assessRegistryChanges } from "./registry-rules.js";
 import { createHeightFloor } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
-
-export function describeOutcome({ record, height, index }: ObservedOutcome): string {
-  const { sender, first_nonce, outcome, transaction_hash } = record;
-  return `${outcome} for nonce ${sender}/${first_nonce} at ${height}.${index} by transaction ${transaction_hash}`;
-}
 
 /** Returns the outcomes that opened the recorders' wallets, by account id. */
 export function findWalletOpenings(observations: Observations): Map<number, ObservedOutcome> {
@@ -46,6 +42,16 @@ export function listKeyPeriods(observations: Observations): Map<number, KeyPerio
   return periodsById;
 }
 
+function hasValidPostings(transaction: Transaction): boolean {
+  const { operation } = transaction;
+  const cosignerIds = listCosignatures(operation).map((cosignature) => cosignature.account_id);
+  return (
+    listPostings(transaction).every(({ amount }) => amount > 0n && amount <= AMOUNT_MAX) &&
+    (operation.kind !== "atomic_transfer" || operation.legs.length > 0) &&
+    cosignerIds.join() === listCosignerIds(transaction).join()
+  );
+}
+
 /**
  * Returns a function that gives the reason why a transaction may not execute at a height, or at any if none is given, as
  * the code of its refusal.
@@ -54,6 +60,7 @@ function createValidator(
   observations: Observations,
 ): (signed: SignedTransaction, height?: number) => string | undefined {
   const keyPeriods = listKeyPeriods(observations);
+  const registryChanges = assessRegistryChanges(observations);
   return (signed, height) => {
     const { sender, public_key, operation } = signed.transaction;
     const coversTransaction = ({ key, firstHeight, lastHeight }: KeyPeriod) =>
@@ -64,7 +71,9 @@ function createValidator(
       const defect = findChangeDefect(observations, operation.change);
       return defect ?? (isSuperseded(observations, signed, operation.change) ? "not_authorized" : undefined);
     }
-    return operation.kind === "transfer" && BigInt(operation.amount) === 0n ? "invalid_fields" : undefined;
+    const registryChange = registryChanges.get(signed.hash);
+    if (registryChange) return registryChange.defect ?? (registryChange.isStale ? "not_authorized" : undefined);
+    return hasValidPostings(signed.transaction) ? undefined : "invalid_fields";
   };
 }
 
@@ -127,6 +136,7 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
 /** A permanent refusal must name a defect that the transaction has. */
 export function checkRefusalReasons(observations: Observations, verdict: Verdict): void {
   const findDefect = createValidator(observations);
+  const registryChanges = assessRegistryChanges(observations);
   const finalHeight = observations.claims.reduce((highest, claim) => Math.max(highest, claim.height), 0);
   const keyPeriods = listKeyPeriods(observations);
   for (const { exchange, signed, response } of listSubmissions(observations)) {
@@ -141,6 +151,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
       (response.code === "not_authorized" &&
         operation.kind === "change_membership" &&
         isSuperseded(observations, signed, operation.change)) ||
+      (response.code === "not_authorized" && registryChanges.get(signed.hash)?.isStale === true) ||
       (response.code === "expired" && Number(expiry_height) <= finalHeight) ||
       (response.code === "invalid_fields" && operation.kind === "cancel_nonces");
     verdict.expect(isJustified, () => `${describeExchange(exchange)} was refused with ${response.code ?? "no code"}`);
@@ -149,6 +160,7 @@ export function checkRefusalReasons(observations: Observations, verdict: Verdict
 
 export function checkValidity(observations: Observations, verdict: Verdict): void {
   const findDefect = createValidator(observations);
+  const registryChanges = assessRegistryChanges(observations);
   const expectValid = (exchange: Exchange, hash: Hex, height: number) => {
     const signed = observations.transactions.get(hash);
     const isExpired = height > Number(signed?.transaction.expiry_height);
@@ -158,13 +170,14 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
   for (const { exchange, record, height } of observations.outcomes)
     expectValid(exchange, record.transaction_hash, height);
   for (const { exchange, signed, response } of listSubmissions(observations)) {
-    // A change that loses its epoch to another may have been pending in a block that was dropped.
+    // A change that loses its epoch or sequence to another may have been pending in a block that was dropped.
     const { operation } = signed.transaction;
+    const change = operation.kind === "change_membership" ? operation.change : operation;
     const mayBeDropped =
-      operation.kind === "change_membership" &&
-      !findChangeDefect(observations, operation.change) &&
+      "delta" in change &&
+      !("kind" in change ? registryChanges.get(signed.hash)?.defect : findChangeDefect(observations, change)) &&
       response.height !== undefined &&
-      response.height > (observations.epochs.all[Number(operation.change.delta.epoch)]?.baseHeight ?? 0) &&
+      response.height > (observations.epochs.all[Number(change.delta.epoch)]?.baseHeight ?? 0) &&
       observations.findOutcome(signed.transaction.sender, signed.transaction.nonce) === undefined;
     // Without an outcome, the pending transaction is another one with the same nonce.
     if (response.status === "pending" && response.outcome && !mayBeDropped)

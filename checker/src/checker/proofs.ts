@@ -1,10 +1,11 @@
 // Verifies proofs against the genesis, as docs/formats.md specifies. Each function throws on an invalid proof.
 // The pairing check of a certificate is separate, in signatures.ts, so that it can run on several threads.
 import type { AccountReport, Certificate, FinalityProof, Header, Hex, Membership } from "../format/api.js";
-import type { OutcomeProof, OutcomeRecord, Receipt } from "../format/api.js";
+import type { FinalRegistryProof, OutcomeProof, OutcomeRecord, Receipt } from "../format/api.js";
 import { hashAccount, hashHeader, hashOutcomeRecord, hashStateRoot } from "../format/chain.js";
 import { computeMultiproofRoot, parseHex } from "../format/encoding.js";
 import { hasQuorum, isOccupied } from "../format/membership.js";
+import { hashRegistry } from "../format/registry.js";
 import { hashTransaction, listNonces } from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Epoch } from "./epochs.js";
@@ -109,6 +110,15 @@ export function verifyAccountProof(epochs: Epoch[], { proof, finality }: Account
     proof.account_count,
     proof.siblings,
   );
-  requireEqual(hashStateRoot(proof.account_count, treeRoot), header.state_root, "the root of the account path");
+  const stateRoot = hashStateRoot(proof.account_count, treeRoot, proof.registry_hash);
+  requireEqual(stateRoot, header.state_root, "the root of the account path");
+  return header;
+}
+
+/** Returns the header at which the registry is proven. */
+export function verifyRegistryProof(epochs: Epoch[], { proof, finality }: FinalRegistryProof): Header {
+  const header = verifyFinality(epochs, finality);
+  const stateRoot = hashStateRoot(proof.account_count, proof.tree_root, hashRegistry(proof.registry));
+  requireEqual(stateRoot, header.state_root, "the root of the registry proof");
   return header;
 }

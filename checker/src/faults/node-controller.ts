@@ -32,6 +32,7 @@ export class NodeController {
       this.scanDisks();
       await Promise.all([...this.openLosses.keys()].map((name) => this.pollReadiness(name)));
     }
+    this.scanDisks();
     for (const [node, { startMs }] of this.openLosses) this.writeEvent({ kind: "data_loss", node, start_ms: startMs });
   }
 

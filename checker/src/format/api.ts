@@ -10,7 +10,67 @@ export type Operation =
   | { kind: "cancel_nonces"; last_nonce: Uint64 }
   | { kind: "rotate_key"; new_key: Hex }
   | { kind: "salt_accounts"; first_account: number; last_account: number }
-  | { kind: "change_membership"; change: MembershipChange };
+  | { kind: "change_membership"; change: MembershipChange }
+  | { kind: "atomic_transfer"; legs: Leg[]; reference: Hex; cosignatures: Cosignature[] }
+  | { kind: "issue"; recipient: number; amount: Uint64; reference: Hex }
+  | { kind: "redeem"; account_id: number; amount: Uint64; reference: Hex; cosignatures: Cosignature[] }
+  | { kind: "set_frozen"; account_id: number; is_frozen: boolean; reference: Hex }
+  | ({ kind: "change_registry" } & RegistryChange);
+
+export interface Leg {
+  sender: number;
+  recipient: number;
+  amount: Uint64;
+}
+
+export interface Cosignature {
+  account_id: number;
+  public_key: Hex;
+  signature: Hex;
+}
+
+export interface Currency {
+  code: string;
+  decimal_count: number;
+  supply: Uint64;
+}
+
+export const ROLES = ["issuer", "compliance_authority", "registrar"] as const;
+
+export interface RoleAssignment {
+  role: (typeof ROLES)[number];
+  account_id: number;
+  currency?: string;
+}
+
+export interface Registry {
+  sequence: Uint64;
+  currencies: Currency[];
+  roles: RoleAssignment[];
+}
+
+export interface RegistryDelta {
+  epoch: Uint64;
+  sequence: Uint64;
+  currencies: Omit<Currency, "supply">[];
+  grants: RoleAssignment[];
+  revocations: RoleAssignment[];
+}
+
+export interface GovernanceSignature {
+  key_index: number;
+  signature: Hex;
+}
+
+export interface RegistryChange {
+  delta: RegistryDelta;
+  signatures: GovernanceSignature[];
+}
+
+export interface FinalRegistryProof {
+  proof: { registry: Registry; account_count: number; tree_root: Hex };
+  finality: FinalityProof;
+}
 
 export interface Transaction {
   sender: number;
@@ -29,6 +89,14 @@ export const OUTCOMES = [
   "not_registrar",
   "unknown_currency",
   "account_limit_reached",
+  "sender_frozen",
+  "recipient_frozen",
+  "unknown_account",
+  "wrong_cosigner_key",
+  "not_issuer",
+  "supply_limit_reached",
+  "not_compliance_authority",
+  "unchanged",
 ] as const;
 export type Outcome = (typeof OUTCOMES)[number];
 
@@ -107,6 +175,7 @@ export interface Account {
   balance: Uint64;
   currency: string;
   is_registrar: boolean;
+  is_frozen?: boolean;
   next_nonce: Uint64;
   used_nonces: NonceRange[];
   omitted_nonces?: NonceRange[];
@@ -117,7 +186,7 @@ export interface Account {
 export interface AccountReport {
   final: Account & { height: number };
   account_proof: {
-    proof: { account_id: number; account: Account; account_count: number; siblings: Hex[] };
+    proof: { account_id: number; account: Account; account_count: number; siblings: Hex[]; registry_hash?: Hex };
     finality: FinalityProof;
   };
 }
@@ -200,6 +269,7 @@ export interface NodeStatus {
   executed_height?: number;
   attesting?: number;
   abstaining?: number;
+  omitted_blocks?: number;
 }
 
 export interface Validator {
@@ -241,7 +311,7 @@ export interface Delta {
 
 export interface MembershipChange {
   delta: Delta;
-  signatures: { key_index: number; signature: Hex }[];
+  signatures: GovernanceSignature[];
 }
 
 export interface Handover {
@@ -270,7 +340,7 @@ export interface Genesis {
     verify_cpu_us: Uint64;
   };
   membership: Membership;
-  currencies: { code: string; decimal_count: number; supply: Uint64 }[];
+  currencies: Currency[];
   account_count: number;
   state_root: Hex;
 }

@@ -2,7 +2,7 @@
 import { createRange, requireValue } from "../support/collections.js";
 import type { Hex } from "./api.js";
 import { computeMerkleRoot, encodeUint64, formatHex, hashParts, parseHex } from "./encoding.js";
-import { CHANGE_KIND, hashEncodedTransaction, KEY_AND_SIGNATURE_SIZE, KIND_OFFSET } from "./transaction.js";
+import { hashEncodedTransaction, KEY_AND_SIGNATURE_SIZE, KIND_OFFSET, OPERATION_KINDS } from "./transaction.js";
 
 /** What the history keeps of a block's data, which is too large to record. */
 export interface BlockSummary {
@@ -19,7 +19,12 @@ const HEIGHT_OFFSET = 32;
 const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
-const OPERATION_SIZES = [28, 35, 32, 8, undefined, 8];
+/** By kind: the size of the fields before the first list. */
+const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16];
+const LEG_SIZE = 16;
+const REFERENCE_SIZE = 16;
+const COSIGNATURE_SIZE = 100;
+const CURRENCY_CODE_SIZE = 3;
 /** Of a validator, a producer and a prover, without the address. */
 const MEMBER_SIZES = [184, 37, 36];
 const POLICY_SIZE = 12;
@@ -40,8 +45,7 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
   const readBytes = (size: number) => data.subarray(offset, (offset += size));
   const readCount = () => readBytes(4).readUInt32LE();
   const readBoolean = () => readBytes(1).readUInt8() === 1;
-  const skipChange = () => {
-    readBytes(8);
+  const skipMembershipDelta = () => {
     for (const memberSize of MEMBER_SIZES) {
       for (let count = readCount(); count > 0; count--) {
         readBytes(4);
@@ -52,13 +56,28 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     }
     if (readBoolean()) readBytes(POLICY_SIZE);
     if (readBoolean()) readBytes(readCount() * KEY_SIZE + 4);
-    readBytes(readCount() * (4 + SIGNATURE_SIZE));
+  };
+  const skipRoleAssignments = () => {
+    for (let count = readCount(); count > 0; count--) {
+      readBytes(1 + 4);
+      if (readBoolean()) readBytes(CURRENCY_CODE_SIZE);
+    }
+  };
+  const skipRegistryDelta = () => {
+    readBytes(readCount() * (CURRENCY_CODE_SIZE + 1));
+    skipRoleAssignments();
+    skipRoleAssignments();
   };
   const readTransaction = () => {
     const start = offset;
-    const kind = readBytes(KIND_OFFSET + 1).readUInt8(KIND_OFFSET);
-    if (kind === CHANGE_KIND) skipChange();
-    else readBytes(requireValue(OPERATION_SIZES[kind], "the operation kind"));
+    const kindIndex = readBytes(KIND_OFFSET + 1).readUInt8(KIND_OFFSET);
+    readBytes(requireValue(OPERATION_SIZES[kindIndex], "the operation kind"));
+    const kind = OPERATION_KINDS[kindIndex];
+    if (kind === "atomic_transfer") readBytes(readCount() * LEG_SIZE + REFERENCE_SIZE);
+    if (kind === "atomic_transfer" || kind === "redeem") readBytes(readCount() * COSIGNATURE_SIZE);
+    if (kind === "change_membership") skipMembershipDelta();
+    if (kind === "change_registry") skipRegistryDelta();
+    if (kind === "change_membership" || kind === "change_registry") readBytes(readCount() * (4 + SIGNATURE_SIZE));
     readBytes(KEY_AND_SIGNATURE_SIZE);
     return hashEncodedTransaction(data.subarray(start, offset));
   };

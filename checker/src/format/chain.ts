@@ -14,6 +14,7 @@ import {
 } from "./encoding.js";
 import { encodeMembership, hashMembership } from "./membership.js";
 import { decodeNonceTree, joinIntervals, type NonceInterval } from "./nonce-tree.js";
+import { encodeCurrency } from "./registry.js";
 
 export interface Chain {
   genesis: Genesis;
@@ -32,11 +33,7 @@ export function createChain(genesis: Genesis): Chain {
     encodeUint32(profile.proof_size),
     encodeUint64(profile.verify_cpu_us),
     ...encodeMembership(genesis.membership),
-    encodeList(genesis.currencies, (currency) => [
-      Buffer.from(currency.code),
-      encodeUint8(currency.decimal_count),
-      encodeUint64(currency.supply),
-    ]),
+    encodeList(genesis.currencies, encodeCurrency),
     encodeUint32(genesis.account_count),
     parseHex(genesis.state_root),
   ]);
@@ -123,7 +120,7 @@ export function hashAccount(account: Account): Hex {
     encodeUint64(account.balance),
     encodeUint64(tree ? 0 : account.next_nonce),
     Buffer.from(account.currency),
-    encodeUint8(account.is_registrar),
+    encodeUint8(Number(account.is_registrar) + (account.is_frozen ? 2 : 0)),
     Buffer.alloc(4),
     encodeUint64(account.salt ?? 0),
   ];
@@ -132,8 +129,9 @@ export function hashAccount(account: Account): Hex {
     : hashParts("account", [...fields, ...parseRanges(account.used_nonces).flat().map(encodeUint64)]);
 }
 
-export function hashStateRoot(accountCount: number, treeRoot: Hex): Hex {
-  return hashParts("state root", [encodeUint32(accountCount), parseHex(treeRoot)]);
+export function hashStateRoot(accountCount: number, treeRoot: Hex, registryHash?: Hex): Hex {
+  const registryParts = registryHash === undefined ? [] : [parseHex(registryHash)];
+  return hashParts("state root", [encodeUint32(accountCount), parseHex(treeRoot), ...registryParts]);
 }
 
 export function isNonceUnused(account: Account, nonce: bigint): boolean {

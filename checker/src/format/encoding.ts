@@ -39,6 +39,10 @@ export function encodeList<T>(values: readonly T[], encodeValue: (value: T) => B
   return Buffer.concat([encodeUint32(values.length), ...values.flatMap(encodeValue)]);
 }
 
+export function encodeOptional<T>(value: T | undefined, encodeValue: (value: T) => Buffer[]): Buffer[] {
+  return value === undefined ? [encodeUint8(0)] : [encodeUint8(1), ...encodeValue(value)];
+}
+
 /** Hashes the concatenation of `parts` in the domain "proofledger `domain`", padded with zeros to `paddedSize`. */
 export function hashParts(domain: string, parts: Uint8Array[], paddedSize?: number): Hex {
   const key = new Uint8Array(32);

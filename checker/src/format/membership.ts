@@ -1,6 +1,6 @@
 // The memberships, deltas and governance signatures of docs/formats.md.
-import type { Delta, Hex, Member, Membership, MembershipChange, SlotUpdate } from "./api.js";
-import { encodeList, encodeString, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
+import type { Delta, GovernanceSignature, Hex, Member, Membership, MembershipChange, SlotUpdate } from "./api.js";
+import { encodeList, encodeOptional, encodeString, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex, ZERO_HASH } from "./encoding.js";
 
 export const MEMBER_LISTS = ["validators", "producers", "provers"] as const;
@@ -49,10 +49,6 @@ function encodeGovernance({ keys, threshold }: NonNullable<Delta["governance"]>)
   return [encodeList(keys, (key) => [parseHex(key)]), encodeUint32(threshold)];
 }
 
-function encodeOptional<T>(value: T | undefined, encodeValue: (value: T) => Buffer[]): Buffer[] {
-  return value === undefined ? [encodeUint8(0)] : [encodeUint8(1), ...encodeValue(value)];
-}
-
 export function encodeMembership(membership: Membership): Buffer[] {
   return [
     encodeUint64(membership.epoch),
@@ -83,9 +79,12 @@ export function isSameDelta(first: Delta, second: Delta): boolean {
   return encodeDelta(first).equals(encodeDelta(second));
 }
 
+export function encodeGovernanceSignatures(signatures: GovernanceSignature[]): Buffer {
+  return encodeList(signatures, ({ key_index, signature }) => [encodeUint32(key_index), parseHex(signature, 64)]);
+}
+
 export function encodeChange({ delta, signatures }: MembershipChange): Buffer {
-  const list = encodeList(signatures, ({ key_index, signature }) => [encodeUint32(key_index), parseHex(signature, 64)]);
-  return Buffer.concat([encodeDelta(delta), list]);
+  return Buffer.concat([encodeDelta(delta), encodeGovernanceSignatures(signatures)]);
 }
 
 export function computeGovernanceMessage(chainId: Hex, delta: Delta): Buffer {

@@ -1,15 +1,30 @@
 // The transactions of docs/ledger.md.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createPublicKey, verify } from "node:crypto";
-import type { Hex, Operation, Transaction } from "./api.js";
+import type { Cosignature, Hex, Operation, Transaction } from "./api.js";
 import type { Chain } from "./chain.js";
-import { encodeUint32, encodeUint64, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
-import { encodeChange } from "./membership.js";
+import { encodeList, encodeUint32, encodeUint64, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
+import { encodeChange, encodeGovernanceSignatures } from "./membership.js";
+import { encodeRegistryDelta } from "./registry.js";
 
 export type UnsignedTransaction = Omit<Transaction, "public_key" | "signature">;
 
 export const KIND_OFFSET = 20;
-export const CHANGE_KIND = 4;
+/** In the order of their encoding. */
+export const OPERATION_KINDS: Operation["kind"][] = [
+  "transfer",
+  "open_account",
+  "rotate_key",
+  "cancel_nonces",
+  "change_membership",
+  "salt_accounts",
+  "atomic_transfer",
+  "issue",
+  "redeem",
+  "set_frozen",
+  "change_registry",
+];
+export const AMOUNT_MAX = 2n ** 63n - 1n;
 export const KEY_AND_SIGNATURE_SIZE = 96;
 
 export interface KeyPair {
@@ -25,33 +40,115 @@ export function deriveDevelopmentKey(walletSeed: Hex, accountId: number): KeyPai
   return createKeyPair(parseHex(hashParts("development key", [parseHex(walletSeed), encodeUint32(accountId)])));
 }
 
-export function encodeOperation(operation: Operation): Buffer[] {
+function encodeCosignatures(cosignatures: Cosignature[]): Buffer {
+  return encodeList(cosignatures, ({ account_id, public_key, signature }) => [
+    encodeUint32(account_id),
+    parseHex(public_key),
+    parseHex(signature, 64),
+  ]);
+}
+
+function encodeOperationFields(operation: Operation): Buffer[] {
   switch (operation.kind) {
-    case "transfer": {
-      const { recipient, amount, reference } = operation;
-      return [encodeUint8(0), encodeUint32(recipient), encodeUint64(amount), parseHex(reference, 16)];
-    }
+    case "transfer":
+    case "issue":
+      return [encodeUint32(operation.recipient), encodeUint64(operation.amount), parseHex(operation.reference, 16)];
     case "open_account":
-      return [encodeUint8(1), parseHex(operation.owner_key), Buffer.from(operation.currency)];
+      return [parseHex(operation.owner_key), Buffer.from(operation.currency)];
     case "rotate_key":
-      return [encodeUint8(2), parseHex(operation.new_key)];
-    case "change_membership":
-      return [encodeUint8(CHANGE_KIND), encodeChange(operation.change)];
-    case "salt_accounts":
-      return [encodeUint8(5), encodeUint32(operation.first_account), encodeUint32(operation.last_account)];
+      return [parseHex(operation.new_key)];
     case "cancel_nonces":
-      return [encodeUint8(3), encodeUint64(operation.last_nonce)];
+      return [encodeUint64(operation.last_nonce)];
+    case "change_membership":
+      return [encodeChange(operation.change)];
+    case "salt_accounts":
+      return [encodeUint32(operation.first_account), encodeUint32(operation.last_account)];
+    case "atomic_transfer":
+      return [
+        encodeList(operation.legs, (leg) => [
+          ...[leg.sender, leg.recipient].map(encodeUint32),
+          encodeUint64(leg.amount),
+        ]),
+        parseHex(operation.reference, 16),
+        encodeCosignatures(operation.cosignatures),
+      ];
+    case "redeem": {
+      const { account_id: id, amount, reference, cosignatures } = operation;
+      return [encodeUint32(id), encodeUint64(amount), parseHex(reference, 16), encodeCosignatures(cosignatures)];
+    }
+    case "set_frozen":
+      return [encodeUint32(operation.account_id), encodeUint8(operation.is_frozen), parseHex(operation.reference, 16)];
+    case "change_registry":
+      return [...encodeRegistryDelta(operation.delta), encodeGovernanceSignatures(operation.signatures)];
   }
 }
 
+export function encodeOperation(operation: Operation): Buffer[] {
+  return [encodeUint8(OPERATION_KINDS.indexOf(operation.kind)), ...encodeOperationFields(operation)];
+}
+
+/** An issuance has no debited account, and a redemption no credited one. */
+export interface Posting {
+  debitedId?: number;
+  creditedId?: number;
+  amount: bigint;
+}
+
+export function listPostings({ sender, operation }: Pick<Transaction, "sender" | "operation">): Posting[] {
+  if (operation.kind === "issue") return [{ creditedId: operation.recipient, amount: BigInt(operation.amount) }];
+  if (operation.kind === "redeem") return [{ debitedId: operation.account_id, amount: BigInt(operation.amount) }];
+  if (operation.kind !== "transfer" && operation.kind !== "atomic_transfer") return [];
+  const legs = operation.kind === "transfer" ? [{ sender, ...operation }] : operation.legs;
+  return legs.map((leg) => ({ debitedId: leg.sender, creditedId: leg.recipient, amount: BigInt(leg.amount) }));
+}
+
+export function sumBalanceChanges(postings: Posting[], accountId: number): bigint {
+  return postings.reduce(
+    (sum, { debitedId, creditedId, amount }) =>
+      sum + amount * (BigInt(creditedId === accountId) - BigInt(debitedId === accountId)),
+    0n,
+  );
+}
+
+/** Returns the accounts that must cosign, in ascending order. */
+export function listCosignerIds(transaction: Pick<Transaction, "sender" | "operation">): number[] {
+  const debitedIds = new Set(listPostings(transaction).flatMap(({ debitedId }) => debitedId ?? []));
+  return [...debitedIds].filter((id) => id !== transaction.sender).sort((a, b) => a - b);
+}
+
+export function listCosignatures(operation: Operation): Cosignature[] {
+  return "cosignatures" in operation ? operation.cosignatures : [];
+}
+
+export function replaceCosignatures(operation: Operation, cosignatures: Cosignature[]): Operation {
+  return "cosignatures" in operation ? { ...operation, cosignatures } : operation;
+}
+
+function encodeUnsignedFields({ sender, nonce, expiry_height, operation }: UnsignedTransaction): Buffer[] {
+  return [encodeUint32(sender), encodeUint64(nonce), encodeUint64(expiry_height), ...encodeOperation(operation)];
+}
+
+function computeCosignedMessage(chain: Chain, unsigned: UnsignedTransaction): Buffer {
+  const fields = encodeUnsignedFields({ ...unsigned, operation: replaceCosignatures(unsigned.operation, []) });
+  return parseHex(hashParts("cosigning", [parseHex(chain.chainId), ...fields]));
+}
+
+/** Sets the cosignatures of all required accounts. */
+export function cosignTransaction(
+  chain: Chain,
+  unsigned: UnsignedTransaction,
+  getKey: (accountId: number) => KeyPair,
+): UnsignedTransaction {
+  const message = computeCosignedMessage(chain, unsigned);
+  const cosignatures = listCosignerIds(unsigned).map((account_id) => {
+    const key = getKey(account_id);
+    return { account_id, public_key: key.publicKey, signature: signMessage(key, message) };
+  });
+  return { ...unsigned, operation: replaceCosignatures(unsigned.operation, cosignatures) };
+}
+
 function encodeSignedFields(transaction: Omit<Transaction, "signature">): Buffer[] {
-  return [
-    encodeUint32(transaction.sender),
-    encodeUint64(transaction.nonce),
-    encodeUint64(transaction.expiry_height),
-    ...encodeOperation(transaction.operation),
-    parseHex(transaction.public_key),
-  ];
+  return [...encodeUnsignedFields(transaction), parseHex(transaction.public_key)];
 }
 
 function computeSignedMessage(chain: Chain, transaction: Omit<Transaction, "signature">): Buffer {
@@ -74,14 +171,29 @@ export function verifySignature(publicKey: Hex, message: Buffer, signature: Hex)
   return verify(null, message, key, parseHex(signature, 64));
 }
 
+/** Verifies the sender's signature and all cosignatures, each under the key that accompanies it. */
 export function hasValidSignature(chain: Chain, transaction: Transaction): boolean {
-  return verifySignature(transaction.public_key, computeSignedMessage(chain, transaction), transaction.signature);
+  return (
+    verifySignature(transaction.public_key, computeSignedMessage(chain, transaction), transaction.signature) &&
+    listCosignatures(transaction.operation).every(({ public_key, signature }) =>
+      verifySignature(public_key, computeCosignedMessage(chain, transaction), signature),
+    )
+  );
 }
 
+/** By kind: the domain of the hash that replaces fields of variable size. */
+const FIELD_HASH_DOMAINS: Record<number, string> = {
+  4: "membership change",
+  6: "operation",
+  8: "operation",
+  10: "operation",
+};
+
 export function hashEncodedTransaction(bytes: Buffer): Hex {
-  if (bytes[KIND_OFFSET] !== CHANGE_KIND) return hashParts("transaction", [bytes], 192);
-  const changeHash = hashParts("membership change", [bytes.subarray(KIND_OFFSET + 1, -KEY_AND_SIGNATURE_SIZE)]);
-  const parts = [bytes.subarray(0, KIND_OFFSET + 1), parseHex(changeHash), bytes.subarray(-KEY_AND_SIGNATURE_SIZE)];
+  const domain = FIELD_HASH_DOMAINS[bytes.readUInt8(KIND_OFFSET)];
+  if (!domain) return hashParts("transaction", [bytes], 192);
+  const fieldHash = hashParts(domain, [bytes.subarray(KIND_OFFSET + 1, -KEY_AND_SIGNATURE_SIZE)]);
+  const parts = [bytes.subarray(0, KIND_OFFSET + 1), parseHex(fieldHash), bytes.subarray(-KEY_AND_SIGNATURE_SIZE)];
   return hashParts("transaction", parts, 192);
 }
 
@@ -91,8 +203,9 @@ export function hashTransaction(transaction: Transaction): Hex {
   );
 }
 
+/** Cosignatures cover the expiry height, so they differ when the same operation is signed again. */
 export function hasSameOperation(first: Transaction, second: Transaction): boolean {
-  const encode = ({ operation }: Transaction) => Buffer.concat(encodeOperation(operation));
+  const encode = ({ operation }: Transaction) => Buffer.concat(encodeOperation(replaceCosignatures(operation, [])));
   return first.nonce === second.nonce && encode(first).equals(encode(second));
 }
 

@@ -1,6 +1,14 @@
 // Signs membership changes: real ones, and ones that must never apply.
 import { randomBytes } from "node:crypto";
-import type { Delta, Hex, Membership, MembershipChange, Transaction, Validator } from "../format/api.js";
+import type {
+  Delta,
+  GovernanceSignature,
+  Hex,
+  Membership,
+  MembershipChange,
+  Transaction,
+  Validator,
+} from "../format/api.js";
 import { computeGovernanceMessage, createDelta, isOccupied } from "../format/membership.js";
 import { createKeyPair, type KeyPair, signMessage } from "../format/transaction.js";
 import { deriveVotingKey } from "../format/voting-key.js";
@@ -57,6 +65,16 @@ export class Governor {
     return [...this.keys.values()].filter((key) => this.client.membership.governance_keys.includes(key.publicKey));
   }
 
+  /** Signs with as many of the current governance keys as the threshold, if it has them. */
+  createSignatures(message: Buffer): GovernanceSignature[] {
+    const { governance_keys, governance_threshold } = this.client.membership;
+    const signatures = governance_keys.flatMap((publicKey, key_index) => {
+      const key = this.keys.get(publicKey);
+      return key ? [{ key_index, signature: signMessage(key, message) }] : [];
+    });
+    return signatures.slice(-governance_threshold);
+  }
+
   drawValidatorIndex(): number {
     const { validators } = this.client.membership;
     return this.random.drawElement(validators.flatMap((validator, index) => (isOccupied(validator) ? [index] : [])));
@@ -89,9 +107,10 @@ export class Governor {
       createDelta(membership.epoch, createStakeChange(membership, this.drawValidatorIndex()));
     const delta = createStakeDelta();
     const { signatures } = this.signChange(delta);
+    const message = computeGovernanceMessage(chain.chainId, delta);
     const signWith = (keys: KeyPair[]) => ({
       delta,
-      signatures: keys.map((key, key_index) => ({ key_index, signature: this.signDelta(key, delta) })),
+      signatures: keys.map((key, key_index) => ({ key_index, signature: signMessage(key, message) })),
     });
     const retiredKeys = [...this.keys.values()].filter((key) => !membership.governance_keys.includes(key.publicKey));
     const createChange = this.random.drawElement<() => MembershipChange>([
@@ -130,18 +149,8 @@ export class Governor {
     ]);
   }
 
-  private signDelta(key: KeyPair, delta: Delta, chainId = this.client.chain.chainId): Hex {
-    return signMessage(key, computeGovernanceMessage(chainId, delta));
-  }
-
-  /** Signs with as many of the current governance keys as the threshold, if it has them. */
-  private signChange(delta: Delta, chainId?: Hex): MembershipChange {
-    const { governance_keys, governance_threshold } = this.client.membership;
-    const signatures = governance_keys.flatMap((publicKey, key_index) => {
-      const key = this.keys.get(publicKey);
-      return key ? [{ key_index, signature: this.signDelta(key, delta, chainId) }] : [];
-    });
-    return { delta, signatures: signatures.slice(-governance_threshold) };
+  private signChange(delta: Delta, chainId = this.client.chain.chainId): MembershipChange {
+    return { delta, signatures: this.createSignatures(computeGovernanceMessage(chainId, delta)) };
   }
 
   private signTransaction({ id, key }: Wallet, nonce: number, change: MembershipChange): Transaction {

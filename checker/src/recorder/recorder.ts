@@ -3,7 +3,8 @@ import type { Chain } from "../format/chain.js";
 import type { WriteEvent } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { Random } from "../support/random.js";
-import { logProgress } from "../support/time.js";
+import { logProgress, waitUntil } from "../support/time.js";
+import { CurrencyWorkload } from "./currency-workload.js";
 import { Governor } from "./governor.js";
 import { pollNode } from "./poller.js";
 import { followStream } from "./readers.js";
@@ -36,18 +37,26 @@ export async function startRecording(settings: RecorderSettings, writeEvent: Wri
   const client = new RecordingClient(settings.chain, settings.nodes, writeEvent);
   const random = new Random(`${settings.seed}/recorder`);
   const registrar = new Registrar(client, settings.walletSeed);
+  // The checker's model starts from this registry.
+  await waitUntil(
+    async () => (await client.fetchRegistry(random.drawElement(client.holders))).status === 200,
+    settings.timeoutMs,
+  );
   const wallets = await openFundedWallets(client, registrar, random, settings.timeoutMs);
-  logProgress(`recording with the wallets ${wallets.map((wallet) => wallet.id).join(", ")}`);
   await Promise.all(client.holders.map((holder) => client.fetchStatus(holder)));
   const firstWallet = requireValue(wallets[0], "the first wallet");
   const firstHeight = Math.min(
     ...[...client.receipts.values()].map(({ proof }) => Number(proof.finality.headers[0]?.height)),
   );
   const governor = new Governor(client, firstWallet, random, settings.timeoutMs, settings.governanceSeed);
+  const currencies = new CurrencyWorkload(wallets, governor, random);
+  if (settings.governanceSeed) await currencies.addCurrency(registrar, settings.timeoutMs);
+  logProgress(`recording with the wallets ${currencies.wallets.map((wallet) => wallet.id).join(", ")}`);
+  const workload = new Workload(client, wallets, registrar, governor, currencies, random);
   const runWorkload = async (runFaults: () => Promise<unknown>) => {
     const controller = new AbortController();
     await Promise.all([
-      new Workload(client, wallets, registrar, governor, random).run(settings.scenariosPerSecond, controller.signal),
+      workload.run(settings.scenariosPerSecond, controller.signal),
       followStream(client, firstWallet.id, firstHeight, random, controller.signal),
       ...settings.nodes.map((node) => pollNode(client, node, settings.pollIntervalMs, random, controller.signal)),
       runFaults().finally(() => {

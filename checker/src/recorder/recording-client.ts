@@ -1,7 +1,8 @@
 import type { BatchResponse, Handover, Membership, NodeStatus, OutcomeEntry } from "../format/api.js";
-import type { Receipt, Transaction, TransactionResponse } from "../format/api.js";
+import type { FinalRegistryProof, Receipt, Registry, Transaction, TransactionResponse } from "../format/api.js";
 import type { Chain } from "../format/chain.js";
 import { applyDelta, isOccupied, parseNodeIndex } from "../format/membership.js";
+import { createInitialRegistry } from "../format/registry.js";
 import type { KeyPair, UnsignedTransaction } from "../format/transaction.js";
 import { formatNonceKey, hashTransaction, listNonces, signTransaction } from "../format/transaction.js";
 import type { Request, WriteEvent } from "../history.js";
@@ -38,6 +39,7 @@ export class RecordingClient {
   latestReceipt: Receipt | undefined;
   finalizedHeight = 0;
   membership: Membership;
+  registry: Registry;
   /** The last height of each epoch that has ended. */
   readonly handoverHeights: number[] = [];
   isSweeping = false;
@@ -48,6 +50,7 @@ export class RecordingClient {
     private readonly writeEvent: WriteEvent,
   ) {
     this.membership = chain.genesis.membership;
+    this.registry = createInitialRegistry(chain.genesis);
     this.holders = nodes.filter((node) => node.name.startsWith("producer-"));
   }
 
@@ -179,6 +182,13 @@ export class RecordingClient {
 
   fetchAccount(node: Endpoint, accountId: number): Promise<HttpResponse> {
     return this.send(node, { type: "account", account_id: accountId }, `accounts/${accountId}`);
+  }
+
+  async fetchRegistry(node: Endpoint): Promise<HttpResponse> {
+    const response = await this.send(node, { type: "registry" }, "registry");
+    const registry = response.status === 200 ? (response.body as FinalRegistryProof).proof.registry : this.registry;
+    if (Number(registry.sequence) > Number(this.registry.sequence)) this.registry = registry;
+    return response;
   }
 
   fetchHeader(node: Endpoint, height: number): Promise<HttpResponse> {

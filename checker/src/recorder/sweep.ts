@@ -72,6 +72,7 @@ export class Sweep {
       return this.requestAll([...new Set([height, ...sample])], (each) => client.fetchHeader(node, each));
     });
     await this.readAccounts(accountIds);
+    await this.requestAll(client.holders, (holder) => client.fetchRegistry(holder));
   }
 
   private requestAll<T>(values: T[], send: (value: T) => Promise<HttpResponse>): Promise<T[]> {

@@ -9,16 +9,22 @@ import type { RecordingClient } from "./recording-client.js";
 export interface Wallet {
   id: number;
   key: KeyPair;
+  currency: string;
   nextNonce: number;
 }
 
 export const DISTANT_EXPIRY_HEIGHT = "1000000000";
+export const UNKNOWN_ACCOUNT_ID = 4_000_000_000;
 const REGISTRAR_ID = 0;
 const WALLET_COUNT = 8;
 const OPENING_BALANCE = "100";
 
+export function drawReference(random: Random): Hex {
+  return random.drawBytes(16).toString("hex");
+}
+
 export function createTransfer(recipient: number, amount: string, random: Random): Operation {
-  return { kind: "transfer", recipient, amount, reference: random.drawBytes(16).toString("hex") };
+  return { kind: "transfer", recipient, amount, reference: drawReference(random) };
 }
 
 /** Opens accounts that nothing but this recorder uses. */
@@ -39,10 +45,39 @@ export class Registrar {
     return this.client.sign(this.key, { sender: REGISTRAR_ID, nonce, expiry_height: DISTANT_EXPIRY_HEIGHT, operation });
   }
 
-  signOpening({ publicKey }: KeyPair): Transaction {
-    const currency = requireValue(this.client.chain.genesis.currencies[0], "the first currency").code;
+  signOpening({ publicKey }: KeyPair, currency: string): Transaction {
     return this.signOperation({ kind: "open_account", owner_key: publicKey, currency });
   }
+}
+
+/** Throws unless `transaction` is applied within `timeoutMs`. */
+export async function executeTransaction(
+  client: RecordingClient,
+  transaction: Transaction,
+  random: Random,
+  timeoutMs: number,
+): Promise<OutcomeRecord> {
+  let response: unknown;
+  await waitUntil(async () => {
+    response = await client.submit(random.drawElement(client.holders), transaction, "final");
+    return client.findReceipt(transaction) !== undefined;
+  }, timeoutMs);
+  const record = client.findReceipt(transaction)?.proof.records[0];
+  if (record?.outcome !== "applied")
+    throw new Error(`${transaction.operation.kind} failed: ${JSON.stringify(response)}`);
+  return record;
+}
+
+export async function openWallet(
+  client: RecordingClient,
+  registrar: Registrar,
+  currency: string,
+  random: Random,
+  timeoutMs: number,
+): Promise<Wallet> {
+  const key = createKeyPair(randomBytes(32));
+  const record = await executeTransaction(client, registrar.signOpening(key, currency), random, timeoutMs);
+  return { id: record.opened_account, key, currency, nextNonce: 0 };
 }
 
 export async function openFundedWallets(
@@ -51,22 +86,12 @@ export async function openFundedWallets(
   random: Random,
   timeoutMs: number,
 ): Promise<Wallet[]> {
-  const execute = async (transaction: Transaction): Promise<OutcomeRecord> => {
-    let response: unknown;
-    await waitUntil(async () => {
-      response = await client.submit(random.drawElement(client.holders), transaction, "final");
-      return client.findReceipt(transaction) !== undefined;
-    }, timeoutMs);
-    const record = client.findReceipt(transaction)?.proof.records[0];
-    if (record?.outcome !== "applied")
-      throw new Error(`${transaction.operation.kind} failed: ${JSON.stringify(response)}`);
-    return record;
+  const { code } = requireValue(client.chain.genesis.currencies[0], "the first currency");
+  const fundWallet = async (): Promise<Wallet> => {
+    const wallet = await openWallet(client, registrar, code, random, timeoutMs);
+    const deposit = registrar.signOperation(createTransfer(wallet.id, OPENING_BALANCE, random));
+    await executeTransaction(client, deposit, random, timeoutMs);
+    return wallet;
   };
-  const openWallet = async (): Promise<Wallet> => {
-    const key = createKeyPair(randomBytes(32));
-    const id = (await execute(registrar.signOpening(key))).opened_account;
-    await execute(registrar.signOperation(createTransfer(id, OPENING_BALANCE, random)));
-    return { id, key, nextNonce: 0 };
-  };
-  return Promise.all(createRange(WALLET_COUNT).map(openWallet));
+  return Promise.all(createRange(WALLET_COUNT).map(fundWallet));
 }

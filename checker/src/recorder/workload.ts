@@ -4,17 +4,17 @@ import { createKeyPair, signTransaction, type UnsignedTransaction } from "../for
 import { createRange, requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
 import { getTimeMs, sleep } from "../support/time.js";
+import type { CurrencyWorkload, WeightedScenario } from "./currency-workload.js";
 import type { Governor } from "./governor.js";
 import { probeAccess, readStatement, sampleStream } from "./readers.js";
 import type { Endpoint, RecordingClient } from "./recording-client.js";
-import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Registrar, type Wallet } from "./wallets.js";
+import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Registrar, UNKNOWN_ACCOUNT_ID, type Wallet } from "./wallets.js";
 
 const SCENARIO_COUNT_MAX = 300;
 const ATTEMPT_COUNT_MAX = 12;
 const HOT_NONCE_WINDOW = 32;
 const NONCE_GAP_SIZE_MAX = 100;
 const SHORT_TIMEOUT_MAX_MS = 300;
-const UNKNOWN_RECIPIENT = 4_000_000_000;
 
 /** Starts random client scenarios at a fixed rate. */
 export class Workload {
@@ -28,6 +28,7 @@ export class Workload {
     private readonly wallets: Wallet[],
     private readonly registrar: Registrar,
     private readonly governor: Governor,
+    private readonly currencies: CurrencyWorkload,
     private readonly random: Random,
   ) {
     this.hotWallet = requireValue(wallets[0], "the first wallet");
@@ -36,7 +37,9 @@ export class Workload {
 
   /** Returns once `signal` is aborted and all scenarios have ended. */
   async run(scenariosPerSecond: number, signal: AbortSignal): Promise<void> {
-    const weightedScenarios: [number, () => Promise<unknown>][] = [
+    const weightedScenarios: WeightedScenario[] = [
+      ...this.currencies.listScenarios((transaction, holder) => this.pay(transaction, signal, holder)),
+      [4, () => this.readAfterReceipt(signal)],
       [12, () => this.pay(this.signHotTransfer(), signal)],
       [4, () => this.payWithShortTimeouts(signal)],
       [2, () => this.openWalletAndRotateKey(signal)],
@@ -59,10 +62,10 @@ export class Workload {
             createRange(8).map(() => this.drawEarlierTransaction()),
           ),
       ],
-      [4, () => readStatement(this.client, this.random.drawElement(this.wallets).id, this.random)],
+      [6, () => readStatement(this.client, this.random.drawElement(this.currencies.wallets).id, this.random)],
       [2, () => sampleStream(this.client, this.random)],
       [6, () => probeAccess(this.client, this.drawHolder(), this.drawEarlierTransaction(), this.random)],
-      [6, () => this.client.fetchAccount(this.drawHolder(), this.random.drawElement(this.wallets).id)],
+      [8, () => this.client.fetchAccount(this.drawHolder(), this.random.drawElement(this.currencies.wallets).id)],
     ];
     const scenarios = weightedScenarios.flatMap(([weight, scenario]) => createRange(weight).map(() => scenario));
     const running = new Set<Promise<unknown>>();
@@ -95,7 +98,7 @@ export class Workload {
     const recipient = this.random.drawBoolean(35) ? this.hotWallet : this.random.drawElement(this.wallets);
     const amount = String(this.random.drawInteger(1, 90));
     const operation = createTransfer(
-      this.random.drawBoolean(2) ? UNKNOWN_RECIPIENT : recipient.id,
+      this.random.drawBoolean(2) ? UNKNOWN_ACCOUNT_ID : recipient.id,
       amount,
       this.random,
     );
@@ -132,6 +135,19 @@ export class Workload {
     }
   }
 
+  /** Directly after one holder's receipt, every holder gets a read, which must reflect it. */
+  private async readAfterReceipt(signal: AbortSignal): Promise<void> {
+    const { client } = this;
+    const transaction = this.signHotTransfer();
+    await this.pay(transaction, signal);
+    const sendRead = this.random.drawElement([
+      (holder: Endpoint) => client.lookUp(holder, transaction),
+      (holder: Endpoint) => client.fetchAccount(holder, transaction.sender),
+      (holder: Endpoint) => client.fetchRegistry(holder),
+    ]);
+    await Promise.all(client.holders.map(sendRead));
+  }
+
   /** Submits new and earlier transactions together, and pays the rows without a final status one by one. */
   private async payInBatch(signal: AbortSignal): Promise<void> {
     const rows = createRange(6).map((index) =>
@@ -166,11 +182,12 @@ export class Workload {
   private async openWalletAndRotateKey(signal: AbortSignal): Promise<void> {
     const { client } = this;
     const [firstKey, secondKey] = [createKeyPair(randomBytes(32)), createKeyPair(randomBytes(32))];
-    const opening = this.registrar.signOpening(firstKey);
+    const { currency } = this.hotWallet;
+    const opening = this.registrar.signOpening(firstKey, currency);
     await this.pay(opening, signal);
     const id = client.findReceipt(opening)?.proof.records[0]?.opened_account;
     if (id === undefined) return;
-    const wallet = { id, key: secondKey, nextNonce: 1 };
+    const wallet = { id, key: secondKey, currency, nextNonce: 1 };
     const operation: Operation = { kind: "rotate_key", new_key: secondKey.publicKey };
     const rotation = client.sign(firstKey, { ...this.drawTransfer(wallet, 0), operation });
     const payments = client.holders.map((holder) => this.pay(rotation, signal, holder));

@@ -1,0 +1,146 @@
+// A model of the registry and the recorders' wallets, written from the rules of docs/ledger.md.
+import type { Hex, Operation, Outcome, OutcomeRecord, Registry, RegistryDelta } from "../format/api.js";
+import type { RoleAssignment, Transaction } from "../format/api.js";
+import type { NonceInterval } from "../format/nonce-tree.js";
+import { compareAssignments, includesAssignment } from "../format/registry.js";
+import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
+import { sumBalanceChanges } from "../format/transaction.js";
+
+export interface ModelWallet {
+  key: Hex;
+  balance: bigint;
+  currency: string;
+  isRegistrar: boolean;
+  isFrozen: boolean;
+  /** Inclusive ranges: ascending, and neither overlapping nor adjacent. */
+  usedRanges: NonceInterval[];
+}
+
+function addNonce(ranges: NonceInterval[], nonce: bigint): NonceInterval[] {
+  const first = ranges.find((range) => range[1] + 1n === nonce)?.[0] ?? nonce;
+  const last = ranges.find((range) => range[0] - 1n === nonce)?.[1] ?? nonce;
+  return [...ranges.filter((range) => range[1] < first), [first, last], ...ranges.filter((range) => range[0] > last)];
+}
+
+export class LedgerModel {
+  readonly wallets = new Map<number | undefined, ModelWallet>();
+  readonly registry: Registry;
+
+  constructor(registry: Registry) {
+    this.registry = structuredClone(registry);
+  }
+
+  /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
+  applyTransaction(transaction: Transaction, record: OutcomeRecord): Outcome {
+    const { operation } = transaction;
+    const sender = this.wallets.get(transaction.sender);
+    if (sender) sender.usedRanges = listNonces(transaction).reduce(addNonce, sender.usedRanges);
+    else if (record.outcome !== "applied") return record.outcome;
+    switch (operation.kind) {
+      case "transfer":
+      case "atomic_transfer":
+      case "issue":
+      case "redeem":
+        return this.applyPostings(transaction);
+      case "open_account":
+        return this.hasRequiredRole(transaction) ? this.openWallet(record.opened_account, operation) : "not_registrar";
+      case "set_frozen":
+        return this.hasRequiredRole(transaction) ? this.setFrozen(operation) : "not_compliance_authority";
+      case "change_registry":
+        return this.changeRegistry(operation.delta);
+      case "rotate_key":
+        if (sender) sender.key = operation.new_key;
+        return "applied";
+      case "cancel_nonces":
+      case "change_membership":
+      case "salt_accounts":
+        return "applied";
+    }
+  }
+
+  /** Returns true also if the operation requires no role. */
+  hasRequiredRole({ sender: account_id, operation }: Transaction): boolean {
+    const isIssuerOf = (id: number) =>
+      this.hasRole({ role: "issuer", account_id, currency: this.wallets.get(id)?.currency });
+    if (operation.kind === "issue") return isIssuerOf(operation.recipient);
+    if (operation.kind === "redeem") return isIssuerOf(operation.account_id);
+    if (operation.kind === "set_frozen") return this.hasRole({ role: "compliance_authority", account_id });
+    return operation.kind !== "open_account" || (this.wallets.get(account_id)?.isRegistrar ?? true);
+  }
+
+  hasRole(assignment: RoleAssignment): boolean {
+    if (assignment.role === "registrar") return this.wallets.get(assignment.account_id)?.isRegistrar ?? false;
+    return includesAssignment(this.registry.roles, assignment);
+  }
+
+  private findCurrency(code: string | undefined) {
+    return this.registry.currencies.find((currency) => currency.code === code);
+  }
+
+  private openWallet(id: number, { owner_key: key, currency }: Operation & { kind: "open_account" }): Outcome {
+    if (!this.findCurrency(currency)) return "unknown_currency";
+    this.wallets.set(id, { key, balance: 0n, currency, isRegistrar: false, isFrozen: false, usedRanges: [] });
+    return "applied";
+  }
+
+  private setFrozen({ account_id, is_frozen }: Operation & { kind: "set_frozen" }): Outcome {
+    const wallet = this.wallets.get(account_id);
+    if (!wallet) return "unknown_account";
+    if (wallet.isFrozen === is_frozen) return "unchanged";
+    wallet.isFrozen = is_frozen;
+    return "applied";
+  }
+
+  private changeRegistry({ currencies, grants, revocations }: RegistryDelta): Outcome {
+    const { registry, wallets } = this;
+    registry.sequence = String(BigInt(registry.sequence) + 1n);
+    const assignments = [...grants, ...revocations];
+    if (!assignments.every(({ account_id }) => wallets.has(account_id))) return "unknown_account";
+    registry.currencies.push(...currencies.map((currency) => ({ ...currency, supply: "0" })));
+    registry.roles = [...registry.roles, ...grants]
+      .filter((each) => each.role !== "registrar" && !includesAssignment(revocations, each))
+      .sort(compareAssignments);
+    for (const assignment of assignments) {
+      const wallet = wallets.get(assignment.account_id);
+      if (wallet && assignment.role === "registrar") wallet.isRegistrar = grants.includes(assignment);
+    }
+    return "applied";
+  }
+
+  private findPostingFailure(transaction: Transaction, posting: Posting, earlier: Posting[]): Outcome | undefined {
+    const { debitedId, creditedId, amount } = posting;
+    const [debited, credited] = [this.wallets.get(debitedId), this.wallets.get(creditedId)];
+    if (creditedId !== undefined && !credited) return "unknown_recipient";
+    if (debited && credited && debited.currency !== credited.currency) return "currency_mismatch";
+    if (!this.hasRequiredRole(transaction)) return "not_issuer";
+    if (debited?.isFrozen || this.wallets.get(transaction.sender)?.isFrozen) return "sender_frozen";
+    if (credited?.isFrozen) return "recipient_frozen";
+    if (debitedId === undefined) {
+      const supply = BigInt(this.findCurrency(credited?.currency)?.supply ?? 0);
+      return supply + amount > AMOUNT_MAX ? "supply_limit_reached" : undefined;
+    }
+    const isOverdraft = debited && amount > debited.balance + sumBalanceChanges(earlier, debitedId);
+    return isOverdraft ? "insufficient_funds" : undefined;
+  }
+
+  private applyPostings(transaction: Transaction): Outcome {
+    for (const { account_id, public_key } of listCosignatures(transaction.operation)) {
+      if (!this.wallets.has(account_id)) return "unknown_account";
+      if (this.wallets.get(account_id)?.key !== public_key) return "wrong_cosigner_key";
+    }
+    const postings = listPostings(transaction);
+    for (const [index, posting] of postings.entries()) {
+      const failure = this.findPostingFailure(transaction, posting, postings.slice(0, index));
+      if (failure) return failure;
+    }
+    for (const { debitedId, creditedId, amount } of postings) {
+      const [debited, credited] = [this.wallets.get(debitedId), this.wallets.get(creditedId)];
+      if (debited) debited.balance -= amount;
+      if (credited) credited.balance += amount;
+      const currency = this.findCurrency((debited ?? credited)?.currency);
+      const supplyChange = amount * (BigInt(debitedId === undefined) - BigInt(creditedId === undefined));
+      if (currency) currency.supply = String(BigInt(currency.supply) + supplyChange);
+    }
+    return "applied";
+  }
+}
