@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: test.sh [STAGE...]
-# Runs the given stages in order, or all in two concurrent groups. A failed stage does not stop the later ones.
+# Runs the given stages in order, or all but sharded-history in two concurrent groups.
+# A failed stage does not stop the later ones.
 source "$(dirname "$0")/common.sh"
 
 run_ctest() {
@@ -23,6 +24,16 @@ run_short_history_check() {
   )
   scripts/check-history.sh --seed 1 --seconds 30 --rate 15 --bench-rate 200 --validators 6 --wallets 100 \
     --timeout-seconds 300 --faults "$(IFS=, && echo "${faults[*]}")"
+}
+
+run_sharded_history_check() {
+  local settings=(
+    producer.unsharded_block_count=1 producer.block_interval_ms=25
+    producer.snapshot_interval_transactions=2000 producer.snapshot_sync_transactions_min=1000
+  )
+  scripts/check-history.sh --seed 1 --seconds 120 --rate 15 --bench-rate 300 --producers 10 --validators 4 --wallets 100 \
+    --timeout-seconds 300 --block-count-max 500 --set "$(IFS=, && echo "${settings[*]}")" \
+    --faults erase-in-turn:all-holders,replace:follower,join:new-producer,replace:leader
 }
 
 run_packaging_tests() {
@@ -51,6 +62,7 @@ run_stage() {
       ;;
     packages) scripts/build-packages.sh && run_packaging_tests ;;
     history) scripts/build.sh release programs && run_short_history_check ;;
+    sharded-history) scripts/build.sh release programs && run_sharded_history_check ;;
     *)
       echo "error: unknown stage $1" >&2
       return 2

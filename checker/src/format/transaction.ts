@@ -128,9 +128,13 @@ function encodeUnsignedFields({ sender, nonce, expiry_height, operation }: Unsig
   return [encodeUint32(sender), encodeUint64(nonce), encodeUint64(expiry_height), ...encodeOperation(operation)];
 }
 
-function computeCosignedMessage(chain: Chain, unsigned: UnsignedTransaction): Buffer {
+function computeCosigningDigest(chain: Chain, unsigned: UnsignedTransaction): Hex {
   const fields = encodeUnsignedFields({ ...unsigned, operation: replaceCosignatures(unsigned.operation, []) });
-  return parseHex(hashParts("cosigning", [parseHex(chain.chainId), ...fields]));
+  return hashParts("cosigning", [parseHex(chain.chainId), ...fields]);
+}
+
+function computeCosignerMessage(digest: Hex, accountId: number): Buffer {
+  return parseHex(hashParts("cosigner", [parseHex(digest), encodeUint32(accountId)]));
 }
 
 /** Sets the cosignatures of all required accounts. */
@@ -139,10 +143,14 @@ export function cosignTransaction(
   unsigned: UnsignedTransaction,
   getKey: (accountId: number) => KeyPair,
 ): UnsignedTransaction {
-  const message = computeCosignedMessage(chain, unsigned);
+  const digest = computeCosigningDigest(chain, unsigned);
   const cosignatures = listCosignerIds(unsigned).map((account_id) => {
     const key = getKey(account_id);
-    return { account_id, public_key: key.publicKey, signature: signMessage(key, message) };
+    return {
+      account_id,
+      public_key: key.publicKey,
+      signature: signMessage(key, computeCosignerMessage(digest, account_id)),
+    };
   });
   return { ...unsigned, operation: replaceCosignatures(unsigned.operation, cosignatures) };
 }
@@ -173,10 +181,11 @@ export function verifySignature(publicKey: Hex, message: Buffer, signature: Hex)
 
 /** Verifies the sender's signature and all cosignatures, each under the key that accompanies it. */
 export function hasValidSignature(chain: Chain, transaction: Transaction): boolean {
+  const digest = computeCosigningDigest(chain, transaction);
   return (
     verifySignature(transaction.public_key, computeSignedMessage(chain, transaction), transaction.signature) &&
-    listCosignatures(transaction.operation).every(({ public_key, signature }) =>
-      verifySignature(public_key, computeCosignedMessage(chain, transaction), signature),
+    listCosignatures(transaction.operation).every(({ account_id, public_key, signature }) =>
+      verifySignature(public_key, computeCosignerMessage(digest, account_id), signature),
     )
   );
 }
