@@ -2,6 +2,7 @@
 import type { OutcomeEntry, OutcomePage, Statement } from "../format/api.js";
 import { hashOutcomeRecord } from "../format/chain.js";
 import { computeMerkleRoot } from "../format/encoding.js";
+import { includesAssignment } from "../format/registry.js";
 import { encodeOperation, listCosignerIds, listPostings, sumBalanceChanges } from "../format/transaction.js";
 import type { Exchange, Request } from "../history.js";
 import { groupBy } from "../support/collections.js";
@@ -37,6 +38,11 @@ export function isOnStatement(entry: Entry, accountId: number): boolean {
   const isAffected =
     listPostings(entry).some(({ creditedId }) => creditedId === accountId) ||
     (operation.kind === "open_account" && opened_account === accountId) ||
+    (operation.kind === "change_registry" &&
+      includesAssignment([...operation.delta.grants, ...operation.delta.revocations], {
+        role: "registrar",
+        account_id: accountId,
+      })) ||
     (operation.kind === "set_frozen" && operation.account_id === accountId);
   const isCosigner =
     listCosignerIds(entry).includes(accountId) && outcome !== "wrong_cosigner_key" && outcome !== "unknown_account";
