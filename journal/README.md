@@ -74,6 +74,7 @@ present.
 
 - [failures](failures.md): Slow proving, withheld data and faulty relays at full size
 - [degraded-producers](degraded-producers.md): Judging slow producers against their peers
+- [leader-faults](leader-faults.md): Replacing a leader within a second
 - [domain-failover](domain-failover.md): Losing a whole failure domain at peak load
 - [faulty-member](faulty-member.md): What one member can fill or replay
 - [abandoned-forks](abandoned-forks.md): Bounding the forks that a leader makes others store
