@@ -55,7 +55,7 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 | 6095307, `4a5531f` | A refusal as expired before that height is final | A debugger trace shows three nodes appending height 16 between the checker's last pass and a power loss. | The checker reads a producer's headers at each message to a client. Refusals lost their 10 ms of grace. |
 | 8475546, before `29e5e7d` | A vote does not extend a block that the validator had locked | It locked at (44, 5). A vote with the justify (50, 1) released that lock and replaced it. View 51 then started without this validator, on the base (44, 4). The check let only the last vote's justify release a lock; the rules and the model keep one lock. A final block is safe, because every later certificate extends it. | The justify of each later locking vote releases too. |
 | 8412879, 8412887, before `29e5e7d` | A producer cannot read header 1 | A pruned producer had become an archive, and was restoring what it had pruned. | That range may be missing. |
-| 8525526, `29e5e7d`; 8919167, `0587caa` | An honest producer is never ready | The leader kept announcing another chain to it. It got each block after finality, and rightly stayed degraded. One holder cannot replace a leader. | After 30 s that leader restarts as an honest one, and the holder must be ready within the remaining 30 s. |
+| 8525526, `29e5e7d`; 8919167, `0587caa` | An honest producer is never ready | The leader kept announcing another chain to it. It got each block after finality, and rightly stayed degraded. One holder cannot replace a leader. | Once all other nodes are ready, that leader restarts as an honest one. The holder must be ready within the same 60 s. |
 | 8539408, `29e5e7d` | A stale look-up | Four holders had grown to five and kept three signers. Both quorums were then three, and intersected only in a twin. The docs exclude that policy, and a production draft raises it. | The generator keeps the liars within what reads tolerate, and raises the policy in half of its drafts. |
 | 2 in 8,600, once settings were drawn | An `inflate-aggregates` validator lags | With direct fan-out it took itself for a relay, and kept itself banned. | It counts as a relay only with a link to a validator. |
 | 8600225, 8650230, 8650600, `9baf0ca` | 600 CPU seconds | Clusters with hubs replaced every validator's disk in turn. Without the limit all three pass, in 200 to 700 CPU seconds. | The phase replaces at most 30 validators. The check of a vote copies only the voting files. |
@@ -63,3 +63,10 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 | 8838423, `e0910e8`; 8916143, `0587caa` | A removal never gets a receipt | It was rightly refused once blocks were pruned. The scenario cancelled such a change only if pruning had begun within 5 s, and here it took longer. | It waits for either. |
 | 8928675, `0587caa`; 9029365, `48370f5` | That cancellation, or the backlog after it, gets no receipt | A load above the capacity went on during those waits. The cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load ends with the faults, as in all other seeds. |
 | 20003235, 20032531, 20063571, `0587caa` | Over 20,000 messages in 10 ms | In the larger clusters with sharding, `order-private-forks` itself sent that many. | It sends one fork every 5 ms. The check is unchanged. |
+
+## Left as it is
+
+- A holder attests every block of its leader's chain to all holders. In seed 20003235, 187,000 blocks of private forks put its statuses
+  about 30 s behind on links of 10 Mbit/s, presumably behind those attestations. It stayed degraded for as long after the leader had been
+  replaced, while the chain continued. A window of attested blocks above the certified height would bound that.
+- The timeout for a leader that leaves the oldest block unproven follows the measured lease times, which a flood of jobs can raise.
