@@ -69,7 +69,7 @@ The other rows compare successive builds, with seed 1.
 - A leader that does each duty just in time, or leases everything to itself, is bounded only by the longer timeouts.
 - A withholder at peak takes 1,867 to 2,091 ms over ten seeds. Clients leave it only once transfers that are 400 ms younger are final.
 - When its whole domain withholds at peak, the slowest transfer took 1,973 ms shortly before `24fabdf`, and 3,731 ms at it. Since `82aa661`,
-  one refusal as overloaded keeps a client from leaving a late producer for 1.5 s. That is the probable cause, but it was not confirmed.
+  one refusal as overloaded keeps a client from leaving a late producer for 1.5 s. Without that rule it took 2,354 ms.
 - With a colluder in another domain, one transfer of 3,600 takes 2,560 ms, which matches two hedges of 1 s each.
 - A slow leader with a slow successor causes gaps of up to 1,354 ms. The Join took 660 ms in one trace, probably because those two
   producers serve both relays of one of the simulation's two groups.
