@@ -76,6 +76,7 @@ export class FaultInjector {
       const { durationMs } = episode;
       await SEQUENCES[action]({
         controller,
+        action,
         name: description,
         names,
         selectNodes: selectTarget,

@@ -2,7 +2,7 @@ import { UsageError } from "../options.js";
 import type { Random } from "../support/random.js";
 import { DISK_DAMAGES } from "./disk-damage.js";
 import type { MembershipAction } from "./membership-faults.js";
-import { isSequence, type SequenceAction } from "./sequences.js";
+import { FOLLOWER_MISBEHAVIORS, isSequence, type SequenceAction } from "./sequences.js";
 import type { ClockAction } from "./system-faults.js";
 
 export const MISBEHAVIORS = ["forge-proof", "withhold-data", "equivocate", "vote-unconditionally"] as const;
@@ -76,6 +76,7 @@ const OTHER_FAULTS = [
   ...combine(["terminate-in-turn", "erase-in-turn"], ["all-holders", "all-validators"]),
   ...combine(["delay-syncs", "lose-tail"], ["all-holders"]),
   ...combine(["isolate"], ["leader", "follower"]),
+  ...combine(Object.keys(FOLLOWER_MISBEHAVIORS).filter(isSequence), ["follower"]),
   ...combine(["drop-tail"], ["leader"]),
   ...combine(["erase-signers"], ["all-followers"]),
   ...combine(STOPS, ["prover", "all-provers", "all-nodes"]),

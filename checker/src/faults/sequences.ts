@@ -11,9 +11,12 @@ import { createSyncDelayEnvironment } from "./system-faults.js";
 const OUTAGE_MS = 5000;
 /** Until its links close, a paused node's sockets buffer the blocks that it misses. */
 const IDLE_LINK_TIMEOUT_MS = 6000;
+/** A liar and an erased holder may be too many for finality, so the liar does not wait longer for the repair. */
+const REPAIR_WAIT_MAX_MS = 15_000;
 
 export interface SequenceContext {
   controller: NodeController;
+  action: string;
   /** The name of the fault in the history. */
   name: string;
   /** The nodes of the fault's target. */
@@ -156,7 +159,38 @@ async function delaySyncs({ controller, name, names, durationMs, timeoutMs }: Se
   await rm(triggerFile);
 }
 
+/** The targets run the Byzantine behavior `action` while the leader catches up after a pause, and then after an erasure. */
+async function misleadRecoveringHolder(context: SequenceContext): Promise<void> {
+  const { controller, action, name, names, selectNodes, durationMs } = context;
+  const recovering = selectNodes("leader");
+  const startMs = getTimeMs();
+  await controller.restartNodes(names, ["--fault", action]);
+  for (const node of names) await controller.waitUntilReady(node, REPAIR_WAIT_MAX_MS);
+  await controller.cluster.signalNodes(recovering, "SIGSTOP");
+  await sleep(durationMs);
+  await controller.cluster.signalNodes(recovering, "SIGCONT");
+  await sleep(durationMs);
+  await controller.eraseNodes(recovering);
+  await controller.startNodes(recovering);
+  for (const node of recovering) await controller.waitUntilReady(node, REPAIR_WAIT_MAX_MS);
+  await controller.cluster.signalNodes(names, "SIGKILL");
+  controller.writeFault(name, startMs, { faulty_nodes: names });
+  await controller.startNodes(names);
+}
+
+export const FOLLOWER_MISBEHAVIORS = {
+  "understate-heights": misleadRecoveringHolder,
+  "refuse-to-serve": misleadRecoveringHolder,
+  "forge-snapshot": misleadRecoveringHolder,
+  "forge-registry": misleadRecoveringHolder,
+  "forge-supply": misleadRecoveringHolder,
+  "forge-results": misleadRecoveringHolder,
+  "forge-handover": misleadRecoveringHolder,
+  "guess-custody": misleadRecoveringHolder,
+};
+
 export const SEQUENCES = {
+  ...FOLLOWER_MISBEHAVIORS,
   "terminate-in-turn": (context) =>
     restartInTurn(context, (name) => context.controller.cluster.signalNodes([name], "SIGTERM")),
   "erase-in-turn": (context) => restartInTurn(context, (name) => context.controller.eraseNodes([name])),
