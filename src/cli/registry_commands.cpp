@@ -93,6 +93,7 @@ CommandOutput describe_registry(const RegistryAnswer& answer) {
 CommandOutput describe_draft(const RegistryDraft& draft) {
   const RegistryDelta& delta = draft.file.registry_change.delta;
   std::vector<std::string> effects;
+  effects.reserve(delta.currencies.size() + delta.grants.size() + delta.revocations.size());
   for (const auto& [code, decimal_count] : delta.currencies) {
     effects.push_back(
         fmt::format("adds the currency {} with {} decimals", escape_field(get_currency_code({code})), decimal_count));
