@@ -23,7 +23,7 @@ constexpr double growth_exponent_max = 40;
 /// The rate changes by this part of the backlog's distance from its target. A higher gain causes bursts.
 constexpr double backlog_gain = 0.4;
 /// Light senders may exceed the rate of the others by this part of the window.
-constexpr double light_rate_fraction = 0.25;
+constexpr double light_rate_fraction = 0.1;
 /// A saturation began with a stall if the departures had fallen below this part of their earlier rate.
 constexpr double stall_rate_fraction = 0.75;
 /// For this many target delays after a stall, the earlier load is admitted, with a margin for resends. All senders then

@@ -19,14 +19,16 @@ BATCH_SIZE_MAX = 1024
 
 
 class ProvingBacklogTest(FailureTestCase):
-    def start_slow_cluster(self, *settings):
+    def start_slow_cluster(self, *settings, has_deep_tail=True):
         """Starts a cluster, and returns the transfers a second that it proves if each prover thread has a core."""
         scale = self.scale
+        if has_deep_tail:
+            settings += ("producer.queue_delay_max_ms=600000",)
         self.start_cluster(proof_profile="reference", settings=[
             f"prover.thread_count={scale.prover_thread_count}",
             f"proof_profile.transfer_cpu_us={scale.transfer_cpu_us}",
             f"proof_profile.merged_child_cpu_us={MERGED_CHILD_COST_FACTOR * scale.transfer_cpu_us}",
-            "producer.segment_size=32", "producer.queue_delay_max_ms=600000", *settings])
+            "producer.segment_size=32", *settings])
         capacity = round(PROVER_COUNT * scale.prover_thread_count * 1e6 / (scale.transfer_cpu_us * PROVING_COST_FACTOR))
         self.figures |= {"transfer_cpu_us": scale.transfer_cpu_us, "proving_capacity": capacity}
         return capacity
@@ -70,6 +72,24 @@ class ProvingBacklogTest(FailureTestCase):
         self.record_peak_memory()
         self.assertEqual([height for height in self.list_dropped_heights() if height <= status["available_height"]], [])
         self.assert_proofs_were_reused(self.load_size)
+        self.cluster.wait_until_ready(status["node"])
+        self.assert_audit_passes(self.cluster)
+
+    def test_default_backlog_in_clients_survives_the_leader_and_its_disk(self):
+        capacity = self.start_slow_cluster(has_deep_tail=False)
+        self.start_load(2 * capacity, self.scale.overload_seconds)
+
+        def find_overloaded_status():
+            status = self.cluster.fetch_node_status(self.cluster.wait_for_leader())
+            return status if status["finalized_transfers_total"] >= self.load_size / 3 else None
+
+        status = self.wait_under_load("a third of the load is final", find_overloaded_status)
+        self.erase_node(status["node"])
+        self.cluster.restart_node(status["node"])
+        report = self.finish_load()
+        self.figures["tail_size"] = status["unproven_transfers"]
+        self.figures["drain_seconds"] = round(report["elapsed_ms"] / 1000 - self.figures["seconds"], 1)
+        self.assertGreater(report["refusals"]["overloaded"], 0)
         self.cluster.wait_until_ready(status["node"])
         self.assert_audit_passes(self.cluster)
 
