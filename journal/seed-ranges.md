@@ -14,7 +14,7 @@ latency, 20% draw overlay settings, and each runs the reactive adversary. The se
 
 ## Ranges
 
-A range was split over hosts of 8 cores, and stopped once its failures had been fixed. A core ran about 0.7 seeds a second. No seed produced a
+A range was split over hosts of 8 cores, and stopped once its failures had been fixed. A core ran 0.5 to 0.7 seeds a second. No seed produced a
 fork, a wrong outcome or a lost final block. A seed reproduces only on its commit.
 
 | Commit | First seed | Run | Failed |
@@ -27,6 +27,9 @@ fork, a wrong outcome or a lost final block. A seed reproduces only on its commi
 | `430bed5` | 8,700,000 | 95,900 | 7 |
 | `e0910e8` | 8,800,000 | 41,380 | 1 |
 | `0587caa`, with sharding and all transaction kinds | 8,900,000 and 20,000,000 | 88,649 | 6 |
+| `48370f5` | 9,000,000 | 11,831 | 2 |
+| `af4dbb3` | 9,100,000 | 8,980 | 1 |
+| `204cd90` | 9,200,000 | 8,311 | 0 |
 
 Of the second range's failures, 12 were examined: 11 had the halt with one open proposal, and one the lagging inflater.
 
@@ -61,8 +64,8 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 | 8600225, 8650230, 8650600, `9baf0ca` | 600 CPU seconds | Clusters with hubs replaced every validator's disk in turn. Without the limit all three pass, in 200 to 700 CPU seconds. | The phase replaces at most 30 validators. The check of a vote copies only the voting files. |
 | 8782351, `430bed5` | A producer cannot read header 1 | It skipped headers at the threshold, when the checker had seen only the height below. Its target is a certificate, which precedes every stored header. | The target is bounded by the highest voted height. |
 | 8838423, `e0910e8`; 8916143, `0587caa` | A removal never gets a receipt | It was rightly refused once blocks were pruned. The scenario cancelled such a change only if pruning had begun within 5 s, and here it took longer. | It waits for either. |
-| 8928675, `0587caa`; 9029365, `48370f5` | That cancellation, or the backlog after it, gets no receipt | A load above the capacity went on during those waits. The cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load ends with the faults, as in all other seeds. |
-| 20003235, 20032531, 20063571, `0587caa` | Over 20,000 messages in 10 ms | In the larger clusters with sharding, `order-private-forks` itself sent that many. | It sends one fork every 5 ms. The check is unchanged. |
+| 8928675, `0587caa`; 9029365, `48370f5`; 9143413, `af4dbb3` | That cancellation, or the backlog after it, gets no receipt | A load above the capacity went on during those waits. The cancellation was refused as `overloaded` like thousands of its sender's transfers. | The load ends with the faults, as in all other seeds. |
+| 20003235, 20032531, 20063571, `0587caa`; 9014367, `48370f5` | Over 20,000 messages in 10 ms | In the larger clusters with sharding, `order-private-forks` itself sent that many. | It sends one fork every 5 ms. The check is unchanged. |
 
 ## Left as it is
 
@@ -70,3 +73,4 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
   about 30 s behind on links of 10 Mbit/s, presumably behind those attestations. It stayed degraded for as long after the leader had been
   replaced, while the chain continued. A window of attested blocks above the certified height would bound that.
 - The timeout for a leader that leaves the oldest block unproven follows the measured lease times, which a flood of jobs can raise.
+- A membership change has the priority of its sender. From the heaviest one, under overload, it waited 55 s in seed 9143413.
