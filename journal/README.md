@@ -28,6 +28,7 @@ present.
 - [data-path](data-path.md): Packing transactions between producers and on disk
 - [ingress](ingress.md): Receipts without races, and sharing queues
 - [admission](admission.md): Overload: a measured window, and light senders first
+- [admission-pacing](admission-pacing.md): Overload: pace the lanes
 - [current-answers](current-answers.md): Reads that are never stale, and refusals that are permanent
 - [block-time](block-time.md): Dating blocks despite wrong clocks
 - [producer-cpu](producer-cpu.md): A producer's threads and memory at high rates

@@ -5,7 +5,7 @@ surge of 18 s unless stated. Two runs of one version can differ by more than som
 
 ## Problem
 
-The [window](admission.md) worked when provers were the limit. With producers' CPU or links as the limit, goodput fell by 35 to 45%, and light
+The [window](admission.md) worked when provers were the limit. With producers' CPU or links as the limit, goodput was at least a third below what pacing later reached, and light
 senders starved, while hosts were under 65% busy. The time series of one lane's admissions showed three causes.
 
 - **Bursts.** A proof freed much of the window at once, and all lanes refilled it at once. The admitted rate swung between 0 and 1.1 million a second
@@ -43,7 +43,7 @@ I expected a shorter target to cost nothing. But on busy producers the pipeline 
 without end. I also expected that exempting light senders would shorten the first seconds. It kept the backlog at 1 s, where proving is less efficient.
 
 That inefficiency makes links bistable. With a mean proving delay of 600 instead of 320 ms, witnesses took a third more bytes for each transfer, and
-about a tenth more transfers were proven than finalized, which suggests repeated leases. The capacity then falls to what the light senders alone offer. With their margin above the paced rate at 25%, an
+23% more transfers were proven than admitted, which suggests repeated leases. The capacity then falls to what the light senders alone offer. With their margin above the paced rate at 25%, an
 audited run of 60 s stayed there for 30 s: 61,700 a second, p99 3.1 s, 38,929 refused. At 10% it had 63,400, 1.4 s and 6,917.
 
 ## Clients
@@ -56,7 +56,7 @@ audited run of 60 s stayed there for 30 s: 61,700 a second, p99 3.1 s, 38,929 re
 | A window first grows by 1/64, and the step doubles every 100 ms | 33,261 |
 | A refused transaction stays among the producers that hold other attempts of its sender | 25,961 |
 
-The refusal itself was left alone. In the audited runs, 7 to 11% of the signature checks were still for transactions that were not ordered then.
+The refusal itself was left alone. In the audited runs, 5 to 12% of the signature checks were still for transactions that were not ordered then.
 
 ## Stalls
 
@@ -70,7 +70,7 @@ delay was above the threshold for its end. And a client stayed with one slow pro
 ## Disks
 
 Disks were limited to 10 MiB/s, which is about 80,000 transfers a second for the block log and the index. The surges were 135,000 a second for 45 s in the first
-row, and 150,000 for 60 s in the others. I replaced the ledger of both while its audit was still running. All their transfers got verified receipts.
+row, and 150,000 for 60 s in the others. I replaced the ledgers of the last two while their audits were still running. All their transfers got verified receipts.
 
 | Version | Goodput/s | Longest finality gap | Light p99 | View changes |
 |---|---|---|---|---|
