@@ -6,7 +6,8 @@
 namespace proofledger {
 
 Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(const BlockHeader&)> on_committed)
-    : commit_queue_(scheduler.create_job_queue("commit", 1)),
+    : execute_queue_(scheduler.create_job_queue("execute", 1)),
+      commit_queue_(scheduler.create_job_queue("commit", 1)),
       executor_(std::move(state.executor)),
       committer_(std::move(state.committer)),
       on_committed_(std::move(on_committed)),
@@ -15,11 +16,30 @@ Pipeline::Pipeline(Scheduler& scheduler, LedgerState state, std::function<void(c
       commit_requested_height_(state.header.height) {}
 
 void Pipeline::execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash) {
+  ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
+  append_to_tail(std::move(block), std::move(executed));
+}
+
+void Pipeline::start_block(OrderedBlockPtr block, Callback on_ready) {
+  running_block_ = std::move(block);
+  execute_queue_.submit(
+      [execute_step = executor_->start_block(running_block_->block)] {
+        while (execute_step()) continue;
+      },
+      [this, started = running_block_, on_ready = std::move(on_ready)] {
+        if (running_block_ == started) on_ready();
+      });
+}
+
+void Pipeline::finish_block() {
+  append_to_tail(std::exchange(running_block_, nullptr), executor_->finish_block());
+}
+
+void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) {
   const BlockDescriptor& descriptor = block->block->descriptor;
   PROOFLEDGER_ASSERT(descriptor.parent_ordering_id == get_key(get_executed_height()).ordering_id,
                      "block {} is not the child of the executed block {}", descriptor.height, get_executed_height());
   const uint64_t transaction_total = finalized_transaction_total_ + count_transactions() + block->weight;
-  ExecutedBlockPtr executed = executor_->replay_block(block->block, next_membership_hash);
   if (executed->change_index && descriptor.rules_version == RulesVersion::version_1 &&
       adds_mixed_order_key(executed->membership->membership, executed->next_membership->membership)) {
     ambiguous_heights_.insert(descriptor.height);
@@ -34,6 +54,7 @@ std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   for (Height next = height + 1; next <= get_executed_height(); ++next) dropped.push_back(get_block(next).ordered);
   tail_.resize(height - finalized_header_.height);
   ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
+  running_block_.reset();
   executor_->roll_back(height);
   commit_queue_.submit([this, height] { committer_->roll_back(height); }, [] {});
   committed_height_ = std::min(committed_height_, height);

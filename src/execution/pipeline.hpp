@@ -29,8 +29,9 @@ struct TailBlock {
   BlockKey get_key() const { return ordered->block->get_key(); }
 };
 
-/// The three cursors of a producer: finalized <= committed <= executed. Execution runs on the protocol thread. The
-/// state tree lives on one other thread, which applies calls in the order in which they are made here.
+/// The three cursors of a producer: finalized <= committed <= executed. Only the protocol thread moves them. A large
+/// block executes on a second thread. The state tree lives on a third, which applies calls in the order in which they
+/// are made here.
 class Pipeline {
  public:
   /// Calls `on_committed` for each block, by ascending height, when its header is known.
@@ -38,7 +39,14 @@ class Pipeline {
 
   /// `block` must be the child of the executed tip. See Executor::replay_block() for `next_membership_hash`.
   void execute_block(OrderedBlockPtr block, const std::optional<Hash>& next_membership_hash = std::nullopt);
-  /// Drops the blocks above `height` and returns them by ascending height.
+  /// Like execute_block(), but on another thread; see Executor::start_block(). Calls `on_ready` when finish_block() has
+  /// nothing left to execute, unless the block has been finished or dropped by then.
+  void start_block(OrderedBlockPtr block, Callback on_ready);
+  /// Appends the running block to the tail.
+  void finish_block();
+  /// Returns null if no block is running.
+  const OrderedBlockPtr& get_running_block() const { return running_block_; }
+  /// Drops the running block. Also drops the tail's blocks above `height` and returns them by ascending height.
   std::vector<OrderedBlockPtr> roll_back(Height height);
   /// Starts to commit the executed blocks up to `height`.
   void commit_through(Height height);
@@ -77,8 +85,10 @@ class Pipeline {
   Executor& get_executor() const { return *executor_; }
 
  private:
+  void append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed);
   void store_committed_block(CommittedBlockPtr committed);
 
+  JobQueue& execute_queue_;
   JobQueue& commit_queue_;
   std::unique_ptr<Executor> executor_;
   /// Used only by jobs of commit_queue_.
@@ -87,6 +97,7 @@ class Pipeline {
   BlockHeader finalized_header_;
   uint64_t finalized_transaction_total_ = 0;
   std::deque<TailBlock> tail_;
+  OrderedBlockPtr running_block_;
   std::set<Height> ambiguous_heights_;
   Height committed_height_;
   Height commit_requested_height_;

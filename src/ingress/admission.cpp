@@ -90,6 +90,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   const std::vector<Hash> hashes = hash_transactions(request.transactions);
   for (const Hash& hash : hashes) verified_hashes_.prefetch_slot(hash);
+  const auto pause = host.get_executor().pause_execution();
   // A loop of its own overlaps the cache misses of the senders' accounts.
   std::vector<uint64_t> usage_keys(hashes.size());
   std::ranges::transform(request.transactions, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this));
@@ -273,6 +274,7 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   AcceptedBatch accepted;
   accepted.transactions.reserve(batch.candidates.size());
+  const auto pause = host.get_executor().pause_execution();
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
     const Candidate& candidate = batch.candidates[index];
     if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
@@ -301,6 +303,7 @@ void Admission::release_waiting_candidates() {
   const bool is_ready = host.is_ready();
   const size_t lane_capacity = host.get_lane_capacity();
   AcceptedBatch accepted;
+  const auto pause = host.get_executor().pause_execution();
   waiting_.take_items(
       dependencies_.runtime.scheduler.get_time(),
       [&](uint32_t rank) {

@@ -39,6 +39,8 @@ class IngressHost {
   virtual void append_to_lane(std::vector<Transaction> transactions) = 0;
   /// Its finalized height is that of the last ClientService::on_block_finalized().
   virtual const Executor& get_executor() const = 0;
+  /// Makes the executed accounts exactly those at the executed height, until the end of the current event.
+  virtual void finish_running_block() {}
   /// Proves an account against the state at the executor's finalized height at the time of the call.
   virtual void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) = 0;
   /// Reports that the stored copy of a final block is missing or corrupt.

@@ -189,6 +189,7 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
 }
 
 Answer QueryServer::read_accounts(const AccountsQuery& query) const {
+  dependencies_.host.finish_running_block();
   const Executor& executor = dependencies_.host.get_executor();
   AccountsAnswer answer{.executed_height = executor.get_executed_height()};
   answer.accounts.reserve(query.account_ids.size());

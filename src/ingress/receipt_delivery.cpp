@@ -162,6 +162,7 @@ ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(c
 
 void ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed) {
   const Block& block = *executed.block;
+  const auto pause = dependencies_.host.get_executor().pause_execution();
   NonceStateReader nonces(dependencies_.host.get_executor());
   for (size_t index = 0; index < block.transactions.size(); ++index) {
     if (!std::holds_alternative<SkipReason>(executed.results.results[index])) continue;

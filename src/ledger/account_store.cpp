@@ -49,12 +49,13 @@ std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& tran
   return proofledger::find_skip_reason(transaction, context, make_reader());
 }
 
-std::vector<ExecutionResult> AccountStore::execute(const Block& block, TransitionContext& context) {
+void AccountStore::execute(const Block& block, size_t count, TransitionContext& context,
+                           std::vector<ExecutionResult>& results) {
   const std::span<const Transaction> transactions = block.transactions;
-  std::vector<ExecutionResult> results(transactions.size());
   const StateReader reader = make_reader();
   versions_.open_block(block.descriptor, registry_);
-  for (size_t index = 0; index < transactions.size(); ++index) {
+  results.resize(results.size() + count);
+  for (size_t index = results.size() - count; index < results.size(); ++index) {
     prefetch_ahead(transactions, index);
     context.account_count = get_account_count();
     results[index] = evaluate_transaction(transactions[index], context, reader);
@@ -63,7 +64,6 @@ std::vector<ExecutionResult> AccountStore::execute(const Block& block, Transitio
     }
     if (changes_membership(transactions[index], results[index])) context.membership = nullptr;
   }
-  return results;
 }
 
 void AccountStore::apply(ExecutedSpan executed) {

@@ -41,8 +41,9 @@ class AccountStore {
   // The next two take context.account_count from the store.
   /// Returns why `transaction` would be skipped in the current state.
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction, TransitionContext& context) const;
-  /// Evaluates and applies the transactions of `block`. Resets context.membership if they change it.
-  std::vector<ExecutionResult> execute(const Block& block, TransitionContext& context);
+  /// Evaluates and applies the next `count` transactions of `block`, and appends to its `results`. Resets
+  /// context.membership if they change it.
+  void execute(const Block& block, size_t count, TransitionContext& context, std::vector<ExecutionResult>& results);
   /// Applies transactions that were executed on an equal current state.
   void apply(ExecutedSpan executed);
   /// Undoes the most recently applied transactions, which must be unfinalized.

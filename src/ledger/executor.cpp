@@ -8,6 +8,17 @@
 namespace proofledger {
 namespace {
 
+/// About 15 microseconds.
+constexpr size_t step_transaction_count = 64;
+
+struct RunningBlock {
+  /// Null once the block is finished or dropped. Its results are those of the transactions so far.
+  std::shared_ptr<ExecutedBlock> executed;
+  TransitionContext context;
+  /// Stands in for the store's registry, whose supplies the steps change.
+  Registry initial_registry;
+};
+
 /// `executed` must contain an applied change.
 void record_membership_change(ExecutedBlock& executed) {
   const std::vector<Transaction>& transactions = executed.block->transactions;
@@ -29,6 +40,11 @@ class SequentialExecutor final : public Executor {
     SequentialExecutor::set_registry(make_genesis_registry(chain.genesis));
   }
 
+  ~SequentialExecutor() override {
+    const std::lock_guard lock(*mutex_);
+    if (running_) running_->executed.reset();
+  }
+
   void set_registry(const Registry& registry) override {
     store_.set_registry(registry);
     initial_registry_ = registry;
@@ -40,32 +56,60 @@ class SequentialExecutor final : public Executor {
   }
 
   ExecutedBlockPtr replay_block(BlockPtr block, const std::optional<Hash>& next_membership_hash) override {
-    const Height height = block->descriptor.height;
-    PROOFLEDGER_ASSERT(height == get_executed_height() + 1, "block {} follows executed height {}", height,
-                       get_executed_height());
-    auto executed = std::make_shared<ExecutedBlock>();
-    executed->results.initial_account_count = store_.get_account_count();
-    TransitionContext context = make_next_context();
-    context.rules_version = block->descriptor.rules_version;
+    start_block(std::move(block));
+    TransitionContext& context = running_->context;
     context.rejects_mixed_order_keys =
         context.rules_version == RulesVersion::version_1 && next_membership_hash == get_next_membership()->hash;
-    executed->results.results = store_.execute(*block, context);
-    executed->block = std::move(block);
-    executed->membership = executed->next_membership = get_next_membership();
-    if (context.membership == nullptr) record_membership_change(*executed);
-    tail_.push_back(executed);
-    return executed;
+    return finish_block();
+  }
+
+  ExecutionStep start_block(BlockPtr block) override {
+    const Height height = block->descriptor.height;
+    PROOFLEDGER_ASSERT(!running_ && height == get_executed_height() + 1, "block {} follows executed height {}", height,
+                       get_executed_height());
+    running_ = std::make_shared<RunningBlock>(
+        RunningBlock{std::make_shared<ExecutedBlock>(), make_next_context(), store_.get_registry()});
+    running_->context.rules_version = block->descriptor.rules_version;
+    ExecutedBlock& executed = *running_->executed;
+    executed.results.initial_account_count = store_.get_account_count();
+    executed.results.results.reserve(block->transactions.size());
+    executed.block = std::move(block);
+    executed.membership = executed.next_membership = get_next_membership();
+    // This saves the finalized registry, so references to it stay valid.
+    execute_transactions(*running_, 0);
+    return [this, mutex = mutex_, running = running_] {
+      const auto lock = mutex->lock_for_step();
+      return running->executed && execute_transactions(*running, step_transaction_count);
+    };
+  }
+
+  ExecutedBlockPtr finish_block() override {
+    const auto pause = pause_execution();
+    const std::shared_ptr<RunningBlock> running = std::move(running_);
+    execute_transactions(*running, SIZE_MAX);
+    if (running->context.membership == nullptr) record_membership_change(*running->executed);
+    return tail_.emplace_back(std::move(running->executed));
+  }
+
+  std::unique_lock<StepMutex> pause_execution() const override {
+    return running_ ? std::unique_lock(*mutex_) : std::unique_lock<StepMutex>();
   }
 
   void roll_back(Height height) override {
     PROOFLEDGER_ASSERT(height >= finalized_height_, "rollback to height {} is below finalized height {}", height,
                        finalized_height_);
+    const auto pause = pause_execution();
+    if (running_) {
+      const ExecutedBlockPtr partial = std::move(std::exchange(running_, nullptr)->executed);
+      store_.revert(get_executed_span(*partial).get_subspan(0, partial->results.results.size()));
+    }
     for (; get_executed_height() > height; tail_.pop_back()) store_.revert(get_executed_span(*tail_.back()));
   }
 
   void finalize(Height height) override {
     PROOFLEDGER_ASSERT(height <= get_executed_height(), "finalized height {} is above executed height {}", height,
                        get_executed_height());
+    const auto pause = pause_execution();
     for (; finalized_height_ < height; ++finalized_height_) {
       if (snapshot_) snapshot_->save_overwritten_accounts();
       store_.finalize(finalized_height_ + 1);
@@ -76,19 +120,26 @@ class SequentialExecutor final : public Executor {
 
   Height get_executed_height() const override { return finalized_height_ + tail_.size(); }
   Height get_finalized_height() const override { return finalized_height_; }
-  uint32_t get_account_count() const override { return store_.get_account_count(); }
+  uint32_t get_account_count() const override {
+    const auto pause = pause_execution();
+    return store_.get_account_count();
+  }
 
-  const Registry& get_executed_registry() const override { return store_.get_registry(); }
+  const Registry& get_executed_registry() const override {
+    return running_ ? running_->initial_registry : store_.get_registry();
+  }
   const Registry& get_finalized_registry() const override { return store_.get_finalized_registry(); }
 
   Epoch get_next_epoch() const override { return get_next_membership()->membership.epoch; }
 
   std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const override {
+    const auto pause = pause_execution();
     TransitionContext context = make_next_context();
     return store_.find_skip_reason(transaction, context);
   }
 
   NonceState get_nonce_state(AccountId account_id, Nonce nonce) const override {
+    const auto pause = pause_execution();
     const auto is_used = [&](const AccountRecord& record) {
       return store_.get_nonce_table().is_any_nonce_used(record, {nonce, nonce});
     };
@@ -96,18 +147,24 @@ class SequentialExecutor final : public Executor {
     return is_used(store_.get_finalized_record(account_id)) ? NonceState::finalized : NonceState::pending;
   }
 
-  uint64_t get_nonce_leaf_total() const override { return store_.get_nonce_table().get_leaf_total(); }
+  uint64_t get_nonce_leaf_total() const override {
+    const auto pause = pause_execution();
+    return store_.get_nonce_table().get_leaf_total();
+  }
 
   uint32_t count_nonce_leaves(AccountId account_id) const override {
+    const auto pause = pause_execution();
     return store_.get_nonce_table().count_leaves(store_.get_record(account_id));
   }
 
   bool fits_full_nonce_tree(AccountId account_id, NonceRange range) const override {
+    const auto pause = pause_execution();
     return store_.get_nonce_table().fits_full_tree(store_.get_record(account_id), range);
   }
 
   // One salt hides a whole subtree. Its first account is the oldest, and so the last to get one.
   std::optional<AccountId> find_exposed_account(AccountId account_id) const override {
+    const auto pause = pause_execution();
     for (const MerklePosition sibling :
          list_sibling_positions(store_.get_finalized_account_count(), {&account_id, 1})) {
       const AccountId first_id = sibling.index << sibling.level;
@@ -117,30 +174,36 @@ class SequentialExecutor final : public Executor {
   }
 
   Amount get_executed_balance(AccountId account_id) const override {
+    const auto pause = pause_execution();
     return account_id < store_.get_account_count() ? store_.get_record(account_id).balance : 0;
   }
 
   std::optional<PublicKey> find_finalized_key(AccountId account_id) const override {
+    const auto pause = pause_execution();
     if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
     return store_.get_finalized_record(account_id).key;
   }
 
   bool is_any_nonce_finalized(AccountId account_id, NonceRange range) const override {
+    const auto pause = pause_execution();
     return account_id < store_.get_finalized_account_count() &&
            store_.get_nonce_table().is_any_nonce_used(store_.get_finalized_record(account_id), range);
   }
 
   std::optional<Account> find_executed_account(AccountId account_id) const override {
+    const auto pause = pause_execution();
     if (account_id >= store_.get_account_count()) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_record(account_id));
   }
 
   std::optional<Account> find_finalized_account(AccountId account_id) const override {
+    const auto pause = pause_execution();
     if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
     return store_.get_nonce_table().describe_account(store_.get_finalized_record(account_id));
   }
 
   uint32_t begin_snapshot() override {
+    const auto pause = pause_execution();
     CurrencyTotals expected_totals = initial_totals_;
     expected_totals.add_supply_changes(initial_registry_, store_.get_finalized_registry());
     snapshot_.emplace(store_, expected_totals);
@@ -148,6 +211,7 @@ class SequentialExecutor final : public Executor {
   }
 
   AccountChunkReader copy_snapshot_accounts(uint32_t count_max) override {
+    const auto pause = pause_execution();
     if (!snapshot_) return [] { return std::vector<Account>(); };
     AccountChunkReader read_chunk = snapshot_->copy_accounts(count_max);
     if (snapshot_->is_fully_read()) snapshot_.reset();
@@ -155,6 +219,14 @@ class SequentialExecutor final : public Executor {
   }
 
  private:
+  /// Returns true if transactions remain.
+  bool execute_transactions(RunningBlock& running, size_t count_max) {
+    const Block& block = *running.executed->block;
+    std::vector<ExecutionResult>& results = running.executed->results.results;
+    store_.execute(block, std::min(count_max, block.transactions.size() - results.size()), running.context, results);
+    return results.size() < block.transactions.size();
+  }
+
   const HashedMembershipPtr& get_next_membership() const {
     return tail_.empty() ? finalized_membership_ : tail_.back()->next_membership;
   }
@@ -174,6 +246,9 @@ class SequentialExecutor final : public Executor {
   /// The executed blocks above finalized_height_.
   std::deque<ExecutedBlockPtr> tail_;
   std::optional<PinnedState> snapshot_;
+  /// Guards store_ while a block runs. An ExecutionStep can outlive the executor.
+  std::shared_ptr<StepMutex> mutex_ = std::make_shared<StepMutex>();
+  std::shared_ptr<RunningBlock> running_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "ledger/account.hpp"
 #include "ledger/block.hpp"
+#include "ledger/step_mutex.hpp"
 
 namespace proofledger {
 
@@ -30,11 +31,14 @@ using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
 /// Returns copied accounts. The readers of one snapshot may run on any thread, each at most once and in order.
 using AccountChunkReader = std::function<std::vector<Account>()>;
 
+/// Executes the next few transactions of a running block, and returns false if none remains. It may run on any thread,
+/// and does nothing once that block is finished or dropped.
+using ExecutionStep = std::function<bool()>;
+
 enum class NonceState : uint8_t { unused, pending, finalized };
 
 /// The accounts after the last executed block and after the finalized block. It keeps the blocks in between, to undo
-/// them. Except for a governance change, it hashes nothing and checks no signature, so it is fast enough for the
-/// protocol thread. Not thread-safe.
+/// them. Except for a governance change, it hashes nothing and checks no signature. One thread makes all calls.
 class Executor {
  public:
   /// Creates an executor without accounts, whose executed and finalized height is `height`. `chain` is the
@@ -52,7 +56,14 @@ class Executor {
   /// Like execute_block(). `next_membership_hash` is that of the block's certified header, if known. It decides only
   /// whether a change of rules version 1 for which adds_mixed_order_key() holds has applied.
   virtual ExecutedBlockPtr replay_block(BlockPtr block, const std::optional<Hash>& next_membership_hash) = 0;
-  /// Undoes the blocks above `height`, which is at least the finalized height.
+  /// Like execute_block(), but leaves the work to the returned function. `block` must have no governance change. Until
+  /// finish_block(), it is *running*: it does not count as executed, but executed accounts show a prefix of it.
+  virtual ExecutionStep start_block(BlockPtr block) = 0;
+  /// Executes what remains of the running block.
+  virtual ExecutedBlockPtr finish_block() = 0;
+  /// Suspends the running block. Every read does that too, so this makes a series of reads faster and consistent.
+  [[nodiscard]] virtual std::unique_lock<StepMutex> pause_execution() const = 0;
+  /// Undoes the running block, and the blocks above `height`, which is at least the finalized height.
   virtual void roll_back(Height height) = 0;
   /// Releases the blocks up to `height`, which is at most the executed height.
   virtual void finalize(Height height) = 0;

@@ -60,6 +60,7 @@ class NonceTree {
   class PageCache {
    public:
     PageCache() = default;
+    // NOLINTNEXTLINE(bugprone-copy-constructor-mutates-argument): the original's pages become shared too.
     PageCache(const PageCache& other) noexcept { other.clear(); }
     // NOLINTNEXTLINE(performance-unnecessary-value-param): the copy clears the original.
     PageCache& operator=(PageCache /*other*/) noexcept {

@@ -413,6 +413,11 @@ void ProducerNode::monitor_degradation() {
 void ProducerNode::roll_back_to_chain() {
   Height height = pipeline_.get_executed_height();
   while (!ordering_.get_tree().is_on_chain(pipeline_.get_key(height))) --height;
+  if (const OrderedBlockPtr& running = pipeline_.get_running_block();
+      running && !ordering_.get_tree().is_on_chain(running->block->get_key())) {
+    pipeline_.roll_back(pipeline_.get_executed_height());
+    report_rollback();
+  }
   if (height == pipeline_.get_executed_height()) return;
   holder_.runtime.logger.info("dropping the unfinalized blocks {} to {}", height + 1, pipeline_.get_executed_height());
   rolled_back_block_count_ += pipeline_.get_executed_height() - height;
@@ -454,6 +459,7 @@ uint64_t ProducerNode::get_tail_limit(Height height) const {
 }
 
 void ProducerNode::execute_blocks() {
+  if (pipeline_.get_running_block()) return;
   const BlockTree& tree = ordering_.get_tree();
   const uint64_t initial_count = pipeline_.count_transactions();
   for (Height height = pipeline_.get_executed_height() + 1; height <= tree.get_tip().height; ++height) {
@@ -461,12 +467,26 @@ void ProducerNode::execute_blocks() {
     if (entry == nullptr || !entry->data || ordering_.get_context().is_epoch_ending()) return;
     if (pipeline_.count_transactions() >= get_tail_limit(height)) return;
     if (pipeline_.count_transactions() - initial_count >= update_transaction_count_max) return request_update();
-    ordering_.handle_executed(*entry->data);
     stage_timer_.record_executed(*entry->data);
+    if (entry->data->weight >= options_.producer.concurrent_block_size_min &&
+        entry->data->governance_change_count == 0) {
+      return pipeline_.start_block(entry->data, [this] {
+        finish_running_block();
+        update();
+      });
+    }
+    ordering_.handle_executed(*entry->data);
     pipeline_.execute_block(entry->data);
     // The fetcher's window and the leader's next block follow the executed height.
     request_update();
   }
+}
+
+void ProducerNode::finish_running_block() {
+  if (!pipeline_.get_running_block()) return;
+  ordering_.handle_executed(*pipeline_.get_running_block());
+  pipeline_.finish_block();
+  request_update();
 }
 
 // Clients resend what they had submitted to the previous process. Before the tail is executed, those nonces look

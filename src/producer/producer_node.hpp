@@ -72,6 +72,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   size_t get_window_capacity(bool is_light) const override { return ordering_.get_window_capacity(is_light); }
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
+  void finish_running_block() override;
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
   bool removes_needed_copies(const MembershipDelta& delta) const override {

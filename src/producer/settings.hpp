@@ -55,6 +55,9 @@ struct ProducerSettings {
   uint64_t block_segment_height_count = BlockStore::default_segment_height_count;
   /// Not a configuration key. A simulation in which one transaction stands for many lowers it.
   uint64_t block_size_max = block_transaction_count_max;
+  /// A block of this weight executes off the protocol thread, which it would hold for over 3 ms. Not a configuration
+  /// key; tests lower it.
+  uint64_t concurrent_block_size_min = 16384;
   /// A holder follows no leader whose abandoned blocks exceed its finalized ones by more bytes. Not a configuration
   /// key; tests lower it.
   uint64_t abandoned_size_max = uint64_t{64} << 20;

@@ -110,6 +110,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
   ReactiveAdversary(seed).run_ballots(adversary_ballot_count);
   SeededRandom random(seed);
   ClusterOptions options = draw_cluster_options(random);
+  if (seed % 3 == 0) options.settings.producer.concurrent_block_size_min = 1;
   const bool is_sharded = parts.forces_sharding || seed % 16 == 3;
   if (is_sharded) {
     enable_sharding(options, random);
