@@ -136,12 +136,11 @@ Subscription* ReceiptDelivery::subscribe(NodeId client, const SubmittedTransacti
 
 ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(const BlockOutcomes& outcomes) {
   RequestsByClient requests;
-  for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
-    bool is_subscribed = false;
+  // Every pending key has a subscription.
+  for (const uint32_t index : table_.filter_records(outcomes.records)) {
     const auto take_key = [&](const TransactionKey& key) {
       table_.remove_subscriptions(key, [&](const Subscription& subscription) {
         requests[subscription.client].push_back({index, {key, subscription.transaction_hash}});
-        is_subscribed = true;
         return true;
       });
     };
@@ -149,8 +148,6 @@ ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(c
     const TransactionKey first_key{record.sender, record.first_nonce};
     const TransactionKey last_key{record.sender, record.last_nonce};
     take_key(first_key);
-    // Every pending key has a subscription, and most records are those of other lanes.
-    if (!is_subscribed && first_key == last_key) continue;
     for (auto key = pending_keys_.lower_bound(first_key); key != pending_keys_.end() && *key <= last_key;) {
       take_key(*key);
       key = pending_keys_.erase(key);

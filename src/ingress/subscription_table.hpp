@@ -29,9 +29,29 @@ class SubscriptionTable {
   using List = boost::container::small_vector<Subscription, 1>;
 
   SubscriptionTable(FairQuota quota, uint64_t hash_seed)
-      : hasher_{hash_seed}, shards_(shard_count, Shard(0, hasher_)), quota_(std::move(quota)) {}
+      : hasher_{hash_seed}, shards_(shard_count, Shard(0, hasher_)), quota_(std::move(quota)) {
+    filter_.back() = 1;
+  }
 
   const FairQuota& get_quota() const { return quota_; }
+
+  /// Returns the ascending indexes of the `records` that consume several nonces or may have a subscription. It has no
+  /// branch that depends on the data, so the cache misses overlap.
+  std::vector<uint32_t> filter_records(std::span<const OutcomeRecord> records) const {
+    std::vector<uint32_t> indexes(records.size());
+    for (size_t index = 0; index < records.size(); ++index) {
+      indexes[index] = get_filter_index({records[index].sender, records[index].first_nonce});
+      indexes[index] = records[index].first_nonce == records[index].last_nonce ? indexes[index] : filter_size;
+    }
+    size_t count = 0;
+    for (uint32_t index = 0; index < indexes.size(); ++index) {
+      const bool is_candidate = filter_[indexes[index]] != 0;
+      indexes[count] = index;
+      count += is_candidate;
+    }
+    indexes.resize(count);
+    return indexes;
+  }
 
   /// The result is valid until the next insertion or removal.
   std::span<Subscription> find_subscriptions(const TransactionKey& key) {
@@ -42,6 +62,7 @@ class SubscriptionTable {
 
   Subscription& insert_subscription(const TransactionKey& key, const Subscription& subscription) {
     quota_.acquire(subscription.client, 1);
+    if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) ++count;
     return get_shard(key)[key].emplace_back(subscription);
   }
 
@@ -50,7 +71,7 @@ class SubscriptionTable {
   void remove_subscriptions(const TransactionKey& key, const Predicate& should_remove) {
     Shard& shard = get_shard(key);
     const auto entry = shard.find(key);
-    if (entry != shard.end() && remove_from_list(entry->second, should_remove)) shard.erase(entry);
+    if (entry != shard.end() && remove_from_list(key, entry->second, should_remove)) shard.erase(entry);
   }
 
   /// The same for all keys of one shard, with should_remove(key, subscription).
@@ -58,8 +79,9 @@ class SubscriptionTable {
   void scan_shard(size_t shard_index, const Predicate& should_remove) {
     Shard& shard = shards_[shard_index];
     boost::unordered::erase_if(shard, [&](auto& entry) {
-      return remove_from_list(
-          entry.second, [&](const Subscription& subscription) { return should_remove(entry.first, subscription); });
+      return remove_from_list(entry.first, entry.second, [&](const Subscription& subscription) {
+        return should_remove(entry.first, subscription);
+      });
     });
     // Returns the memory of a past backlog.
     if (shard.bucket_count() > retained_bucket_count && shard.size() < shard.bucket_count() / 8) shard.rehash(0);
@@ -67,6 +89,7 @@ class SubscriptionTable {
 
  private:
   static constexpr size_t retained_bucket_count = 8192;
+  static constexpr uint32_t filter_size = 1 << 19;
 
   /// Seeded, because clients choose the keys.
   struct KeyHasher {
@@ -81,12 +104,15 @@ class SubscriptionTable {
 
   Shard& get_shard(const TransactionKey& key) { return shards_[hasher_(key) % shard_count]; }
 
+  uint32_t get_filter_index(const TransactionKey& key) const { return hasher_(key) % filter_size; }
+
   /// Returns true if `list` is empty afterwards.
   template <typename Predicate>
-  bool remove_from_list(List& list, const Predicate& should_remove) {
+  bool remove_from_list(const TransactionKey& key, List& list, const Predicate& should_remove) {
     const auto removed = std::ranges::remove_if(list, [&](const Subscription& subscription) {
       if (!should_remove(subscription)) return false;
       quota_.release(subscription.client, 1);
+      if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) --count;
       return true;
     });
     list.erase(removed.begin(), removed.end());
@@ -96,6 +122,9 @@ class SubscriptionTable {
   KeyHasher hasher_;
   std::vector<Shard> shards_;
   FairQuota quota_;
+  /// The number of subscriptions by get_filter_index(). A count that reaches its maximum stays there. The additional
+  /// last element is never 0.
+  std::vector<uint8_t> filter_ = std::vector<uint8_t>(filter_size + 1);
 };
 
 }  // namespace proofledger

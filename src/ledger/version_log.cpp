@@ -1,15 +1,13 @@
 #include "ledger/version_log.hpp"
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/assert.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Number of versions by which a prefetch precedes their allocation.
+/// Number of versions by which a prefetch precedes their use.
 constexpr size_t prefetch_distance = 16;
-constexpr size_t finalization_batch_size = 256;
+constexpr uint32_t height_mask = (1U << 30) - 1;
 
 }  // namespace
 
@@ -29,7 +27,7 @@ void VersionLog::reserve_versions(size_t version_count) {
 }
 
 void VersionLog::open_block(const BlockDescriptor& descriptor, const Registry& registry) {
-  open_height_ = descriptor.height & INT32_MAX;
+  open_height_ = descriptor.height & height_mask;
   if (!blocks_.empty() && blocks_.back().height == descriptor.height) return;
   blocks_.push_back({.height = descriptor.height,
                      .rules_version = descriptor.rules_version,
@@ -53,13 +51,14 @@ void VersionLog::add_version(AccountId account_id) {
   if (Link& previous = links_[record.store_value]; previous.account_id == account_id) {
     previous.next_index = index & INT32_MAX;
     previous.next_has_nonce_set = record.has_nonce_set;
-    oldest_index = previous.oldest_index;
+    oldest_index = previous.opposite_index;
+    links_[oldest_index].opposite_index = index;
   }
   versions_[index] = record.has_nonce_set && oldest_index == index ? nonce_table_.copy_record(record) : record;
   links_[index] = {.account_id = account_id,
-                   .height = open_height_ & INT32_MAX,
-                   .oldest_index = oldest_index & INT32_MAX,
-                   .has_nonce_set = record.has_nonce_set};
+                   .height = open_height_ & height_mask,
+                   .has_nonce_set = record.has_nonce_set,
+                   .opposite_index = oldest_index};
   record.store_value = index & INT32_MAX;
 }
 
@@ -70,13 +69,14 @@ void VersionLog::revert_transactions(Height height, size_t count) {
   if (!block.nonce_uses.empty()) return;
   for (const uint32_t index : block.version_indexes) {
     const Link& link = links_[index];
-    if (link.oldest_index == index) {
+    if (link.opposite_index == index) {
       nonce_table_.release_set(versions_[index]);
       continue;
     }
     records_[link.account_id].store_value = versions_[index].store_value;
     Link& previous = links_[versions_[index].store_value];
-    previous.oldest_index = link.oldest_index;
+    previous.opposite_index = link.opposite_index;
+    links_[link.opposite_index].opposite_index = versions_[index].store_value;
     previous.next_index = 0;
     previous.next_has_nonce_set = false;
   }
@@ -92,25 +92,22 @@ void VersionLog::finalize_through(Height height) {
 }
 
 void VersionLog::finalize_block(const LoggedBlock& block) {
+  // The next loop would miss the cache, because it visits the links out of order.
+  for (const uint32_t index : block.version_indexes) prefetch_address(&links_[index]);
   for (const auto& [nonces, index] : block.nonce_uses) {
     if (links_[index].next_has_nonce_set) nonce_table_.consume_nonces(versions_[index], nonces, block.rules_version);
   }
-  for (std::span<const uint32_t> remaining = block.version_indexes; !remaining.empty();) {
-    const auto batch = remaining.first(std::min(finalization_batch_size, remaining.size()));
-    remaining = remaining.subspan(batch.size());
-    boost::container::static_vector<Link, finalization_batch_size> superseded;
-    for (const uint32_t index : batch) {
-      const Link& link = links_[index];
-      if (link.next_has_nonce_set) {
-        PROOFLEDGER_ASSERT(versions_[index].has_nonce_set, "account {} has lost its nonce set", link.account_id);
-        versions_[link.next_index].nonce_value = versions_[index].nonce_value;
-      } else if (link.has_nonce_set) {
-        nonce_table_.release_set(versions_[index]);
-      }
-      if (link.next_index != 0) superseded.push_back(link);
+  for (const uint32_t index : block.version_indexes) {
+    const Link& link = links_[index];
+    if (link.next_has_nonce_set) {
+      PROOFLEDGER_ASSERT(versions_[index].has_nonce_set, "account {} has lost its nonce set", link.account_id);
+      versions_[link.next_index].nonce_value = versions_[index].nonce_value;
+    } else if (link.has_nonce_set) {
+      nonce_table_.release_set(versions_[index]);
     }
-    for (const Link& link : superseded) prefetch_address(&records_[link.account_id]);
-    for (const Link& link : superseded) links_[records_[link.account_id].store_value].oldest_index = link.next_index;
+    if (link.next_index == 0) continue;
+    links_[link.opposite_index].opposite_index = link.next_index;
+    links_[link.next_index].opposite_index = link.opposite_index;
   }
 }
 

@@ -54,7 +54,7 @@ class VersionLog {
 
   const AccountRecord& get_finalized_record(AccountId account_id) const {
     const Link& newest = links_[records_[account_id].store_value];
-    return newest.account_id == account_id ? versions_[newest.oldest_index] : records_[account_id];
+    return newest.account_id == account_id ? versions_[newest.opposite_index] : records_[account_id];
   }
 
   /// Prefetches what save_version() reads for the account of the current `record`.
@@ -75,11 +75,11 @@ class VersionLog {
     /// UINT32_MAX in a free version.
     AccountId account_id = UINT32_MAX;
     /// The low bits of the block's height.
-    uint32_t height : 31 = 0;
+    uint32_t height : 30 = 0;
     uint32_t has_attribute_change : 1 = 0;
-    /// Up to date only in the account's newest version.
-    uint32_t oldest_index : 31 = 0;
     uint32_t has_nonce_set : 1 = 0;
+    /// In an account's newest version the index of its oldest, and the reverse. Undefined in the others.
+    uint32_t opposite_index = 0;
     /// 0 in the account's newest version.
     uint32_t next_index : 31 = 0;
     uint32_t next_has_nonce_set : 1 = 0;
