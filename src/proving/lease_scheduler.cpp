@@ -9,6 +9,14 @@ namespace {
 
 /// A producer whose last status is farther behind a block than this is still catching up.
 constexpr Height durable_lag_max = 20;
+/// One that keeps up can be this far behind, because it is storing one block and the attestation of another is in
+/// transit.
+constexpr Height durable_lag_min = 3;
+/// About what a producer needs to execute a transaction and commit it.
+constexpr auto catch_up_cost = 700ns;
+/// About what its state tree needs to move back over a transaction and forward again.
+constexpr auto rewind_cost = 1500ns;
+constexpr Duration rewind_wait_max = 600ms;
 
 }  // namespace
 
@@ -78,6 +86,29 @@ bool LeaseScheduler::schedule_block(const Block& block, bool is_oldest, std::vec
   return true;
 }
 
+// A rewind delays the other leases of the repeat's lessee. Their repeats would then make further lessees late.
+bool LeaseScheduler::is_waiting_cheaper(const BlockKey& block, const ProofRange& range) const {
+  const Pipeline& pipeline = context_.pipeline;
+  const uint64_t rewound_count = pipeline.count_transactions(std::max(block.height, pipeline.get_committed_height())) -
+                                 pipeline.count_transactions(block.height);
+  const auto wait =
+      std::min<std::chrono::nanoseconds>(rewind_cost * static_cast<int64_t>(rewound_count), rewind_wait_max);
+  return std::ranges::any_of(table_.get_records(block), [&](const LeaseTable::Record& record) {
+    return record.lease.range == range && context_.holder.peers.is_responsive(record.lease.producer_index) &&
+           context_.holder.get_time() - record.grant_time < wait;
+  });
+}
+
+Duration LeaseScheduler::estimate_catch_up_time(uint32_t producer_index, Height height) const {
+  const Pipeline& pipeline = context_.pipeline;
+  const PeerTable& peers = context_.holder.peers;
+  height -= std::min(height, durable_lag_min);
+  const Height first_height = peers.get_status(producer_index).durable_height;
+  if (producer_index == context_.holder.self_index || first_height >= height) return {};
+  const uint64_t count = pipeline.count_transactions(height) - pipeline.count_transactions(first_height);
+  return std::chrono::duration_cast<Duration>(catch_up_cost * static_cast<int64_t>(count));
+}
+
 void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest,
                                           std::vector<Lease>& leases) {
   const BlockKey key = block.get_key();
@@ -86,7 +117,7 @@ void LeaseScheduler::repeat_overdue_lease(const Block& block, const ProofRange& 
       return record.lease.range != range || table_.get_lessees().should_repeat(record.assignment, target_index);
     });
   };
-  if (!should_repeat(std::nullopt)) return;
+  if (!should_repeat(std::nullopt) || is_waiting_cheaper(key, range)) return;
   std::vector<uint32_t> lessees;
   for (const auto& record : table_.get_records(key)) {
     if (record.lease.range == range) lessees.push_back(record.lease.producer_index);
@@ -164,9 +195,9 @@ std::vector<LeaseScheduler::Candidate> LeaseScheduler::list_candidates(Height he
         index == holder.self_index || (holder.peers.is_responsive(index) && status.view == view_ &&
                                        status.durable_height + durable_lag_max >= height);
     if (is_following && status.prover_thread_count > 0 && !context_.proofs.is_banned(index)) {
-      candidates.push_back(
-          {index, status.prover_thread_count,
-           lessees.estimate_start_delay(index, lease_duration_) + holder.peers.get_excess_delay(index)});
+      candidates.push_back({index, status.prover_thread_count,
+                            lessees.estimate_start_delay(index, lease_duration_) +
+                                holder.peers.get_excess_delay(index) + estimate_catch_up_time(index, height)});
     }
   }
   return candidates;

@@ -30,6 +30,10 @@ class LeaseScheduler {
   void publish_grant(const LeaseGrant& grant) const;
   /// Returns true if every range of the block is now leased or proven.
   bool schedule_block(const Block& block, bool is_oldest, std::vector<Lease>& leases);
+  /// Returns true if a responsive lessee has had `range` for less time than a repeat's rewind would take.
+  bool is_waiting_cheaper(const BlockKey& block, const ProofRange& range) const;
+  /// Returns how long a lagging producer needs before it can start on the block at `height`.
+  Duration estimate_catch_up_time(uint32_t producer_index, Height height) const;
   /// Repeats the leases of `range` if all their lessees are late.
   void repeat_overdue_lease(const Block& block, const ProofRange& range, bool is_oldest, std::vector<Lease>& leases);
   /// Returns a lease of the first transactions of `gap`, with at most one segment for each of the candidate's threads.

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t prover_thread_count_max = 4096;
 /// What a transaction adds to the witness of a large job, in a large state.
 constexpr size_t witness_size_per_transaction = 1024;
+/// A merge would wait behind this many bytes of jobs for 8 ms on a link of 1 Gbit/s.
+constexpr size_t congested_size_min = size_t{1} << 20;
 
 }  // namespace
 
@@ -134,13 +136,29 @@ bool ProverPool::can_take_job(uint32_t prover_index, const Job& job) const {
          std::ranges::count(job.dispatches, prover_index, &Dispatch::prover_index) == 0;
 }
 
+size_t ProverPool::sum_dispatched_sizes(uint32_t prover_index) const {
+  size_t size = 0;
+  for (const auto& [job_id, job] : jobs_) {
+    size += job.request->size() * std::ranges::count(job.dispatches, prover_index, &Dispatch::prover_index);
+  }
+  return size;
+}
+
 std::optional<uint32_t> ProverPool::select_prover(const Job& job) const {
+  const Membership& membership = context_.chain->membership;
+  // The links to the other provers of this failure domain carry no witnesses.
+  const auto get_distance = [&](uint32_t index) {
+    const bool is_merge = job.size.transaction_count == 0;
+    if (provers_[index].is_owned) return is_merge && sum_dispatched_sizes(index) >= congested_size_min ? 2 : 0;
+    const auto domain = membership.producers[membership.provers[index].home_producer].failure_domain;
+    return is_merge && domain == membership.producers[context_.self_index].failure_domain ? 1 : 3;
+  };
   const auto compute_rank = [&](uint32_t index) {
     const Duration duration = costs_.estimate_work(job.size, provers_[index].thread_count).duration;
     // A prover may be cut off together with its home, before its link here times out.
     const bool is_suspected = !provers_[index].is_owned &&
                               !context_.peers.is_responsive(context_.chain->membership.provers[index].home_producer);
-    return std::tuple(tracker_.is_late(index), is_suspected, !provers_[index].is_owned,
+    return std::tuple(tracker_.is_late(index), is_suspected, get_distance(index),
                       duration + tracker_.estimate_start_delay(index, duration));
   };
   std::optional<uint32_t> best;

@@ -92,6 +92,8 @@ class ProverPool {
   void dispatch_job(Job& job);
   void add_dispatch(Job& job, uint32_t prover_index);
   bool can_take_job(uint32_t prover_index, const Job& job) const;
+  /// Returns the bytes of the unanswered jobs of a prover.
+  size_t sum_dispatched_sizes(uint32_t prover_index) const;
   std::optional<uint32_t> select_prover(const Job& job) const;
   void send_probes(const Job& job, bool has_backlog);
   void send_cancellation(uint32_t prover_index, uint64_t job_id) const;

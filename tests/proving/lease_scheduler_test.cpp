@@ -109,6 +109,31 @@ TEST_F(LeaseSchedulerTest, LeaderWithoutLesseesTakesOnlyTheWindowOfItsOwnProvers
   EXPECT_LT(table.get_leased_count(0), 2 * costs.get_window_size(2));
 }
 
+TEST_F(LeaseSchedulerTest, RepeatsNoLeaseSoonerThanTheRewindOfItsStateTreeWouldTake) {
+  table.add_lease(append_block(1)->block->get_key(), {{0, 1}, 3, 1});
+  for (Height height = 2; height <= 3; ++height) {
+    append_block(40'000);
+    proofs.publish_proof(make_proof(get_boundary(height - 1), get_boundary(height)));
+  }
+  run_for(110ms);
+  ASSERT_TRUE(table.get_lessees().is_late(3));
+  scheduler.update(0);
+  EXPECT_EQ(scheduler.get_repeated_transaction_count(), 0);
+  run_for(10ms);
+  scheduler.update(0);
+  EXPECT_EQ(scheduler.get_repeated_transaction_count(), 1);
+}
+
+TEST_F(LeaseSchedulerTest, PrefersAProducerThatHasStoredTheRecentBlocks) {
+  for (int index = 0; index < 5; ++index) append_block(100);
+  peers.set_status(0, {.view = 1});
+  peers.raise_durable_height(2, 3);
+  append_block(1);
+  scheduler.update(5);
+  ASSERT_EQ(leases.size(), 1);
+  EXPECT_EQ(leases.front().producer_index, 2);
+}
+
 class SlowLesseeTest : public LeaseSchedulerTest {
  protected:
   /// Has producer 0, whose proofs this fixture can publish, deliver leases of one transaction after `duration`.

@@ -89,6 +89,22 @@ class ProverPoolOfEightProducersTest : public ProverPoolTest {
   ProverPoolOfEightProducersTest() : ProverPoolTest(8) {}
 };
 
+TEST_F(ProverPoolOfEightProducersTest, SendsAMergeToAnotherProverOfItsDomainIfWitnessesFillItsOwnLink) {
+  for (const uint32_t index : {1, 4}) peers.set_status(index, {});
+  pool.handle_tick();
+  const Proof proof = make_proof(make_boundary_checkpoint(genesis_header), make_boundary_checkpoint(genesis_header));
+  pool.merge_proofs(1, {proof, proof}, [](const Result<Proof>&) {});
+  EXPECT_EQ(take_job_ids(0).size(), 1);
+
+  const SegmentWitness witness{.parent_header = genesis_header,
+                               .transactions = std::vector<Transaction>(1),
+                               .state_siblings = std::vector<Hash>(40'000)};
+  pool.submit_job(2, witness, 1, [](const Result<Proof>&) {});
+  pool.merge_proofs(3, {proof, proof}, [](const Result<Proof>&) {});
+  EXPECT_EQ(take_job_ids(0).size(), 1);
+  EXPECT_EQ(take_job_ids(4).size(), 1);
+}
+
 TEST_F(ProverPoolOfEightProducersTest, TakesOverAProverOfItsFailureDomainBeforeTheHomesSuccessorDoes) {
   for (const uint32_t index : {1, 4, 5}) peers.set_status(index, {});
   pool.handle_tick();
