@@ -459,8 +459,15 @@ uint64_t ProducerNode::get_tail_limit(Height height) const {
 }
 
 void ProducerNode::execute_blocks() {
-  if (pipeline_.get_running_block()) return;
   const BlockTree& tree = ordering_.get_tree();
+  if (pipeline_.get_running_block()) {
+    // Reads pause the running block, so a busy protocol thread could starve it. It takes over once the next one waits.
+    const Height next_height = pipeline_.get_executed_height() + 2;
+    const BlockTree::Entry* next =
+        next_height <= tree.get_tip().height ? tree.find_entry(tree.get_key(next_height)) : nullptr;
+    if (next == nullptr || !next->data) return;
+    finish_running_block();
+  }
   const uint64_t initial_count = pipeline_.count_transactions();
   for (Height height = pipeline_.get_executed_height() + 1; height <= tree.get_tip().height; ++height) {
     const BlockTree::Entry* entry = tree.find_entry(tree.get_key(height));
