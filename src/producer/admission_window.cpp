@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <span>
 
 namespace proofledger {
@@ -38,6 +39,11 @@ constexpr double burst_fraction = 0.125;
 constexpr double unpaced_fraction = 0.5;
 /// The demand of another lane is taken to be this multiple of its recent rate, so that it can grow to an equal share.
 constexpr double lane_demand_factor = 1.25;
+/// Between these rates, in transactions a second, the stages of ever larger blocks add up to large_block_delay_max.
+/// Taking that for a queue would hold the rate far below the capacity. See journal/throughput-ceiling.md.
+constexpr double large_block_rate_min = 330'000;
+constexpr double large_block_rate_max = 900'000;
+constexpr Duration large_block_delay_max = 250ms;
 
 }  // namespace
 
@@ -98,13 +104,19 @@ void AdmissionWindow::advance_limits(double elapsed_time, const Sample& sample) 
   const double decay_factor = std::exp(-elapsed_time);
   for (double& count : std::span(executed_counts_).first(sample.lane_count))
     count = std::max(count * decay_factor, 1.0);
+  const double executed_rate =
+      std::reduce(executed_counts_.begin(), executed_counts_.begin() + sample.lane_count) * normalize_duration(1s);
+  const double size_fraction = (executed_rate - large_block_rate_min) / (large_block_rate_max - large_block_rate_min);
+  large_block_delay_ =
+      std::chrono::duration_cast<Duration>(std::clamp(size_fraction, 0.0, 1.0) * large_block_delay_max);
   const double lane_share = compute_lane_share(sample.lane_count);
   // Batches on the links count too. A lane that waits longer than the others counts as if they all did.
   const double unseen_count =
       std::max(capacity_ * normalize_duration(sample.link_delay),
                static_cast<double>(sample.lane_pooled_count) / lane_share - static_cast<double>(sample.pooled_count));
   const double backlog_count = static_cast<double>(sample.backlog.pending) + unseen_count;
-  const double mean_delay_target = normalize_duration(base_delay_ + queue_delay_fraction_target * queue_delay_max_);
+  const double mean_delay_target =
+      normalize_duration(get_service_delay() + queue_delay_fraction_target * queue_delay_max_);
   const double heavy_rate = size_ + backlog_gain * (mean_delay_target * size_ - backlog_count);
   const bool is_paced = saturation_ && normalize_duration(sample_time_ - saturation_->last_queue_time) < history_factor;
   const double unpaced_count = is_paced ? 0 : (unpaced_fraction * size_ - backlog_count) * lane_share;
@@ -133,11 +145,11 @@ double AdmissionWindow::compute_lane_share(uint32_t lane_count) const {
 
 // A rate of departures is the capacity only while there is a queue. Otherwise a step from idle would meet a slow start.
 void AdmissionWindow::update_capacity(TimePoint now, Duration delay) {
-  if (delay <= base_delay_ + queue_delay_fraction_min * queue_delay_max_) return;
+  if (delay <= get_service_delay() + queue_delay_fraction_min * queue_delay_max_) return;
   const TimePoint history_start_time = now - history_factor * get_target_delay();
   if (!saturation_ || saturation_->last_queue_time < history_start_time) {
     if (delay <= get_target_delay() || last_busy_time_ < now - delay) return;
-    saturation_ = {.start_time = now - (delay - base_delay_), .first_late_time = now};
+    saturation_ = {.start_time = now - (delay - get_service_delay()), .first_late_time = now};
     const auto later_count = static_cast<double>(backlog_.count_departures_since(saturation_->start_time));
     const TimePoint earlier_time = saturation_->start_time - 2 * get_target_delay();
     const double earlier_rate = (static_cast<double>(backlog_.count_departures_since(earlier_time)) - later_count) / 2;

@@ -84,7 +84,8 @@ class AdmissionWindow {
     TimePoint last_queue_time;
   };
 
-  Duration get_target_delay() const { return base_delay_ + queue_delay_max_; }
+  Duration get_service_delay() const { return base_delay_ + large_block_delay_; }
+  Duration get_target_delay() const { return get_service_delay() + queue_delay_max_; }
   /// Returns `duration` in target delays, which are also the unit of time of all rates.
   double normalize_duration(std::chrono::duration<double> duration) const { return duration / get_target_delay(); }
   /// Returns this lane's max-min fair share of all admissions.
@@ -98,6 +99,8 @@ class AdmissionWindow {
   uint32_t lane_index_;
   /// The delay under a light load. It starts at a block interval and two round trips between regions.
   Duration base_delay_ = 100ms;
+  /// What the size of the current blocks adds to that, without any queue.
+  Duration large_block_delay_{};
   /// When the backlog was last too long for a sample of base_delay_.
   TimePoint last_busy_time_ = TimePoint::min();
   std::optional<LightPeriod> light_period_;
