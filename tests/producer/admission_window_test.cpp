@@ -53,6 +53,14 @@ TEST(AdmissionWindowTest, StepFromIdleIsNotThrottled) {
   EXPECT_EQ(ModelledCluster{.capacity = 1'100'000}.run_load(1'000'000, 10s).refused_count, 0);
 }
 
+TEST(AdmissionWindowTest, ServiceTimeOfLargeBlocksIsNotTakenForAQueue) {
+  ModelledCluster cluster{.capacity = 900'000, .fixed_delay = 450ms};
+  cluster.run_load(1'200'000, 8s);
+  const auto report = cluster.run_load(1'200'000, 60s);
+  EXPECT_GE(report.completed_count, 59 * cluster.capacity);
+  EXPECT_LE(report.backlog_max, cluster.capacity * 9 / 10);
+}
+
 TEST(AdmissionWindowTest, BurstIsBoundedByTheProversBeforeAnyMeasurement) {
   EXPECT_LE(ModelledCluster{.capacity = 2'000'000}.run_load(100'000'000, 2s).backlog_max, 2'000'000);
 }
