@@ -42,8 +42,10 @@ constexpr double lane_demand_factor = 1.25;
 /// Between these rates, in transactions a second, the stages of ever larger blocks add up to large_block_delay_max.
 /// Taking that for a queue would hold the rate far below the capacity. See journal/throughput-ceiling.md.
 constexpr double large_block_rate_min = 330'000;
-constexpr double large_block_rate_max = 900'000;
-constexpr Duration large_block_delay_max = 250ms;
+constexpr double large_block_rate_max = 600'000;
+constexpr Duration large_block_delay_max = 400ms;
+/// It falls by this part of the elapsed time. If it followed the rate, each throttling would cause the next.
+constexpr double large_block_delay_decay = 0.01;
 
 }  // namespace
 
@@ -107,8 +109,9 @@ void AdmissionWindow::advance_limits(double elapsed_time, const Sample& sample) 
   const double executed_rate =
       std::reduce(executed_counts_.begin(), executed_counts_.begin() + sample.lane_count) * normalize_duration(1s);
   const double size_fraction = (executed_rate - large_block_rate_min) / (large_block_rate_max - large_block_rate_min);
-  large_block_delay_ =
-      std::chrono::duration_cast<Duration>(std::clamp(size_fraction, 0.0, 1.0) * large_block_delay_max);
+  const auto decayed_delay = large_block_delay_ - large_block_delay_decay * elapsed_time * get_target_delay();
+  large_block_delay_ = std::chrono::round<Duration>(
+      std::max(decayed_delay, std::clamp(size_fraction, 0.0, 1.0) * large_block_delay_max));
   const double lane_share = compute_lane_share(sample.lane_count);
   // Batches on the links count too. A lane that waits longer than the others counts as if they all did.
   const double unseen_count =
