@@ -89,7 +89,11 @@ void VoteChecker::observe_proposal(const SentMessage& message, Proposal proposal
   if (is_new && proposal.challenge_root != Hash() && !last_header_hashes_.contains(proposal.commit_tip.header_hash)) {
     ordinary_challenge_time_ = clock_.get_time();
   }
-  entry->second.proposal = std::move(proposal);
+  // The digest does not cover the justify's tips, so a variant with a forged justify must not replace the true one.
+  if (is_new || proposal.justify.vote == entry->second.proposal.justify.vote ||
+      verify_quorum_certificate(chain_, proposal.justify)) {
+    entry->second.proposal = std::move(proposal);
+  }
   const NodeId receiver = message.receiver.get_id();
   if (receiver.role != NodeRole::validator) return;
   entry->second.receivers.insert(receiver.index);
