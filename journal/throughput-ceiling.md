@@ -78,7 +78,7 @@ by calculation, and a lane's transactions have as many as any others.
 
 ## The admission window
 
-The [paced window](admission.md) holds the mean time from pool to proof at 280 ms above that of a light load. These hosts needed about
+The [paced window](admission-pacing.md) holds the mean time from pool to proof at 280 ms above that of a light load. These hosts needed about
 430 ms at 620,000 a second, with 40% of their CPU idle, so the window kept lowering the rate. It now allows up to 400 ms more, from
 330,000 to 600,000 a second. My first version followed the current rate, and so fell with it. Light senders pay for this in an overload
 at such rates: they wait up to 400 ms longer.
