@@ -66,6 +66,11 @@ bool ProducerPool::is_healthy(uint32_t index) const {
          get_time() >= producer.penalty_end_time;
 }
 
+std::optional<uint32_t> ProducerPool::find_unhealthy_preferred_producer() const {
+  const auto found = std::ranges::find_if(preferred_indexes_, [this](uint32_t index) { return !is_healthy(index); });
+  return found == preferred_indexes_.end() ? std::nullopt : std::optional(*found);
+}
+
 std::vector<uint32_t> ProducerPool::list_connected() const {
   std::vector<uint32_t> result = indexes_;
   std::erase_if(result, [this](uint32_t index) { return !is_connected(index); });

@@ -37,6 +37,7 @@ class ProducerPool {
   std::vector<uint32_t> list_candidates(const std::function<bool(uint32_t)>& is_excluded = {}) const;
   /// Returns the healthy producers in other failure domains than that of producer `index`.
   std::vector<uint32_t> list_healthy_outside_domain(uint32_t index) const;
+  std::optional<uint32_t> find_unhealthy_preferred_producer() const;
   std::vector<uint32_t> list_connected() const;
   /// Returns the dialled archives, which have what producers have pruned.
   const std::vector<uint32_t>& get_archive_indexes() const { return archive_indexes_; }

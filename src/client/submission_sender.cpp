@@ -51,13 +51,16 @@ bool SubmissionSender::has_capacity(AccountId sender, uint32_t producer_index, T
   return links_[producer_index].congestion.can_send(now) && throttles_.can_send(sender, producer_index);
 }
 
+bool SubmissionSender::is_available(uint32_t producer_index, TimePoint now) const {
+  return links_[producer_index].congestion.can_send(now) &&
+         runtime_.transport.get_queued_size(make_producer_id(producer_index), Channel::client) <=
+             transport_queue_size_max;
+}
+
 std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) const {
   std::vector<uint32_t> available =
       pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe(); });
-  std::erase_if(available, [&](uint32_t index) {
-    return !links_[index].congestion.can_send(now) ||
-           runtime_.transport.get_queued_size(make_producer_id(index), Channel::client) > transport_queue_size_max;
-  });
+  std::erase_if(available, [&](uint32_t index) { return !is_available(index, now); });
   return available;
 }
 
@@ -121,7 +124,16 @@ void SubmissionSender::send_queued_entries() {
 void SubmissionSender::send_throttled_entries() {
   if (throttles_.get_throttles().empty()) return;
   const TimePoint now = runtime_.scheduler.get_time();
-  const std::vector<uint32_t> producers = list_available_producers(now);
+  send_backlogs(list_available_producers(now), now);
+  // Lanes get equal shares, so the other preferred producers cannot take the share of one that has failed.
+  if (const std::optional<uint32_t> failed_index = pool_.find_unhealthy_preferred_producer()) {
+    std::vector<uint32_t> others = pool_.list_healthy_outside_domain(*failed_index);
+    std::erase_if(others, [&](uint32_t index) { return links_[index].awaits_probe() || !is_available(index, now); });
+    send_backlogs(others, now);
+  }
+}
+
+void SubmissionSender::send_backlogs(const std::vector<uint32_t>& producers, TimePoint now) {
   for (auto& [sender, throttle] : throttles_.get_throttles()) {
     if (throttle.backlog.get_front() == nullptr) continue;
     std::vector<uint32_t> available = producers;
@@ -218,7 +230,7 @@ void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionE
   const bool is_due_to_attempt = !entry.has_abandoned_attempt && height > entry.height_at_send;
   if (is_due_to_attempt) frontier_.record_delivery(TimePoint(TimePoint::duration(entry.queue_key)));
   if (is_due_to_attempt || entry.queue_key == link.attempts.get_front()->queue_key) {
-    link.last_delivery_time = runtime_.scheduler.get_time();
+    link.last_delivery_time = last_delivery_time_ = runtime_.scheduler.get_time();
     link.is_on_probation = false;
   }
 }
@@ -249,8 +261,12 @@ bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
   size_t healthy_count = 0;
   for (const uint32_t index : pool_.get_indexes()) {
     if (index == producer_index) continue;
-    // Under overload every producer is late at times, and moving its attempts would add load.
-    if (!is_silent && links_[index].last_overload_time >= now - settings_.attempt_timeout) return false;
+    // Under overload every producer is late at times, and moving its attempts would add load. A producer
+    // whose own lane is stuck refuses too, but delivers nothing.
+    const Link& other = links_[index];
+    if (!is_silent && other.last_overload_time >= now - settings_.attempt_timeout &&
+        other.last_delivery_time >= last_delivery_time_ - lane_skew_max)
+      return false;
     if (pool_.is_healthy(index) && !pool_.is_silent(index)) ++healthy_count;
   }
   return healthy_count > 0 && 3 * healthy_count >= 2 * (pool_.get_indexes().size() - 1);

@@ -61,6 +61,7 @@ class SubmissionSender {
   };
 
   bool has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const;
+  bool is_available(uint32_t producer_index, TimePoint now) const;
   /// Returns the candidates that accept a new attempt now.
   std::vector<uint32_t> list_available_producers(TimePoint now) const;
   std::optional<uint32_t> choose_producer(const SubmissionEntry& entry, std::span<const uint32_t> available,
@@ -71,6 +72,7 @@ class SubmissionSender {
   /// Returns a producer outside the preferred failure domain if a sample of the latency there is due.
   std::optional<uint32_t> take_reference_producer(const SubmissionEntry& entry, uint32_t routed_index, TimePoint now);
   void send_throttled_entries();
+  void send_backlogs(const std::vector<uint32_t>& producers, TimePoint now);
   /// Starts an attempt of `entry` or delays it. Removes a producer from `available` once it has no capacity.
   void send_entry(SubmissionEntry& entry, std::vector<uint32_t>& available, TimePoint now);
   void send_batch(uint32_t producer_index);
@@ -95,6 +97,8 @@ class SubmissionSender {
   SubmissionQueue delayed_;
   SenderThrottles throttles_;
   DeliveryFrontier frontier_;
+  /// Of any producer.
+  TimePoint last_delivery_time_;
   TimePoint next_reference_time_;
   int64_t next_reference_sequence_ = 0;
   /// Makes different clients spread the same senders differently.

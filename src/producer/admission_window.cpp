@@ -17,6 +17,9 @@ constexpr int history_factor = 6;
 constexpr double queue_delay_fraction_min = 0.3;
 /// The target for the mean wait, as a part of queue_delay_max. A longer queue lowers the capacity of slow links.
 constexpr double queue_delay_fraction_target = 0.7;
+/// A saturation ends after this many target delays without that wait. A shorter time ends it in the lulls of an
+/// overload.
+constexpr int target_wait_interval_max = 3;
 /// The window exceeds the capacity by the factor exp((t / growth_time)^2), t target delays after the last queue. That
 /// is 6% after one, and no limit in effect after ten.
 constexpr double growth_time = 4;
@@ -149,6 +152,9 @@ double AdmissionWindow::compute_lane_share(uint32_t lane_count) const {
 // A rate of departures is the capacity only while there is a queue. Otherwise a step from idle would meet a slow start.
 void AdmissionWindow::update_capacity(TimePoint now, Duration delay) {
   if (delay <= get_service_delay() + queue_delay_fraction_min * queue_delay_max_) return;
+  // A load below the capacity can stay above queue_delay_fraction_min, but only an overload keeps reaching the target.
+  if (delay > get_service_delay() + queue_delay_fraction_target * queue_delay_max_) last_target_wait_time_ = now;
+  if (last_target_wait_time_ < now - target_wait_interval_max * get_target_delay()) return;
   const TimePoint history_start_time = now - history_factor * get_target_delay();
   if (!saturation_ || saturation_->last_queue_time < history_start_time) {
     if (delay <= get_target_delay() || last_busy_time_ < now - delay) return;

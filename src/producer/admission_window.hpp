@@ -103,6 +103,7 @@ class AdmissionWindow {
   Duration large_block_delay_{};
   /// When the backlog was last too long for a sample of base_delay_.
   TimePoint last_busy_time_ = TimePoint::min();
+  TimePoint last_target_wait_time_ = TimePoint::min();
   std::optional<LightPeriod> light_period_;
   StageMeter backlog_;
   /// By lane. They decay with the target delay as the time constant.

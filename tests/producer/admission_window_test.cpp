@@ -88,6 +88,17 @@ TEST(AdmissionWindowTest, StallIsNotTakenForALowCapacity) {
   EXPECT_EQ(cluster.run_load(150'000, 10s).refused_count, 0);
 }
 
+TEST(AdmissionWindowTest, SaturationEndsAfterAStallAlthoughProofsTakeLong) {
+  ModelledCluster cluster{.capacity = 240'000, .fixed_delay = 200ms};
+  cluster.run_load(150'000, 5s);
+  const uint64_t initial_size = cluster.window.get_size();
+  cluster.capacity = 0;
+  cluster.run_load(150'000, 800ms);
+  cluster.capacity = 240'000;
+  cluster.run_load(150'000, 10s);
+  EXPECT_EQ(cluster.window.get_size(), initial_size);
+}
+
 TEST(AdmissionWindowTest, OverloadIsThrottledBeforeItsFirstBlockCompletes) {
   EXPECT_LE(ModelledCluster{.capacity = 0}.run_load(100'000, 2s).backlog_max, 60'000);
 }
