@@ -129,6 +129,10 @@ class UpgradeCheck(ClusterTestCase):
         for node in self.cluster.list_nodes("archive"):
             self.cluster.wait_until_ready(node["name"])
             for old, new in zip(self.old_entries, read_stream(node["url"], self.old_height), strict=True):
+                # The time of a block of version 0.1.0 may be an estimate, which has bounds.
+                time_ms = old[0]["time_ms"]
+                self.assertLessEqual(new[0].pop("earliest_time_ms", time_ms), time_ms)
+                self.assertGreaterEqual(new[0].pop("latest_time_ms", time_ms), time_ms)
                 self.assertEqual(old, new)
         subprocess.run(["node", "--input-type=module", "--eval", STREAM_VERIFIER, self.cluster.genesis_file,
                         self.archive_url, str(len(self.old_entries))], check=True)
