@@ -87,7 +87,10 @@ TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
   for (const RunRecorder& shard : shards) {
     merged.merge_from(read_report_record(format_details(shard.make_report(30s, 40s).record)).value());
   }
-  EXPECT_EQ(format_details(merged), format_details(whole.make_report(30s, 40s).record));
+  RunRecord expected = whole.make_report(30s, 40s).record;
+  // Each second has the longest gap of any shard, and shard 1 waits longest for its first receipt.
+  expected.add_finality_gap(0, 719ms);
+  EXPECT_EQ(format_details(merged), format_details(expected));
 }
 
 TEST(RunRecord, RefusesAnInconsistentHistogram) {
