@@ -231,7 +231,7 @@ void SubmissionSender::record_receipt(uint32_t producer_index, const SubmissionE
   if (is_due_to_attempt) frontier_.record_delivery(TimePoint(TimePoint::duration(entry.queue_key)));
   if (is_due_to_attempt || entry.queue_key == link.attempts.get_front()->queue_key) {
     link.last_delivery_time = last_delivery_time_ = runtime_.scheduler.get_time();
-    link.is_on_probation = false;
+    link.is_suspected = false;
   }
 }
 
@@ -274,7 +274,7 @@ bool SubmissionSender::is_outlier(uint32_t producer_index, TimePoint now) {
 
 void SubmissionSender::abandon_producer(uint32_t producer_index) {
   pool_.penalize(producer_index);
-  links_[producer_index].is_on_probation = true;
+  links_[producer_index].is_suspected = true;
   links_[producer_index].hedged_send_time = TimePoint::max();
   requeue_attempts(producer_index, TimePoint::max());
 }

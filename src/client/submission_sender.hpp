@@ -46,7 +46,7 @@ class SubmissionSender {
     /// The last receipt which shows that the producer orders what it accepts.
     std::optional<TimePoint> last_delivery_time;
     /// From a failure until the next delivery, the producer gets one attempt at a time while others are available.
-    bool is_on_probation = false;
+    bool is_suspected = false;
     /// The time up to which the budget for hedges is spent.
     TimePoint hedge_budget_time;
     /// The send time of the oldest attempt that was hedged since the last receipt notice.
@@ -55,9 +55,7 @@ class SubmissionSender {
     size_t throttle_credit = 0;
     TimePoint last_overload_time = TimePoint::min();
 
-    bool awaits_probe() const {
-      return is_on_probation && (!attempts.is_empty() || hedged_send_time != TimePoint::max());
-    }
+    bool awaits_probe() const { return is_suspected && (!attempts.is_empty() || hedged_send_time != TimePoint::max()); }
   };
 
   bool has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const;

@@ -4,7 +4,7 @@ namespace proofledger {
 namespace {
 
 /// At peak each subscriber takes about 0.3 Mbit/s of a relay's uplink, which has 10.
-constexpr size_t relay_guest_count_max = 8;
+constexpr size_t relay_fallback_count_max = 8;
 /// One thread for each ballot in flight, one for provisional quorums, and one for certificates and proofs.
 constexpr unsigned producer_crypto_thread_count = pipeline_depth + 2;
 /// A proposal's justify and its extension are verified in parallel.
@@ -23,7 +23,7 @@ ConsensusContext::ConsensusContext(const Runtime& node_runtime, EpochStart epoch
       links(runtime, topology, self,
             self.role == NodeRole::producer
                 ? Links::Limits{settings.fallback_validator_count_max, settings.direct_validator_count_max}
-                : Links::Limits{.guest_count_max = relay_guest_count_max}),
+                : Links::Limits{.fallback_count_max = relay_fallback_count_max}),
       hub_selector({.runtime = runtime,
                     .topology = topology,
                     .self = self,

@@ -158,7 +158,7 @@ struct ProducerStatus {
   std::vector<Hash> overdue_challenges;
   /// The sender is about to stop, and is to lead no view.
   bool is_draining = false;
-  /// About once a second: the validators whose votes passed through the sender. See VoteAttendance.
+  /// About once a second: the validators whose votes passed through the sender. See VoteParticipation.
   std::optional<SignerSet> voters;
 };
 

@@ -120,8 +120,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   };
 
   void add_stake_status(NodeStatus& status) const {
-    const VoteAttendance& attendance = follower_.get_aggregator().get_attendance();
-    const SignerSet voters = attendance.get_voters(context_.get_time());
+    const VoteParticipation& participation = follower_.get_aggregator().get_participation();
+    const SignerSet voters = participation.get_voters(context_.get_time());
     const std::vector<ValidatorMember>& validators = context_.chain.membership.validators;
     uint64_t online_stake = 0;
     for (uint32_t index = 0; index < validators.size(); ++index) {
@@ -131,7 +131,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         status.absent_members.push_back({make_validator_id(index), validators[index].stake});
       }
     }
-    status.numbers["ballots_total"] = attendance.get_ballot_count();
+    status.numbers["ballots_total"] = participation.get_ballot_count();
     status.numbers["stake_online"] = online_stake;
   }
 
@@ -181,8 +181,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     PROOFLEDGER_RETURN_IF_ERROR(pacemaker_.handle_status(peer.index, status));
     set_overdue_challenges(peer, status.overdue_challenges);
     if (status.voters) {
-      PROOFLEDGER_RETURN_IF_ERROR(
-          follower_.get_aggregator().get_attendance().set_peer_voters(peer.index, *status.voters, context_.get_time()));
+      PROOFLEDGER_RETURN_IF_ERROR(follower_.get_aggregator().get_participation().set_peer_voters(
+          peer.index, *status.voters, context_.get_time()));
     }
     request_missed_state(peer, status.state);
     if (status.view_request || !status.is_leading || status.is_draining) update_engine();
@@ -391,7 +391,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     ProducerStatus status = make_status();
     if (context_.get_time() >= next_voter_report_time_) {
       next_voter_report_time_ = context_.get_time() + voter_report_interval;
-      status.voters = follower_.get_aggregator().get_attendance().get_local_voters(context_.get_time());
+      status.voters = follower_.get_aggregator().get_participation().get_local_voters(context_.get_time());
     }
     context_.links.send_to_upstreams(encode_consensus_message(std::move(status)));
   }

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/assert.hpp"
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
 namespace proofledger {
 namespace {
@@ -14,9 +14,9 @@ namespace {
 /// libsodium's secret key: the seed, then the public key.
 using SecretKey = std::array<uint8_t, crypto_sign_ed25519_SECRETKEYBYTES>;
 
-constexpr lanes::EncodedPoint identity_point{{1}};
+constexpr simd::EncodedPoint identity_point{{1}};
 /// (0, -1).
-constexpr auto order_two_point = std::bit_cast<lanes::EncodedPoint>(
+constexpr auto order_two_point = std::bit_cast<simd::EncodedPoint>(
     std::array<uint64_t, 4>{UINT64_MAX - 19, UINT64_MAX, UINT64_MAX, UINT64_MAX >> 1});
 
 void initialize_sodium() {
@@ -67,7 +67,7 @@ Signature SigningKey::sign_randomized(ByteSpan message) const {
   randombytes_buf(secrets.random_bytes.data(), secrets.random_bytes.size());
   secrets.nonce = hash_to_scalar({secrets.random_bytes, secrets.expanded_seed[1].bytes, message});
 
-  lanes::SignatureParts parts;
+  simd::SignatureParts parts;
   const int status = crypto_scalarmult_ed25519_base_noclamp(parts.commitment.bytes.data(), secrets.nonce.bytes.data());
   PROOFLEDGER_ASSERT(status == 0, "the scalar of R is 0");
   const Scalar challenge = hash_to_scalar({parts.commitment.bytes, public_key_.bytes, message});
@@ -77,21 +77,21 @@ Signature SigningKey::sign_randomized(ByteSpan message) const {
 }
 
 bool is_valid_public_key(const PublicKey& public_key) {
-  return lanes::portable_backend.compute_torsion({public_key.bytes}) == identity_point;
+  return simd::portable_backend.compute_torsion({public_key.bytes}) == identity_point;
 }
 
 bool is_valid_member_key(const PublicKey& public_key) {
-  const std::optional<lanes::EncodedPoint> torsion = lanes::portable_backend.compute_torsion({public_key.bytes});
+  const std::optional<simd::EncodedPoint> torsion = simd::portable_backend.compute_torsion({public_key.bytes});
   return torsion == identity_point || torsion == order_two_point;
 }
 
 bool verify_signature(const PublicKey& public_key, ByteSpan message, const Signature& signature) {
-  const auto [commitment, response] = std::bit_cast<lanes::SignatureParts>(signature);
+  const auto [commitment, response] = std::bit_cast<simd::SignatureParts>(signature);
   if (reduce_scalar({response}) != response) return false;
-  const lanes::Equation equation{.key = {public_key.bytes},
-                                 .challenge = hash_to_scalar({commitment.bytes, public_key.bytes, message}),
-                                 .response = response};
-  return lanes::portable_backend.compute_commitments({&equation, 1}).front() == commitment;
+  const simd::Equation equation{.key = {public_key.bytes},
+                                .challenge = hash_to_scalar({commitment.bytes, public_key.bytes, message}),
+                                .response = response};
+  return simd::portable_backend.compute_commitments({&equation, 1}).front() == commitment;
 }
 
 }  // namespace proofledger

@@ -5,14 +5,14 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
 namespace proofledger {
 namespace {
 
-using lanes::Backend;
-using lanes::EncodedPoint;
-using lanes::SignatureParts;
+using simd::Backend;
+using simd::EncodedPoint;
+using simd::SignatureParts;
 
 /// Bounds the points that wait for their shared inversion to 160 KiB.
 constexpr size_t chunk_size = 1024;
@@ -49,7 +49,7 @@ void find_invalid_in_chunk(const Backend& backend, std::span<const SignedDigest>
   for (const auto& [public_key, digest, signature] : digests)
     inputs.push_back({std::bit_cast<SignatureParts>(signature).commitment, public_key, digest});
   const std::vector<Scalar> challenges = hash_to_scalars(backend, inputs);
-  std::vector<lanes::Equation> equations(digests.size());
+  std::vector<simd::Equation> equations(digests.size());
   for (size_t index = 0; index < digests.size(); ++index) {
     equations[index] = {.key = {digests[index].public_key.bytes},
                         .challenge = challenges[index],
@@ -83,19 +83,19 @@ std::vector<size_t> find_equal_seeds(std::span<const KeySeed> seeds) {
 
 std::vector<uint32_t> find_invalid_digest_signatures(std::span<const SignedDigest> digests,
                                                      InstructionSet instruction_set) {
-  // With one lane in use, a vector is no faster.
+  // With one slot in use, a vector is no faster.
   if (digests.size() == 1) instruction_set = InstructionSet::portable;
   std::vector<uint32_t> indexes;
   for (uint32_t start = 0; start < digests.size(); start += chunk_size) {
     const std::span<const SignedDigest> chunk = digests.subspan(start, std::min(chunk_size, digests.size() - start));
-    find_invalid_in_chunk(lanes::get_backend(instruction_set), chunk, start, indexes);
+    find_invalid_in_chunk(simd::get_backend(instruction_set), chunk, start, indexes);
   }
   return indexes;
 }
 
 SigningKeyList::SigningKeyList(std::vector<KeySeed> seeds, InstructionSet instruction_set)
     : instruction_set_(instruction_set) {
-  const Backend& backend = lanes::get_backend(instruction_set_);
+  const Backend& backend = simd::get_backend(instruction_set_);
   expanded_seeds_ = backend.hash_inputs(std::as_bytes(std::span(seeds)), sizeof(KeySeed));
   // A payout signs with one key only, and half of a benchmark's transfers come from one wallet.
   const std::vector<size_t> sources = find_equal_seeds(seeds);
@@ -121,7 +121,7 @@ SigningKeyList::~SigningKeyList() {
 std::vector<Signature> SigningKeyList::sign_digests(std::span<const Hash> digests) const {
   PROOFLEDGER_ASSERT(digests.size() == public_keys_.size(), "{} digests for {} keys", digests.size(),
                      public_keys_.size());
-  const Backend& backend = lanes::get_backend(instruction_set_);
+  const Backend& backend = simd::get_backend(instruction_set_);
   std::vector<NonceInput> nonce_inputs(digests.size());
   for (size_t index = 0; index < digests.size(); ++index)
     nonce_inputs[index] = {expanded_seeds_[index][1], digests[index]};

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint32_t bucket_level = StateTree::bucket_level;
 constexpr size_t bucket_account_count = size_t{1} << bucket_level;
-/// Batches fill the SIMD lanes at every level, and are small enough to be prefetched while the previous one is hashed.
+/// Batches fill the SIMD slots at every level, and are small enough to be prefetched while the previous one is hashed.
 constexpr size_t bucket_batch_size = 16;
 constexpr size_t node_batch_size = 32;
 /// Fewer invalidated accounts take under a millisecond, so other threads would gain less than their wake-up costs.

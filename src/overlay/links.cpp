@@ -5,10 +5,11 @@
 namespace proofledger {
 namespace {
 
-constexpr Duration guest_admission_interval = 10ms;
-constexpr int guest_admission_burst = 32;
-/// A full node evicts a guest that has stayed this long, so that faulty validators cannot hold every slot.
-constexpr Duration guest_lease = 10s;
+constexpr Duration fallback_admission_interval = 10ms;
+constexpr int fallback_admission_burst = 32;
+/// A full node evicts a fallback subscriber that has stayed this long, so that faulty validators cannot hold every
+/// slot.
+constexpr Duration fallback_eviction_age = 10s;
 
 }  // namespace
 
@@ -17,12 +18,12 @@ Links::Links(const Runtime& runtime, const Topology& topology, NodeId self, Limi
       topology_(topology),
       self_(self),
       limits_(limits),
-      guest_limiter_(guest_admission_interval, guest_admission_burst) {}
+      fallback_limiter_(fallback_admission_interval, fallback_admission_burst) {}
 
 void Links::remove_peer(NodeId peer) {
   upstreams_.erase(peer);
   subscribers_.erase(peer);
-  guests_.erase(peer);
+  fallback_subscribers_.erase(peer);
   direct_subscribers_.erase(peer);
 }
 
@@ -45,7 +46,8 @@ Status Links::add_subscriber(NodeId peer, SubscriptionMode mode) {
     return make_error("not_a_relay", "{} is not a relay", format_node_id(self_));
   }
   if (!subscribers_.contains(peer) && std::ranges::count(topology_.get_home_upstreams(peer.index), self_) == 0) {
-    PROOFLEDGER_RETURN_IF_ERROR(mode == SubscriptionMode::direct ? admit_direct_subscriber(peer) : admit_guest(peer));
+    PROOFLEDGER_RETURN_IF_ERROR(mode == SubscriptionMode::direct ? admit_direct_subscriber(peer)
+                                                                 : admit_fallback_subscriber(peer));
   }
   subscribers_[peer] = mode;
   return {};
@@ -72,16 +74,18 @@ Status Links::admit_direct_subscriber(NodeId peer) {
   return {};
 }
 
-Status Links::admit_guest(NodeId peer) {
+Status Links::admit_fallback_subscriber(NodeId peer) {
   const TimePoint now = runtime_.scheduler.get_time();
-  const auto oldest = std::ranges::min_element(guests_, {}, [](const auto& guest) { return guest.second; });
-  const bool is_full = guests_.size() >= limits_.guest_count_max;
-  if ((is_full && (guests_.empty() || now < oldest->second + guest_lease)) || !guest_limiter_.try_admit(now)) {
+  const auto oldest =
+      std::ranges::min_element(fallback_subscribers_, {}, [](const auto& entry) { return entry.second; });
+  const bool is_full = fallback_subscribers_.size() >= limits_.fallback_count_max;
+  if ((is_full && (fallback_subscribers_.empty() || now < oldest->second + fallback_eviction_age)) ||
+      !fallback_limiter_.try_admit(now)) {
     return make_error("overlay_full", "{} has {} fallback subscribers and admits no more now", format_node_id(self_),
-                      guests_.size());
+                      fallback_subscribers_.size());
   }
   if (is_full) evict_subscriber(oldest->first);
-  guests_[peer] = now;
+  fallback_subscribers_[peer] = now;
   return {};
 }
 

@@ -20,7 +20,7 @@ class Links {
  public:
   /// Subscribers besides those that the topology assigns to this node.
   struct Limits {
-    size_t guest_count_max = 0;
+    size_t fallback_count_max = 0;
     size_t direct_count_max = 0;
   };
   /// An upstream without an entry pushes.
@@ -59,7 +59,7 @@ class Links {
   void send_to_upstreams(const SharedBytes& message) const;
 
  private:
-  Status admit_guest(NodeId peer);
+  Status admit_fallback_subscriber(NodeId peer);
   Status admit_direct_subscriber(NodeId peer);
   void evict_subscriber(NodeId peer);
 
@@ -73,9 +73,9 @@ class Links {
   UpstreamModes upstream_modes_;
   std::map<NodeId, SubscriptionMode> subscribers_;
   /// Admission times of the subscribers that the topology assigns elsewhere.
-  std::map<NodeId, TimePoint> guests_;
+  std::map<NodeId, TimePoint> fallback_subscribers_;
   std::set<NodeId> direct_subscribers_;
-  RateLimiter guest_limiter_;
+  RateLimiter fallback_limiter_;
 };
 
 }  // namespace proofledger

@@ -17,9 +17,9 @@ constexpr Duration hold_duration_min = 20s;
 constexpr Duration hold_duration_max = 20min;
 /// Home upstreams must deliver for this long before the fallback is dropped, or one that stalls at intervals would make
 /// the validator search for a fallback each time.
-constexpr Duration probation_duration = 2s;
+constexpr Duration failback_delay = 2s;
 /// The same after a view change: the fallback may have been what completed it.
-constexpr Duration view_probation_duration = 5s;
+constexpr Duration view_failback_delay = 5s;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ void UpstreamSelector::inherit_state(const UpstreamSelector& previous) {
   };
   hold_end_ = previous.hold_end_;
   hold_duration_ = previous.hold_duration_;
-  probation_end_ = previous.probation_end_;
+  failback_time_ = previous.failback_time_;
   if (is_usable(previous.held_fallback_)) held_fallback_ = previous.held_fallback_;
   if (!is_usable(previous.fallback_)) return;
   fallback_ = previous.fallback_;
@@ -81,7 +81,7 @@ void UpstreamSelector::note_omission() {
 
 void UpstreamSelector::update_fallback(bool is_view_changing) {
   const TimePoint now = runtime_.scheduler.get_time();
-  if (now >= std::max(hold_end_ + hold_duration_, probation_end_ + hold_duration_min)) held_fallback_.reset();
+  if (now >= std::max(hold_end_ + hold_duration_, failback_time_ + hold_duration_min)) held_fallback_.reset();
   bool is_home_connected = false;
   for (const NodeId peer : links_.get_upstreams()) {
     if (!can_carry_votes(peer)) continue;
@@ -89,13 +89,13 @@ void UpstreamSelector::update_fallback(bool is_view_changing) {
     is_home_connected = is_home_connected || is_home(peer);
   }
   if (fallback_ && (is_view_changing || !is_home_connected || now >= home_heartbeat_time_ + silence_timeout_ / 2)) {
-    probation_end_ = std::max(probation_end_, now + (is_view_changing ? view_probation_duration : probation_duration));
+    failback_time_ = std::max(failback_time_, now + (is_view_changing ? view_failback_delay : failback_delay));
   }
   if (now >= heartbeat_time_ + silence_timeout_ || now >= connected_time_ + disconnection_timeout) {
     // Upstreams that leave a Join out look silent, because the heartbeats of its view do not count without it.
     if (held_fallback_) note_omission();
     move_fallback();
-  } else if (now >= std::max(hold_end_, probation_end_)) {
+  } else if (now >= std::max(hold_end_, failback_time_)) {
     if (fallback_) held_fallback_ = fallback_;
     drop_fallback();
     attempt_count_ = 0;

@@ -53,7 +53,7 @@ class UpstreamSelector {
   TimePoint connected_time_;
   TimePoint next_move_time_;
   TimePoint hold_end_;
-  TimePoint probation_end_ = hold_end_;
+  TimePoint failback_time_ = hold_end_;
   Duration hold_duration_{};
 };
 

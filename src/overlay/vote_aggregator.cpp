@@ -25,7 +25,7 @@ constexpr size_t producer_part_quota_per_validator = 4;
 
 void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   if (ballots_.contains(digest)) return;
-  attendance_.note_ballot(dependencies_.runtime.scheduler.get_time());
+  participation_.note_ballot(dependencies_.runtime.scheduler.get_time());
   const auto ballot = std::make_shared<Ballot>(
       Ballot{.digest = digest,
              .votes = std::make_shared<VoteSet>(dependencies_.chain, dependencies_.topology, digest, is_collector)});
@@ -36,7 +36,7 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   for (auto& [sender, batches] : early_batches_) {
     for (const VoteBatch& batch : batches) {
       if (batch.digest != digest) continue;
-      for (const VotePart& part : batch.parts) attendance_.note_part(part);
+      for (const VotePart& part : batch.parts) participation_.note_part(part);
       queue_batch(ballot, sender, batch);
     }
     std::erase_if(batches, [&](const VoteBatch& batch) { return batch.digest == digest; });
@@ -93,7 +93,7 @@ Status VoteAggregator::add_votes(NodeId sender, VoteBatch batch) {
   PROOFLEDGER_RETURN_IF_ERROR(check_batch(sender, batch));
   if (is_penalized(sender, 0s)) return {};
   if (batch.parts.size() > get_part_quota(sender)) batch.parts.resize(get_part_quota(sender));
-  for (const VotePart& part : batch.parts) attendance_.note_part(part);
+  for (const VotePart& part : batch.parts) participation_.note_part(part);
   if (const auto ballot = ballots_.find(batch.digest); ballot != ballots_.end()) {
     queue_batch(ballot->second, sender, batch);
     return {};

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "overlay/provisional_votes.hpp"
-#include "overlay/vote_attendance.hpp"
+#include "overlay/vote_participation.hpp"
 #include "runtime/runtime.hpp"
 
 namespace proofledger {
@@ -52,8 +52,8 @@ class VoteAggregator {
   SignerSet get_counted_signers(const Hash& digest) const;
   /// Sends again every aggregate that has signers outside `counted`.
   void resend_uncounted(const Hash& digest, const SignerSet& counted) const;
-  VoteAttendance& get_attendance() { return attendance_; }
-  const VoteAttendance& get_attendance() const { return attendance_; }
+  VoteParticipation& get_participation() { return participation_; }
+  const VoteParticipation& get_participation() const { return participation_; }
   uint64_t get_penalty_count() const { return penalty_count_; }
   /// Returns how many provisional quorums had an invalid sum.
   uint64_t get_invalid_sum_count() const { return invalid_sum_count_; }
@@ -101,7 +101,7 @@ class VoteAggregator {
   void apply_update(Ballot& ballot, const std::vector<ReceivedPart>& parts, VoteSet::Update update);
 
   Dependencies dependencies_;
-  VoteAttendance attendance_{dependencies_.topology, dependencies_.chain.membership.validators.size()};
+  VoteParticipation participation_{dependencies_.topology, dependencies_.chain.membership.validators.size()};
   std::map<Hash, std::shared_ptr<Ballot>> ballots_;
   /// The latest batches of each sender for ballots that are not open: a vote can overtake its proposal.
   std::map<NodeId, std::deque<VoteBatch>> early_batches_;

@@ -84,7 +84,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .fetcher = ordering_.get_fetcher(),
                  .snapshot_sync_transactions_min = options_.producer.snapshot_sync_transactions_min,
                  .scrub_interval = options_.producer.scrub_interval,
-                 .custody_challenge_interval = options_.producer.custody_challenge_interval,
+                 .custody_check_interval = options_.producer.custody_check_interval,
                  .retention = {options_.producer.retention_block_count, options_.producer.retention_archive_count,
                                options_.producer.block_segment_height_count},
                  .unsharded_block_count = options_.producer.unsharded_block_count}),

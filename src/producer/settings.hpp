@@ -36,12 +36,12 @@ struct ProducerSettings {
   uint64_t snapshot_sync_transactions_min = 0;
   /// Shortest interval between the starts of two passes that check all stored blocks.
   Duration scrub_interval = 3600s;
-  /// Interval between the challenges that count the copies of a random block; 0 sends none.
-  Duration custody_challenge_interval = 10s;
+  /// Interval between the checks that count the copies of a random block; 0 sends none.
+  Duration custody_check_interval = 10s;
   /// A producer prunes the final blocks before the newest this many, once archives hold them; an archive ignores it. It
   /// bounds the disk, and is off (0) because it needs archives and deletes data. See journal/retention.md.
   uint64_t retention_block_count = 0;
-  /// Archives, each in another failure domain, that must pass a challenge for a block before it is pruned. 4 leaves
+  /// Archives, each in another failure domain, that must pass a check for a block before it is pruned. 4 leaves
   /// three copies if one of them lies.
   uint32_t retention_archive_count = 4;
   /// Of the final blocks before the newest this many, a producer keeps only its assigned shards: 9 of 16 holders then
@@ -75,7 +75,7 @@ struct ProducerSettings {
     visit("snapshot_interval_transactions", snapshot_interval_transactions);
     visit("snapshot_sync_transactions_min", snapshot_sync_transactions_min);
     visit("scrub_interval_ms", scrub_interval);
-    visit("custody_challenge_interval_ms", custody_challenge_interval);
+    visit("custody_challenge_interval_ms", custody_check_interval);
     visit("retention_block_count", retention_block_count);
     visit("retention_archive_count", retention_archive_count);
     visit("unsharded_block_count", unsharded_block_count);

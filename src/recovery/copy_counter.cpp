@@ -10,7 +10,7 @@ constexpr size_t retained_sample_count = 16;
 }  // namespace
 
 CopyCounter::CopyCounter(const RecoveryContext& context, BlockInventory& inventory, JobQueue& queue, Duration interval)
-    : context_(context), inventory_(inventory), challenger_(context, queue) {
+    : context_(context), inventory_(inventory), checker_(context, queue) {
   if (interval != 0s) context.holder.runtime.scheduler.schedule_periodic(interval, [this] { sample_block(); });
 }
 
@@ -26,16 +26,16 @@ void CopyCounter::sample_block() {
     return status.history.is_sharding && !holds_block(status, height) &&
            !context_.shards.is_assigned(context_.shards.get_shard(height), index);
   });
-  challenger_.start_challenge(
+  checker_.start_check(
       {.heights = {height},
        .holders = holders,
-       .on_done = [this, claimed_count = holders.size() + 1](const Result<CustodyChallenger::Report>& report) {
+       .on_done = [this, claimed_count = holders.size() + 1](const Result<CustodyChecker::Report>& report) {
          is_active_ = false;
          if (report) handle_report(*report, claimed_count);
        }});
 }
 
-void CopyCounter::handle_report(const CustodyChallenger::Report& report, uint64_t claimed_count) {
+void CopyCounter::handle_report(const CustodyChecker::Report& report, uint64_t claimed_count) {
   for (const BlockKey& key : report.own.damaged_blocks) inventory_.mark_missing(key.height);
   if (report.own.stored_heights.empty()) return;
   ++sample_count_;

@@ -3,28 +3,28 @@
 #include <deque>
 
 #include "recovery/block_inventory.hpp"
-#include "recovery/custody_challenger.hpp"
+#include "recovery/custody_checker.hpp"
 #include "runtime/node.hpp"
 
 namespace proofledger {
 
-/// Periodically challenges the other holders for a random final block, and counts its copies.
+/// Periodically checks the other holders for a random final block, and counts its copies.
 class CopyCounter {
  public:
-  /// With an `interval` of zero it sends no challenges.
+  /// With an `interval` of zero it sends no checks.
   CopyCounter(const RecoveryContext& context, BlockInventory& inventory, JobQueue& queue, Duration interval);
 
-  CustodyChallenger& get_challenger() { return challenger_; }
-  const CustodyChallenger& get_challenger() const { return challenger_; }
+  CustodyChecker& get_checker() { return checker_; }
+  const CustodyChecker& get_checker() const { return checker_; }
   void add_status(NodeStatus& status) const;
 
  private:
   void sample_block();
-  void handle_report(const CustodyChallenger::Report& report, uint64_t claimed_count);
+  void handle_report(const CustodyChecker::Report& report, uint64_t claimed_count);
 
   const RecoveryContext& context_;
   BlockInventory& inventory_;
-  CustodyChallenger challenger_;
+  CustodyChecker checker_;
   bool is_active_ = false;
   /// The indexed height one interval ago, which every healthy holder has reached by now.
   Height settled_height_ = 0;

@@ -7,12 +7,12 @@ constexpr HashDomain answer_domain("proofledger custody answer");
 
 }  // namespace
 
-Result<CustodyDigest> compute_custody_digest(const RecoveryContext& context, const CustodyChallenge& challenge) {
+Result<CustodyDigest> compute_custody_digest(const RecoveryContext& context, const CustodyCheck& check) {
   // The nonce is the key. As a prefix it would let a holder keep the inner nodes of BLAKE3's tree in place of the data.
   HashDomain domain = answer_domain;
-  domain.key = challenge.nonce.bytes;
+  domain.key = check.nonce.bytes;
   CustodyDigest result;
-  for (const Height height : challenge.heights) {
+  for (const Height height : check.heights) {
     const auto header = context.header_store.read_header(height);
     PROOFLEDGER_RETURN_IF_ERROR(header);
     const BlockKey key{height, header->ordering_id};

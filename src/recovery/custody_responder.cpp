@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t challenge_count_max_per_holder = 3;
+constexpr uint32_t check_count_max_per_holder = 3;
 
 }  // namespace
 
@@ -13,20 +13,20 @@ CustodyResponder::CustodyResponder(const RecoveryContext& context, BlockInventor
     : context_(context),
       inventory_(inventory),
       queue_(context.holder.runtime.scheduler.create_job_queue("custody-answer", 2)),
-      challenge_counts_(producer_count_max) {}
+      check_counts_(producer_count_max) {}
 
-Status CustodyResponder::handle_challenge(uint32_t sender_index, CustodyChallenge challenge) {
-  if (challenge.heights.size() > challenge_height_count_max || std::ranges::count(challenge.heights, 0) != 0) {
+Status CustodyResponder::handle_check(uint32_t sender_index, CustodyCheck check) {
+  if (check.heights.size() > check_height_count_max || std::ranges::count(check.heights, 0) != 0) {
     return make_error("challenge_invalid", "custody challenge has {} heights, expected at most {} and none of them 0",
-                      challenge.heights.size(), challenge_height_count_max);
+                      check.heights.size(), check_height_count_max);
   }
-  if (challenge_counts_[sender_index] >= challenge_count_max_per_holder) return {};
-  ++challenge_counts_[sender_index];
-  const Hash nonce = challenge.nonce;
+  if (check_counts_[sender_index] >= check_count_max_per_holder) return {};
+  ++check_counts_[sender_index];
+  const Hash nonce = check.nonce;
   run_job(
-      queue_, [this, challenge = std::move(challenge)] { return compute_custody_digest(context_, challenge); },
+      queue_, [this, check = std::move(check)] { return compute_custody_digest(context_, check); },
       [this, sender_index, nonce](const Result<CustodyDigest>& result) {
-        --challenge_counts_[sender_index];
+        --check_counts_[sender_index];
         CustodyAnswer answer{.nonce = nonce};
         if (result && result->damaged_blocks.empty()) {
           answer.digest = bind_custody_digest(result->digest, context_.holder.self_index);

@@ -6,21 +6,21 @@
 
 namespace proofledger {
 
-/// Answers other holders' custody challenges from the disk, and has the blocks that it lacks for one repaired.
+/// Answers other holders' custody checks from the disk, and has the blocks that it lacks for one repaired.
 class CustodyResponder {
  public:
   CustodyResponder(const RecoveryContext& context, BlockInventory& inventory);
 
-  /// Drops the challenge if the holder has too many outstanding. Fails with "challenge_invalid".
-  Status handle_challenge(uint32_t sender_index, CustodyChallenge challenge);
+  /// Drops the check if the holder has too many outstanding. Fails with "challenge_invalid".
+  Status handle_check(uint32_t sender_index, CustodyCheck check);
   void add_status(NodeStatus& status) const;
 
  private:
   const RecoveryContext& context_;
   BlockInventory& inventory_;
   JobQueue& queue_;
-  /// For each holder, the number of its challenges in queue_.
-  std::vector<uint32_t> challenge_counts_;
+  /// For each holder, the number of its checks in queue_.
+  std::vector<uint32_t> check_counts_;
   uint64_t unanswerable_count_ = 0;
 };
 

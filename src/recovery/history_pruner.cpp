@@ -12,7 +12,7 @@ HistoryPruner::HistoryPruner(RecoveryContext& context, JobQueue& queue, const Re
     : context_(context),
       queue_(queue),
       policy_(policy),
-      challenger_(context, queue),
+      checker_(context, queue),
       verified_height_(context.header_store.get_pruned_height()) {
   if (verified_height_ != 0) prune_stores(verified_height_);
 }
@@ -69,17 +69,17 @@ void HistoryPruner::verify_next_blocks(Height target_height) {
       [this, target_height](const std::vector<BlockKey>& keys) {
         std::vector<Height> heights;
         for (const BlockKey& key : keys) {
-          if (key.height > target_height || heights.size() == challenge_height_count_max) break;
+          if (key.height > target_height || heights.size() == check_height_count_max) break;
           if (heights.empty() || heights.back() != key.height) heights.push_back(key.height);
         }
         if (heights.empty()) return finish_verification(target_height);
-        challenge_archives(std::move(heights));
+        check_archives(std::move(heights));
       });
 }
 
-void HistoryPruner::challenge_archives(std::vector<Height> heights) {
+void HistoryPruner::check_archives(std::vector<Height> heights) {
   const Height last_height = heights.back();
-  const auto on_done = [this, last_height](const Result<CustodyChallenger::Report>& report) {
+  const auto on_done = [this, last_height](const Result<CustodyChecker::Report>& report) {
     if (report && (report->own.stored_heights.empty() || are_enough_archives(report->passed_holders))) {
       return finish_verification(last_height);
     }
@@ -89,10 +89,10 @@ void HistoryPruner::challenge_archives(std::vector<Height> heights) {
     verified_height_ = context_.header_store.get_pruned_height();
     next_time_ = context_.holder.get_time() + failure_delay;
   };
-  challenger_.start_challenge({.heights = std::move(heights),
-                               .holders = list_archives(last_height),
-                               .is_sufficient = [this](auto indexes) { return are_enough_archives(indexes); },
-                               .on_done = on_done});
+  checker_.start_check({.heights = std::move(heights),
+                        .holders = list_archives(last_height),
+                        .is_sufficient = [this](auto indexes) { return are_enough_archives(indexes); },
+                        .on_done = on_done});
 }
 
 void HistoryPruner::finish_verification(Height height) {

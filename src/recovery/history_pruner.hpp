@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/custody_challenger.hpp"
+#include "recovery/custody_checker.hpp"
 #include "runtime/node.hpp"
 
 namespace proofledger {
@@ -14,8 +14,8 @@ struct RetentionPolicy {
 };
 
 /// Prunes whole segments of old final blocks, with their headers and index rows. A segment goes when an own snapshot is
-/// above it, enough archives claim to have indexed it, and they have passed a challenge for each of its final blocks
-/// that this holder has. Blocks that it never had cost no copy, so a new producer skips them without a challenge.
+/// above it, enough archives claim to have indexed it, and they have passed a check for each of its final blocks
+/// that this holder has. Blocks that it never had cost no copy, so a new producer skips them without a check.
 ///
 /// The pruned height of the header store is the commit point. The other stores follow it, again after each start.
 class HistoryPruner {
@@ -24,8 +24,8 @@ class HistoryPruner {
 
   /// `snapshot_height` is that of the newest own final snapshot, or 0.
   void update(Height snapshot_height);
-  CustodyChallenger& get_challenger() { return challenger_; }
-  const CustodyChallenger& get_challenger() const { return challenger_; }
+  CustodyChecker& get_checker() { return checker_; }
+  const CustodyChecker& get_checker() const { return checker_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -35,17 +35,17 @@ class HistoryPruner {
   bool are_enough_archives(const auto& holder_indexes) const;
   /// Returns the highest segment end, up to `height_max`, that enough archives claim.
   Height find_claimed_height(Height height_max) const;
-  /// Returns true if the archives that passed the challenges may have left the membership, or be about to.
+  /// Returns true if the archives that passed the checks may have left the membership, or be about to.
   bool is_membership_changing() const { return context_.is_membership_changing(verification_epoch_); }
   void verify_next_blocks(Height target_height);
-  void challenge_archives(std::vector<Height> heights);
+  void check_archives(std::vector<Height> heights);
   void finish_verification(Height height);
   void prune_stores(Height height);
 
   RecoveryContext& context_;
   JobQueue& queue_;
   RetentionPolicy policy_;
-  CustodyChallenger challenger_;
+  CustodyChecker checker_;
   bool is_active_ = false;
   bool has_failed_ = false;
   TimePoint next_time_ = TimePoint::min();

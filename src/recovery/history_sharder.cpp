@@ -21,7 +21,7 @@ HistorySharder::HistorySharder(const RecoveryContext& context, BlockInventory& i
       history_(history),
       queue_(queue),
       unsharded_block_count_(unsharded_block_count),
-      challenger_(context, queue),
+      checker_(context, queue),
       retry_times_(producer_count_max, TimePoint::min()) {
   update_optional_heights();
 }
@@ -108,10 +108,10 @@ void HistorySharder::verify_blocks(const Verification& verification, Height firs
   is_active_ = is_valid(verification);
   if (!is_active_) return;
   if (first_height == verification.heights.upper()) return remove_segment(verification.heights);
-  const Height end_height = std::min(verification.heights.upper(), first_height + challenge_height_count_max);
+  const Height end_height = std::min(verification.heights.upper(), first_height + check_height_count_max);
   std::vector<Height> heights(end_height - first_height);
   std::iota(heights.begin(), heights.end(), first_height);
-  const auto on_done = [this, verification, end_height](const Result<CustodyChallenger::Report>& report) {
+  const auto on_done = [this, verification, end_height](const Result<CustodyChecker::Report>& report) {
     is_active_ = false;
     if (!report) return;
     if (report->own.stored_heights.empty() || report->passed_holders.size() == verification.holders.size()) {
@@ -126,7 +126,7 @@ void HistorySharder::verify_blocks(const Verification& verification, Height firs
       }
     }
   };
-  challenger_.start_challenge({.heights = std::move(heights), .holders = verification.holders, .on_done = on_done});
+  checker_.start_check({.heights = std::move(heights), .holders = verification.holders, .on_done = on_done});
 }
 
 void HistorySharder::remove_segment(const HeightInterval& heights) {

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "recovery/block_inventory.hpp"
-#include "recovery/custody_challenger.hpp"
+#include "recovery/custody_checker.hpp"
 #include "recovery/history_cursor.hpp"
 
 namespace proofledger {
 
 /// Tells the inventory which old blocks this holder need not keep, and deletes its copies of them, a segment at a time.
 ///
-/// A segment goes once as many holders as a shard is assigned to have passed a challenge for each of its blocks. They
+/// A segment goes once as many holders as a shard is assigned to have passed a check for each of its blocks. They
 /// all run this holder's epoch and precede it in the shard's ranking, so no two holders rely on each other's copy.
 class HistorySharder {
  public:
@@ -22,8 +22,8 @@ class HistorySharder {
   void update_optional_heights();
   /// `snapshot_height` is that of the newest own final snapshot, or 0.
   void update(Height snapshot_height);
-  CustodyChallenger& get_challenger() { return challenger_; }
-  const CustodyChallenger& get_challenger() const { return challenger_; }
+  CustodyChecker& get_checker() { return checker_; }
+  const CustodyChecker& get_checker() const { return checker_; }
   void add_status(NodeStatus& status) const;
 
  private:
@@ -51,7 +51,7 @@ class HistorySharder {
   /// Returns the optional heights that are still stored.
   HeightSet list_surplus_heights() const;
   bool claims_segment(uint32_t holder_index, const HeightInterval& heights) const;
-  /// Returns the holders to challenge, or none if too few claim the segment.
+  /// Returns the holders to check, or none if too few claim the segment.
   std::set<uint32_t> select_holders(const HeightInterval& heights) const;
   /// Returns false once the membership, a claim or the need for the segment has changed.
   bool is_valid(const Verification& verification) const;
@@ -63,12 +63,12 @@ class HistorySharder {
   const HistoryCursor& history_;
   JobQueue& queue_;
   uint64_t unsharded_block_count_;
-  CustodyChallenger challenger_;
+  CustodyChecker checker_;
   Bounds bounds_;
   bool is_active_ = false;
   bool is_removing_segment_ = false;
   TimePoint next_time_ = TimePoint::min();
-  /// For each holder, the time until which it is not challenged, after a failure.
+  /// For each holder, the time until which it is not checked, after a failure.
   std::vector<TimePoint> retry_times_;
 };
 

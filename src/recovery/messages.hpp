@@ -46,10 +46,10 @@ struct ResultsResponse {
   std::optional<BlockResults> results;
 };
 
-inline constexpr size_t challenge_height_count_max = 16;
+inline constexpr size_t check_height_count_max = 16;
 
 /// Asks for a digest, keyed by `nonce`, of the final headers and blocks at `heights`.
-struct CustodyChallenge {
+struct CustodyCheck {
   Hash nonce;
   std::vector<Height> heights;
 };
@@ -74,8 +74,7 @@ struct BlockPartResponse {
   std::optional<Bytes> data;
 };
 
-using RecoveryMessage =
-    std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyChallenge,
-                 CustodyAnswer, BlockPartRequest, BlockPartResponse>;
+using RecoveryMessage = std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest,
+                                     ResultsResponse, CustodyCheck, CustodyAnswer, BlockPartRequest, BlockPartResponse>;
 
 }  // namespace proofledger

@@ -21,7 +21,7 @@ RecoveryService::RecoveryService(Dependencies dependencies)
                std::bind_front(&RecoveryService::is_unrecoverable, this)),
       custody_responder_(context_, inventory_),
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
-      copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_challenge_interval),
+      copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_check_interval),
       pruner_(context_, custody_queue_, dependencies.retention),
       sharder_(context_, inventory_, history_, custody_queue_, dependencies.unsharded_block_count) {}
 
@@ -95,15 +95,13 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
                  [&](SnapshotUnavailable& unavailable) { downloader.handle_unavailable(sender_index, unavailable); },
                  [&](ResultsRequest& request) { results_server_.handle_request(sender_index, request); },
                  [&](ResultsResponse& response) { history_.handle_results(sender_index, std::move(response)); },
-                 [&](CustodyChallenge& challenge) {
-                   status = custody_responder_.handle_challenge(sender_index, std::move(challenge));
-                 },
+                 [&](CustodyCheck& check) { status = custody_responder_.handle_check(sender_index, std::move(check)); },
                  [&](BlockPartRequest& request) { read_server_.handle_request(sender_index, request); },
                  [&](BlockPartResponse& response) { read_client_.handle_response(sender_index, std::move(response)); },
                  [&](CustodyAnswer& answer) {
-                   sharder_.get_challenger().handle_answer(sender_index, answer);
-                   copy_counter_.get_challenger().handle_answer(sender_index, answer);
-                   pruner_.get_challenger().handle_answer(sender_index, answer);
+                   sharder_.get_checker().handle_answer(sender_index, answer);
+                   copy_counter_.get_checker().handle_answer(sender_index, answer);
+                   pruner_.get_checker().handle_answer(sender_index, answer);
                  }},
       *decoded);
   return status;
@@ -122,9 +120,9 @@ void RecoveryService::add_status(NodeStatus& status) const {
   status.numbers["lost_blocks"] = boost::icl::length(restorer_.get_lost_heights());
   status.numbers["repaired_blocks_total"] = fetcher_.get_repaired_count();
   status.numbers["block_requests_total"] = fetcher_.get_request_count();
-  status.numbers["failed_custody_challenges_total"] = copy_counter_.get_challenger().get_failure_count() +
-                                                      pruner_.get_challenger().get_failure_count() +
-                                                      sharder_.get_challenger().get_failure_count();
+  status.numbers["failed_custody_challenges_total"] = copy_counter_.get_checker().get_failure_count() +
+                                                      pruner_.get_checker().get_failure_count() +
+                                                      sharder_.get_checker().get_failure_count();
   status.numbers["banned_recovery_sources"] = std::count(context_.is_banned.begin(), context_.is_banned.end(), true);
 }
 

@@ -24,7 +24,7 @@ class RecoveryService {
     BlockFetcher& fetcher;
     uint64_t snapshot_sync_transactions_min = 0;
     Duration scrub_interval{};
-    Duration custody_challenge_interval{};
+    Duration custody_check_interval{};
     RetentionPolicy retention;
     uint64_t unsharded_block_count = 0;
   };

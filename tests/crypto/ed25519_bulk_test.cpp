@@ -10,7 +10,7 @@
 #include <random>
 
 #include "base/hex.hpp"
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
 namespace proofledger {
 namespace {
@@ -47,7 +47,7 @@ class Ed25519BulkTest : public testing::TestWithParam<InstructionSet> {
     return digests;
   }
 
-  const lanes::Backend& backend = lanes::get_backend(GetParam());
+  const simd::Backend& backend = simd::get_backend(GetParam());
   /// Fixed unless --gtest_random_seed is given.
   std::mt19937_64 generator{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
 };
@@ -106,7 +106,7 @@ TEST_P(Ed25519BulkTest, FindsInvalidSignaturesAmongKeysOfEveryFrequency) {
   EXPECT_EQ(find_invalid_digest_signatures(digests, GetParam()), expected_indexes);
 }
 
-TEST_P(Ed25519BulkTest, FindsAnInvalidLastSignatureAtEachLaneTableAndChunkBoundary) {
+TEST_P(Ed25519BulkTest, FindsAnInvalidLastSignatureAtEachSlotTableAndChunkBoundary) {
   const SignedDigest valid_digest = sign_random_digests(1).front();
   for (const uint32_t count : {1, 2, 3, 4, 5, 7, 8, 9, 15, 16, 17, 1023, 1024, 1025, 1039, 1040, 2049}) {
     std::vector digests(count, valid_digest);
@@ -123,19 +123,19 @@ TEST_P(Ed25519BulkTest, ResultsDoNotDependOnTheRoundingMode) {
   }
 }
 
-class CurveLanesTest : public Ed25519BulkTest {
+class CurveSimdTest : public Ed25519BulkTest {
  protected:
   void SetUp() override { ASSERT_GE(sodium_init(), 0); }
 
-  static lanes::EncodedPoint multiply_base(const Scalar& scalar) {
-    lanes::EncodedPoint point;
+  static simd::EncodedPoint multiply_base(const Scalar& scalar) {
+    simd::EncodedPoint point;
     EXPECT_EQ(crypto_scalarmult_ed25519_base_noclamp(point.bytes.data(), scalar.bytes.data()), 0);
     return point;
   }
 
   /// Doubles and adds, because libsodium multiplies only points of prime order. Fails if the key is not on the curve.
-  static std::optional<lanes::EncodedPoint> compute_commitment(const lanes::Equation& equation) {
-    lanes::EncodedPoint multiple{{1}};
+  static std::optional<simd::EncodedPoint> compute_commitment(const simd::Equation& equation) {
+    simd::EncodedPoint multiple{{1}};
     uint8_t* bytes = multiple.bytes.data();
     for (int bit = 255; bit >= 0; --bit) {
       if (crypto_core_ed25519_add(bytes, bytes, bytes) != 0) return std::nullopt;
@@ -147,17 +147,17 @@ class CurveLanesTest : public Ed25519BulkTest {
   }
 };
 
-TEST_P(CurveLanesTest, MultipliesTheBasePointByChosenScalars) {
+TEST_P(CurveSimdTest, MultipliesTheBasePointByChosenScalars) {
   std::vector<Scalar> scalars(2000);
   std::ranges::generate(scalars, [this] { return draw_scalar(); });
-  const std::vector<lanes::EncodedPoint> points = backend.multiply_base_point(scalars);
+  const std::vector<simd::EncodedPoint> points = backend.multiply_base_point(scalars);
   for (size_t index = 0; index < scalars.size(); ++index) EXPECT_EQ(points[index], multiply_base(scalars[index]));
 }
 
-TEST_P(CurveLanesTest, ComputesCommitmentsForChosenKeysAndScalars) {
-  std::vector<lanes::Equation> equations;
+TEST_P(CurveSimdTest, ComputesCommitmentsForChosenKeysAndScalars) {
+  std::vector<simd::Equation> equations;
   while (equations.size() < 200) {
-    auto key = draw_value<lanes::EncodedPoint>();
+    auto key = draw_value<simd::EncodedPoint>();
     // A y of 3 modulo 4 with a clear bit 9 is below p, and belongs to no point of small order.
     key.bytes[0] |= 3;
     key.bytes[1] &= 0xfd;
@@ -166,13 +166,13 @@ TEST_P(CurveLanesTest, ComputesCommitmentsForChosenKeysAndScalars) {
   const auto commitments = backend.compute_commitments(equations);
   for (size_t index = 0; index < equations.size(); ++index)
     EXPECT_EQ(commitments[index], compute_commitment(equations[index])) << format_hex(equations[index].key);
-  EXPECT_NEAR(static_cast<double>(std::ranges::count(commitments, std::optional<lanes::EncodedPoint>())), 100, 50);
+  EXPECT_NEAR(static_cast<double>(std::ranges::count(commitments, std::optional<simd::EncodedPoint>())), 100, 50);
 }
 
-TEST_P(CurveLanesTest, ComputesCommitmentsForChosenScalarsAndOneKey) {
+TEST_P(CurveSimdTest, ComputesCommitmentsForChosenScalarsAndOneKey) {
   for (const size_t count : {17, 129}) {
-    std::vector<lanes::Equation> equations(count, {.key = multiply_base(draw_scalar())});
-    for (lanes::Equation& equation : equations) equation = {equation.key, draw_scalar(), draw_scalar()};
+    std::vector<simd::Equation> equations(count, {.key = multiply_base(draw_scalar())});
+    for (simd::Equation& equation : equations) equation = {equation.key, draw_scalar(), draw_scalar()};
     const auto commitments = backend.compute_commitments(equations);
     for (size_t index = 0; index < count; ++index) {
       ASSERT_TRUE(commitments[index]);
@@ -182,9 +182,9 @@ TEST_P(CurveLanesTest, ComputesCommitmentsForChosenScalarsAndOneKey) {
 }
 
 // 2^n and 2^(n + 1) - 1 give each digit of every radix its extreme values, and a negative zero.
-TEST_P(CurveLanesTest, HandlesExtremeDigitsAtEveryIndex) {
-  const lanes::EncodedPoint key = multiply_base(draw_scalar());
-  std::vector<lanes::Equation> equations;
+TEST_P(CurveSimdTest, HandlesExtremeDigitsAtEveryIndex) {
+  const simd::EncodedPoint key = multiply_base(draw_scalar());
+  std::vector<simd::Equation> equations;
   Scalar low_bits;
   for (size_t bit = 0; bit < 255; ++bit) {
     Scalar power;
@@ -195,10 +195,10 @@ TEST_P(CurveLanesTest, HandlesExtremeDigitsAtEveryIndex) {
   }
   const auto table_commitments = backend.compute_commitments(equations);
   for (size_t index = 0; index < equations.size(); ++index) {
-    const lanes::Equation& equation = equations[index];
-    const lanes::EncodedPoint base_multiple = multiply_base(equation.response);
+    const simd::Equation& equation = equations[index];
+    const simd::EncodedPoint base_multiple = multiply_base(equation.response);
     EXPECT_EQ(backend.multiply_base_point({&equation.response, 1}).front(), base_multiple) << index;
-    lanes::EncodedPoint expected;
+    simd::EncodedPoint expected;
     uint8_t* bytes = expected.bytes.data();
     ASSERT_EQ(crypto_scalarmult_ed25519_noclamp(bytes, equation.challenge.bytes.data(), key.bytes.data()), 0);
     ASSERT_EQ(crypto_core_ed25519_sub(bytes, base_multiple.bytes.data(), bytes), 0);
@@ -208,21 +208,21 @@ TEST_P(CurveLanesTest, HandlesExtremeDigitsAtEveryIndex) {
 }
 
 // Equations are sorted by the first 8 bytes of their keys. About half of these keys are not on the curve.
-TEST_P(CurveLanesTest, KeysWithOnePrefixShareNoTable) {
-  lanes::EncodedPoint key = multiply_base(draw_scalar());
-  std::vector<lanes::Equation> equations;
-  std::vector<std::optional<lanes::EncodedPoint>> expected;
+TEST_P(CurveSimdTest, KeysWithOnePrefixShareNoTable) {
+  simd::EncodedPoint key = multiply_base(draw_scalar());
+  std::vector<simd::Equation> equations;
+  std::vector<std::optional<simd::EncodedPoint>> expected;
   for (const uint8_t flipped_bits : std::array<uint8_t, 8>{0, 0x80, 1, 2, 4, 8, 16, 32}) {
     key.bytes.back() ^= flipped_bits;
-    const lanes::Equation equation{key, draw_scalar(), draw_scalar()};
+    const simd::Equation equation{key, draw_scalar(), draw_scalar()};
     equations.insert(equations.end(), 64, equation);
     expected.insert(expected.end(), 64, compute_commitment(equation));
   }
   EXPECT_EQ(backend.compute_commitments(equations), expected);
 }
 
-TEST_P(CurveLanesTest, RejectedKeyDoesNotAffectTheSharedInversion) {
-  const lanes::Equation valid_equation{multiply_base(draw_scalar()), draw_scalar(), draw_scalar()};
+TEST_P(CurveSimdTest, RejectedKeyDoesNotAffectTheSharedInversion) {
+  const simd::Equation valid_equation{multiply_base(draw_scalar()), draw_scalar(), draw_scalar()};
   const auto commitment = compute_commitment(valid_equation);
   // A point of order 4, the identity, and a y that no point has.
   for (const uint8_t y : std::array<uint8_t, 3>{0, 1, 2}) {
@@ -236,7 +236,7 @@ TEST_P(CurveLanesTest, RejectedKeyDoesNotAffectTheSharedInversion) {
   }
 }
 
-TEST_P(CurveLanesTest, HashesInputsOfEverySize) {
+TEST_P(CurveSimdTest, HashesInputsOfEverySize) {
   constexpr size_t input_count = 11;
   for (size_t input_size = 8; input_size <= 104; input_size += 8) {
     Bytes inputs(input_count * input_size);
@@ -248,11 +248,11 @@ TEST_P(CurveLanesTest, HashesInputsOfEverySize) {
   }
 }
 
-TEST_P(CurveLanesTest, RejectsEveryKeyThatIsNotCanonical) {
-  std::vector<lanes::Equation> equations;
+TEST_P(CurveSimdTest, RejectsEveryKeyThatIsNotCanonical) {
+  std::vector<simd::Equation> equations;
   for (const uint8_t last_byte : std::array<uint8_t, 2>{0x7f, 0xff}) {
     for (unsigned first_byte = 0xed; first_byte <= 0xff; ++first_byte) {
-      lanes::EncodedPoint key;
+      simd::EncodedPoint key;
       key.bytes.fill(0xff);
       key.bytes.front() = static_cast<uint8_t>(first_byte);
       key.bytes.back() = last_byte;
@@ -309,7 +309,7 @@ std::string format_parameter(const testing::TestParamInfo<InstructionSet>& param
 }
 
 INSTANTIATE_TEST_SUITE_P(, Ed25519BulkTest, testing::ValuesIn(list_supported_instruction_sets()), format_parameter);
-INSTANTIATE_TEST_SUITE_P(, CurveLanesTest, testing::ValuesIn(list_supported_instruction_sets()), format_parameter);
+INSTANTIATE_TEST_SUITE_P(, CurveSimdTest, testing::ValuesIn(list_supported_instruction_sets()), format_parameter);
 INSTANTIATE_TEST_SUITE_P(, ScalarTest, testing::Values(InstructionSet::portable), format_parameter);
 
 }  // namespace

@@ -38,7 +38,7 @@ TEST(HashTest, HashBytesMatchesThePublicApiForEverySizeUpToTwoChunks) {
   }
 }
 
-TEST(HashTest, HashManyMatchesThePublicApiForEveryLaneCountAndUnalignedInputs) {
+TEST(HashTest, HashManyMatchesThePublicApiForEverySlotCountAndUnalignedInputs) {
   const Bytes data = make_input(2048);
   for (size_t input_size = hash_block_size; input_size <= BLAKE3_CHUNK_LEN; input_size += hash_block_size) {
     std::vector<const uint8_t*> inputs;

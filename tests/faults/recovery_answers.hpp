@@ -11,7 +11,7 @@ inline bool is_recovery_answer(Channel channel, ByteSpan message) {
   return channel == Channel::snapshot && !has_alternative_tag<RecoveryMessage, SnapshotRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, ResultsRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, BlockPartRequest>(message) &&
-         !has_alternative_tag<RecoveryMessage, CustodyChallenge>(message);
+         !has_alternative_tag<RecoveryMessage, CustodyCheck>(message);
 }
 
 }  // namespace proofledger

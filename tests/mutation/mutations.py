@@ -239,7 +239,7 @@ MUTATIONS = [
                       [make_change_test("ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVersion1")]),
     disable_condition("unsafe-removal", "src/producer/change_guard.cpp", "try_refuse_block(view)",
                       [make_scenario("ArchiveRemovalTest.RemovalThatAFaultyLeaderOrdersGetsNoCustody")]),
-    Mutation("shard-challenge", "src/recovery/history_sharder.cpp", "report->own.stored_heights.empty()", "true",
+    Mutation("shard-custody-check", "src/recovery/history_sharder.cpp", "report->own.stored_heights.empty()", "true",
              [make_scenario("ShardingTest.OtherHoldersKeepTheShardsOfStoppedAndLyingOnes")]),
     disable_condition("shard-removal", "src/recovery/holder_monitor.cpp",
                       "removes_assigned_holders(delta, removed_indexes)",

@@ -45,7 +45,7 @@ void enable_retention(ClusterOptions& options) {
   producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 200;
   producer.block_segment_height_count = 8;
   producer.retention_block_count = 8;
-  producer.custody_challenge_interval = 500ms;
+  producer.custody_check_interval = 500ms;
   ConsensusSettings& consensus = options.settings.consensus;
   consensus.header_segment_height_count = 16;
   consensus.header_retention_count = 32;
@@ -59,7 +59,7 @@ void enable_sharding(ClusterOptions& options, SeededRandom& random) {
   producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 100;
   producer.block_segment_height_count = 4;
   producer.unsharded_block_count = draw_choice(random, {1, 8});
-  producer.custody_challenge_interval = 500ms;
+  producer.custody_check_interval = 500ms;
 }
 
 void draw_overlay_settings(ConsensusSettings& settings, SeededRandom& random) {

@@ -47,7 +47,7 @@ void ShardChecker::check_copies(Height height) {
   for (ClusterMember& member : members_) {
     if (member.get_id().role != NodeRole::producer) continue;
     member.scan_durable_blocks();
-    // A disk can fail right after its holder has passed the challenge.
+    // A disk can fail right after its holder has passed the check.
     if (member.has_durable_block(key) || member.find_loss_time(key)) holders.insert(member.get_identity_key());
   }
   PROOFLEDGER_CHECK(holders.size() >= count_required_copies(), "a deletion left height {} on {} disks, expected {}",

@@ -10,24 +10,24 @@
 
 #include PROOFLEDGER_BACKEND_SOURCE  // NOLINT(bugprone-suspicious-include)
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 constexpr uint64_t factor_limb_max = limb_mask + (uint64_t{1} << 18);
 constexpr uint64_t product_limb_max = (uint64_t{1} << 59) - 1;
-constexpr int iteration_count = 16'000 / lane_count;
+constexpr int iteration_count = 16'000 / slot_count;
 
-using LimbMatrix = std::array<Lanes, limb_count>;
+using LimbMatrix = std::array<Slots, limb_count>;
 using BigInteger = std::unique_ptr<BIGNUM, decltype(&BN_free)>;
 
 enum class Operation : uint8_t { copy, subtract, multiply, square };
 
 struct Output {
   LimbMatrix limbs;
-  std::array<Lanes, 4> encoded_words;
+  std::array<Slots, 4> encoded_words;
 };
 
-PROOFLEDGER_LANES Output apply_operation(Operation operation, const LimbMatrix& left, const LimbMatrix& right) {
+PROOFLEDGER_SIMD Output apply_operation(Operation operation, const LimbMatrix& left, const LimbMatrix& right) {
   auto result = std::bit_cast<Element>(left);
   if (operation == Operation::subtract) {
     result = result - std::bit_cast<Element>(right);
@@ -35,19 +35,19 @@ PROOFLEDGER_LANES Output apply_operation(Operation operation, const LimbMatrix& 
     Factor left_factor;
     Factor right_factor;
     for (size_t index = 0; index < limb_count; ++index) {
-      left_factor.limbs[index] = make_operand(join_lanes(left[index]));
-      right_factor.limbs[index] = make_operand(join_lanes(right[index]));
+      left_factor.limbs[index] = make_operand(join_slots(left[index]));
+      right_factor.limbs[index] = make_operand(join_slots(right[index]));
     }
     result = operation == Operation::square ? compute_square(left_factor) : left_factor * right_factor;
   }
-  return {std::bit_cast<LimbMatrix>(result), std::bit_cast<std::array<Lanes, 4>>(encode_element(result))};
+  return {std::bit_cast<LimbMatrix>(result), std::bit_cast<std::array<Slots, 4>>(encode_element(result))};
 }
 
-BigInteger make_big_integer(const LimbMatrix& limbs, size_t lane) {
+BigInteger make_big_integer(const LimbMatrix& limbs, size_t slot) {
   BigInteger value(BN_new(), BN_free);
   for (size_t index = limb_count; index-- > 0;) {
     BN_lshift(value.get(), value.get(), limb_bit_count);
-    BN_add_word(value.get(), limbs[index][lane]);
+    BN_add_word(value.get(), limbs[index][slot]);
   }
   return value;
 }
@@ -61,7 +61,7 @@ class FieldTest : public testing::TestWithParam<InstructionSet> {
     BN_sub_word(prime.get(), 19);
   }
 
-  /// Most limbs of a lane have the same boundary value, which maximizes column sums and propagates carries.
+  /// Most limbs of a slot have the same boundary value, which maximizes column sums and propagates carries.
   LimbMatrix draw_limbs(uint64_t limb_max) {
     const auto draw_limb = [&] {
       const std::array<uint64_t, 10> candidates{0,
@@ -77,9 +77,9 @@ class FieldTest : public testing::TestWithParam<InstructionSet> {
       return candidates[generator() % candidates.size()];
     };
     LimbMatrix limbs;
-    for (size_t lane = 0; lane < lane_count; ++lane) {
+    for (size_t slot = 0; slot < slot_count; ++slot) {
       const uint64_t common_limb = draw_limb();
-      for (Lanes& row : limbs) row[lane] = generator() % 5 == 0 ? draw_limb() : common_limb;
+      for (Slots& row : limbs) row[slot] = generator() % 5 == 0 ? draw_limb() : common_limb;
     }
     return limbs;
   }
@@ -89,19 +89,19 @@ class FieldTest : public testing::TestWithParam<InstructionSet> {
       const LimbMatrix left = draw_limbs(left_limb_max);
       const LimbMatrix right = operation == Operation::square ? left : draw_limbs(right_limb_max);
       const Output output = apply_operation(operation, left, right);
-      for (size_t lane = 0; lane < lane_count; ++lane) {
-        const BigInteger expected = make_big_integer(left, lane);
+      for (size_t slot = 0; slot < slot_count; ++slot) {
+        const BigInteger expected = make_big_integer(left, slot);
         if (operation == Operation::subtract) {
-          BN_sub(expected.get(), expected.get(), make_big_integer(right, lane).get());
+          BN_sub(expected.get(), expected.get(), make_big_integer(right, slot).get());
         } else if (operation != Operation::copy) {
-          BN_mul(expected.get(), expected.get(), make_big_integer(right, lane).get(), context.get());
-          for (const Lanes& row : output.limbs) ASSERT_LE(row[lane], product_limb_max);
+          BN_mul(expected.get(), expected.get(), make_big_integer(right, slot).get(), context.get());
+          for (const Slots& row : output.limbs) ASSERT_LE(row[slot], product_limb_max);
         }
         BN_nnmod(expected.get(), expected.get(), prime.get(), context.get());
         std::array<uint64_t, 4> words{};
         ASSERT_EQ(BN_bn2lebinpad(expected.get(), reinterpret_cast<uint8_t*>(words.data()), sizeof(words)), 32);
         for (size_t index = 0; index < words.size(); ++index)
-          ASSERT_EQ(output.encoded_words[index][lane], words[index]) << "iteration " << iteration << ", lane " << lane;
+          ASSERT_EQ(output.encoded_words[index][slot], words[index]) << "iteration " << iteration << ", slot " << slot;
       }
     }
   }
@@ -133,4 +133,4 @@ INSTANTIATE_TEST_SUITE_P(, FieldTest, testing::Values(InstructionSet::PROOFLEDGE
                          [](const auto& parameter) { return std::string(get_instruction_set_name(parameter.param)); });
 
 }  // namespace
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd

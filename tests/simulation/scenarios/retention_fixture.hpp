@@ -13,7 +13,7 @@ inline ClusterOptions make_retention_options() {
   producer.snapshot_sync_transactions_min = 600;
   producer.block_segment_height_count = 16;
   producer.retention_block_count = 32;
-  producer.custody_challenge_interval = 200ms;
+  producer.custody_check_interval = 200ms;
   ConsensusSettings& consensus = options.settings.consensus;
   consensus.header_segment_height_count = 16;
   consensus.header_retention_count = 32;

@@ -19,7 +19,7 @@ ClusterOptions make_sharding_options(uint32_t producer_count) {
   producer.snapshot_interval_transactions = producer.snapshot_sync_transactions_min = 100;
   producer.block_segment_height_count = segment_height_count;
   producer.unsharded_block_count = 4;
-  producer.custody_challenge_interval = 500ms;
+  producer.custody_check_interval = 500ms;
   return options;
 }
 

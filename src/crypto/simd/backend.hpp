@@ -1,6 +1,6 @@
 #pragma once
 
-// Edwards25519 and SHA-512 on several inputs at a time, one in each lane of a vector. The lanes are independent, so
+// Edwards25519 and SHA-512 on several inputs at a time, one in each slot of a vector. The slots are independent, so
 // each result is exactly that of a single operation, with every backend.
 //
 // The other headers of this directory are generic. Each backend's source file defines the primitives that field.hpp
@@ -13,7 +13,7 @@
 
 #define PROOFLEDGER_UNROLL _Pragma("GCC unroll 20")
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 
 /// The encoding of RFC 8032.
 using EncodedPoint = FixedBytes<32, struct EncodedPointTag>;
@@ -57,4 +57,4 @@ inline const Backend& get_backend([[maybe_unused]] InstructionSet instruction_se
   return portable_backend;
 }
 
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd

@@ -1,36 +1,36 @@
-// Four lanes with AVX2. Its integer multiplier reads only 32 bits, so limbs are multiplied as doubles: two fused
+// Four slots with AVX2. Its integer multiplier reads only 32 bits, so limbs are multiplied as doubles: two fused
 // multiply-adds give both halves of a product exactly, in every rounding mode. No value is subnormal.
 
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
 #ifdef __x86_64__
 
 #include <immintrin.h>
 
-#define PROOFLEDGER_LANES [[gnu::target("avx2,fma")]]
-#define PROOFLEDGER_LANES_INLINE PROOFLEDGER_LANES [[gnu::always_inline]] inline
+#define PROOFLEDGER_SIMD [[gnu::target("avx2,fma")]]
+#define PROOFLEDGER_SIMD_INLINE PROOFLEDGER_SIMD [[gnu::always_inline]] inline
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 using Vector [[gnu::vector_size(32)]] = uint64_t;
-/// All bits of a lane are equal.
+/// All bits of a slot are equal.
 using Mask = Vector;
 
-PROOFLEDGER_LANES_INLINE Mask compare_equal(Vector left, uint64_t right) {
+PROOFLEDGER_SIMD_INLINE Mask compare_equal(Vector left, uint64_t right) {
   return Mask(left == right);
 }
 
-PROOFLEDGER_LANES_INLINE Vector select_lanes(Mask mask, Vector if_set, Vector if_clear) {
+PROOFLEDGER_SIMD_INLINE Vector select_slots(Mask mask, Vector if_set, Vector if_clear) {
   return Vector(_mm256_blendv_pd(__m256d(if_clear), __m256d(if_set), __m256d(mask)));
 }
 
-PROOFLEDGER_LANES_INLINE Vector permute_lanes(Vector values, Vector indexes) {
+PROOFLEDGER_SIMD_INLINE Vector permute_slots(Vector values, Vector indexes) {
   const Vector low_halves = (indexes & 3) << 1;
   return Vector(_mm256_permutevar8x32_epi32(__m256i(values), __m256i(low_halves | ((low_halves + 1) << 32))));
 }
 
-PROOFLEDGER_LANES_INLINE void transpose_lanes(Vector* rows) {
+PROOFLEDGER_SIMD_INLINE void transpose_slots(Vector* rows) {
   const Vector upper_even = __builtin_shufflevector(rows[0], rows[1], 0, 4, 2, 6);
   const Vector upper_odd = __builtin_shufflevector(rows[0], rows[1], 1, 5, 3, 7);
   const Vector lower_even = __builtin_shufflevector(rows[2], rows[3], 0, 4, 2, 6);
@@ -41,21 +41,21 @@ PROOFLEDGER_LANES_INLINE void transpose_lanes(Vector* rows) {
   rows[3] = __builtin_shufflevector(upper_odd, lower_odd, 2, 3, 6, 7);
 }
 
-PROOFLEDGER_LANES_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
+PROOFLEDGER_SIMD_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
   return sum + Vector(_mm256_mul_epu32(__m256i(left), __m256i(right)));
 }
 
 /// Returns the bits of the double that equals `limb`.
-PROOFLEDGER_LANES_INLINE Vector make_operand(Vector limb) {
+PROOFLEDGER_SIMD_INLINE Vector make_operand(Vector limb) {
   return Vector(__m256d(limb | std::bit_cast<uint64_t>(0x1p52)) - 0x1p52);
 }
 
 }  // namespace
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd
 
-#include "crypto/lanes/operations.hpp"
+#include "crypto/simd/operations.hpp"
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 /// The mantissa of this plus a product below 2^103 is the high half: the product in units of 2^51, rounded.
@@ -75,7 +75,7 @@ struct Halves {
   Vector low{};
   Vector high{};
 
-  PROOFLEDGER_LANES_INLINE void add_product(Vector left, Vector right) {
+  PROOFLEDGER_SIMD_INLINE void add_product(Vector left, Vector right) {
     const __m256d rounded = _mm256_fmadd_pd(__m256d(left), __m256d(right), _mm256_set1_pd(high_offset));
     high += Vector(rounded);
     low += Vector(_mm256_fmadd_pd(__m256d(left), __m256d(right), (high_offset + low_offset) - rounded));
@@ -86,7 +86,7 @@ struct Halves {
 
 /// Sums the products whose limb indexes add up to `index`. In a square, those off the diagonal come in equal pairs.
 template <bool is_square>
-PROOFLEDGER_LANES_INLINE Halves sum_column(const Factor& left, const Factor& right, size_t index) {
+PROOFLEDGER_SIMD_INLINE Halves sum_column(const Factor& left, const Factor& right, size_t index) {
   Halves sum;
   PROOFLEDGER_UNROLL
   for (size_t row = 0; row < limb_count; ++row) {
@@ -100,7 +100,7 @@ PROOFLEDGER_LANES_INLINE Halves sum_column(const Factor& left, const Factor& rig
 }
 
 template <bool is_square>
-PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
+PROOFLEDGER_SIMD_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
   Element result;
   Vector previous_high{};
   PROOFLEDGER_UNROLL
@@ -123,6 +123,6 @@ PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Fact
 
 constinit const Backend avx2_backend = backend;
 
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd
 
 #endif

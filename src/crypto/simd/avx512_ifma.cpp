@@ -1,48 +1,48 @@
-// Eight lanes with AVX-512 IFMA, whose multiplier reads 52 bits of each operand.
+// Eight slots with AVX-512 IFMA, whose multiplier reads 52 bits of each operand.
 
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
 #ifdef __x86_64__
 
 #include <immintrin.h>
 
-#define PROOFLEDGER_LANES [[gnu::target("avx512f,avx512ifma")]]
-#define PROOFLEDGER_LANES_INLINE PROOFLEDGER_LANES [[gnu::always_inline]] inline
+#define PROOFLEDGER_SIMD [[gnu::target("avx512f,avx512ifma")]]
+#define PROOFLEDGER_SIMD_INLINE PROOFLEDGER_SIMD [[gnu::always_inline]] inline
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 using Vector [[gnu::vector_size(64)]] = uint64_t;
-/// One bit for each lane.
+/// One bit for each slot.
 using Mask = __mmask8;
 
-PROOFLEDGER_LANES_INLINE Vector add_low_product(Vector sum, Vector left, Vector right) {
+PROOFLEDGER_SIMD_INLINE Vector add_low_product(Vector sum, Vector left, Vector right) {
   return Vector(_mm512_madd52lo_epu64(__m512i(sum), __m512i(left), __m512i(right)));
 }
 
-PROOFLEDGER_LANES_INLINE Vector add_high_product(Vector sum, Vector left, Vector right) {
+PROOFLEDGER_SIMD_INLINE Vector add_high_product(Vector sum, Vector left, Vector right) {
   return Vector(_mm512_madd52hi_epu64(__m512i(sum), __m512i(left), __m512i(right)));
 }
 
-PROOFLEDGER_LANES_INLINE Mask compare_equal(Vector left, uint64_t right) {
+PROOFLEDGER_SIMD_INLINE Mask compare_equal(Vector left, uint64_t right) {
   return _mm512_cmpeq_epu64_mask(__m512i(left), __m512i(Vector{} + right));
 }
 
-PROOFLEDGER_LANES_INLINE Vector select_lanes(Mask mask, Vector if_set, Vector if_clear) {
+PROOFLEDGER_SIMD_INLINE Vector select_slots(Mask mask, Vector if_set, Vector if_clear) {
   return Vector(_mm512_mask_blend_epi64(mask, __m512i(if_clear), __m512i(if_set)));
 }
 
-PROOFLEDGER_LANES_INLINE Vector permute_lanes(Vector values, Vector indexes) {
+PROOFLEDGER_SIMD_INLINE Vector permute_slots(Vector values, Vector indexes) {
   return Vector(_mm512_maskz_permutexvar_epi64(0xff, __m512i(indexes), __m512i(values)));
 }
 
-/// Each stage exchanges one bit of the row index with that bit of the lane index.
-PROOFLEDGER_LANES_INLINE void transpose_lanes(Vector* rows) {
-  const Vector lane_indexes{0, 1, 2, 3, 4, 5, 6, 7};
+/// Each stage exchanges one bit of the row index with that bit of the slot index.
+PROOFLEDGER_SIMD_INLINE void transpose_slots(Vector* rows) {
+  const Vector slot_indexes{0, 1, 2, 3, 4, 5, 6, 7};
   PROOFLEDGER_UNROLL
   for (unsigned stage = 0; stage < 3; ++stage) {
     const uint64_t bit = uint64_t{1} << stage;
-    const Vector sources = (lane_indexes & ~bit) | ((lane_indexes & bit) << (3 - stage));
+    const Vector sources = (slot_indexes & ~bit) | ((slot_indexes & bit) << (3 - stage));
     PROOFLEDGER_UNROLL
     for (size_t row = 0; row < 8; ++row) {
       if ((row & bit) != 0) continue;
@@ -54,20 +54,20 @@ PROOFLEDGER_LANES_INLINE void transpose_lanes(Vector* rows) {
   }
 }
 
-PROOFLEDGER_LANES_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
+PROOFLEDGER_SIMD_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
   return add_low_product(sum, left, right);
 }
 
-PROOFLEDGER_LANES_INLINE Vector make_operand(Vector limb) {
+PROOFLEDGER_SIMD_INLINE Vector make_operand(Vector limb) {
   return limb;
 }
 
 }  // namespace
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd
 
-#include "crypto/lanes/operations.hpp"
+#include "crypto/simd/operations.hpp"
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 /// The ten columns of a schoolbook product.
@@ -77,7 +77,7 @@ struct alignas(64) Columns {
   /// Adds the products of `left` and `right` whose limb indexes satisfy `is_included`: their low halves, or their high
   /// halves. A high half starts at bit 52, so it belongs in the next column twice.
   template <bool is_high, bool (*is_included)(size_t, size_t)>
-  PROOFLEDGER_LANES_INLINE void add_products(const Factor& left, const Factor& right) {
+  PROOFLEDGER_SIMD_INLINE void add_products(const Factor& left, const Factor& right) {
     PROOFLEDGER_UNROLL
     for (size_t row = 0; row < limb_count; ++row) {
       PROOFLEDGER_UNROLL
@@ -90,12 +90,12 @@ struct alignas(64) Columns {
     }
   }
 
-  PROOFLEDGER_LANES_INLINE void double_sums() {
+  PROOFLEDGER_SIMD_INLINE void double_sums() {
     PROOFLEDGER_UNROLL
     for (Vector& sum : sums) sum += sum;
   }
 
-  PROOFLEDGER_LANES_INLINE Element fold_columns() const {
+  PROOFLEDGER_SIMD_INLINE Element fold_columns() const {
     Element result;
     PROOFLEDGER_UNROLL
     for (size_t index = 0; index < limb_count; ++index) {
@@ -117,7 +117,7 @@ constexpr bool is_upper_pair(size_t row, size_t column) {
 }
 
 template <bool is_square>
-PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
+PROOFLEDGER_SIMD_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
   Columns columns;
   if constexpr (is_square) {
     columns.add_products<true, is_upper_pair>(left, right);
@@ -138,6 +138,6 @@ PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Fact
 
 constinit const Backend avx512_ifma_backend = backend;
 
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd
 
 #endif

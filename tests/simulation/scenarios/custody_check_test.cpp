@@ -4,9 +4,9 @@
 namespace proofledger {
 namespace {
 
-ClusterOptions make_challenge_options() {
+ClusterOptions make_check_options() {
   ClusterOptions options;
-  options.settings.producer.custody_challenge_interval = 50ms;
+  options.settings.producer.custody_check_interval = 50ms;
   options.settings.producer.block_segment_height_count = 16;
   options.settings.producer.snapshot_sync_transactions_min = 500;
   options.settings.producer.snapshot_interval_transactions = 2000;
@@ -15,15 +15,15 @@ ClusterOptions make_challenge_options() {
   return options;
 }
 
-class CustodyChallengeTest : public LoadedClusterTest {
+class CustodyCheckTest : public LoadedClusterTest {
  protected:
-  CustodyChallengeTest() : LoadedClusterTest(make_challenge_options()) {}
+  CustodyCheckTest() : LoadedClusterTest(make_check_options()) {}
 
   ClusterMember& observer = get_follower(cluster, 1);
   ClusterMember& target = get_follower(cluster, 2);
 };
 
-TEST_F(CustodyChallengeTest, CopyCountFollowsLiveHoldersAndNothingIsPrunedByDefault) {
+TEST_F(CustodyCheckTest, CopyCountFollowsLiveHoldersAndNothingIsPrunedByDefault) {
   cluster.run_for(10s);
   EXPECT_EQ(observer.get_number("block_copy_count"), 4);
   EXPECT_EQ(observer.get_number("failed_custody_challenges_total"), 0);
@@ -32,7 +32,7 @@ TEST_F(CustodyChallengeTest, CopyCountFollowsLiveHoldersAndNothingIsPrunedByDefa
   cluster.wait_until("three copies are counted", [&] { return observer.get_number("block_copy_count") == 3; });
 }
 
-TEST_F(CustodyChallengeTest, FailedChallengeRepairsBlockBetweenScrubPasses) {
+TEST_F(CustodyCheckTest, FailedCheckRepairsBlockBetweenScrubPasses) {
   const auto file = target.host.get_file_system().open_file(
       "/data/blocks/00000000000000000001/00000000000000000001.blocks", OpenMode::read_write_create);
   file->write_at(RecordLog::frame_size, Bytes(file->get_size() - RecordLog::frame_size));
@@ -45,7 +45,7 @@ TEST_F(CustodyChallengeTest, FailedChallengeRepairsBlockBetweenScrubPasses) {
   expect_complete_history(cluster, target);
 }
 
-using StorageRecoveryTest = CustodyChallengeTest;
+using StorageRecoveryTest = CustodyCheckTest;
 
 TEST_F(StorageRecoveryTest, RunningHoldersRecomputeResultsIfEveryIndexIsLost) {
   cluster.run_for(6s);

@@ -1,53 +1,53 @@
-// One lane in 64-bit integer registers.
+// One slot in 64-bit integer registers.
 
-#include "crypto/lanes/backend.hpp"
+#include "crypto/simd/backend.hpp"
 
-#define PROOFLEDGER_LANES
-#define PROOFLEDGER_LANES_INLINE [[gnu::always_inline]] inline
+#define PROOFLEDGER_SIMD
+#define PROOFLEDGER_SIMD_INLINE [[gnu::always_inline]] inline
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 using Vector = uint64_t;
 /// All bits are equal.
 using Mask = uint64_t;
 
-PROOFLEDGER_LANES_INLINE Mask compare_equal(Vector left, uint64_t right) {
+PROOFLEDGER_SIMD_INLINE Mask compare_equal(Vector left, uint64_t right) {
   Mask mask = -static_cast<Mask>(left == right);
   // Hides that the mask has only two values, so that the compiler cannot branch on it.
   asm("" : "+r"(mask));
   return mask;
 }
 
-PROOFLEDGER_LANES_INLINE Vector select_lanes(Mask mask, Vector if_set, Vector if_clear) {
+PROOFLEDGER_SIMD_INLINE Vector select_slots(Mask mask, Vector if_set, Vector if_clear) {
   return if_clear ^ (mask & (if_set ^ if_clear));
 }
 
-PROOFLEDGER_LANES_INLINE Vector permute_lanes(Vector values, Vector) {
+PROOFLEDGER_SIMD_INLINE Vector permute_slots(Vector values, Vector) {
   return values;
 }
 
-PROOFLEDGER_LANES_INLINE void transpose_lanes(Vector*) {}
+PROOFLEDGER_SIMD_INLINE void transpose_slots(Vector*) {}
 
-PROOFLEDGER_LANES_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
+PROOFLEDGER_SIMD_INLINE Vector add_small_product(Vector sum, Vector left, Vector right) {
   return sum + left * right;
 }
 
-PROOFLEDGER_LANES_INLINE Vector make_operand(Vector limb) {
+PROOFLEDGER_SIMD_INLINE Vector make_operand(Vector limb) {
   return limb;
 }
 
 }  // namespace
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd
 
-#include "crypto/lanes/operations.hpp"
+#include "crypto/simd/operations.hpp"
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 /// A square needs only the products on and above the diagonal.
 template <bool is_square>
-PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
+PROOFLEDGER_SIMD_INLINE Element multiply_factors(const Factor& left, const Factor& right) {
   Element result;
   PROOFLEDGER_UNROLL
   for (size_t index = 0; index < limb_count; ++index) {
@@ -71,4 +71,4 @@ PROOFLEDGER_LANES_INLINE Element multiply_factors(const Factor& left, const Fact
 
 constinit const Backend portable_backend = backend;
 
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd

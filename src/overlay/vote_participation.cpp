@@ -1,4 +1,4 @@
-#include "overlay/vote_attendance.hpp"
+#include "overlay/vote_participation.hpp"
 
 #include <algorithm>
 
@@ -9,18 +9,18 @@ constexpr Duration period_length_min = 3s;
 
 }  // namespace
 
-VoteAttendance::VoteAttendance(const Topology& topology, size_t validator_count)
+VoteParticipation::VoteParticipation(const Topology& topology, size_t validator_count)
     : topology_(topology),
       validator_count_(validator_count),
       current_masks_(topology.get_group_count()),
       previous_masks_(topology.get_group_count()),
       latest_masks_(topology.get_group_count()) {}
 
-bool VoteAttendance::is_period_complete(TimePoint now) const {
+bool VoteParticipation::is_period_complete(TimePoint now) const {
   return now >= period_start_ + period_length_min;
 }
 
-void VoteAttendance::note_ballot(TimePoint now) {
+void VoteParticipation::note_ballot(TimePoint now) {
   ++ballot_count_;
   latest_ballot_time_ = now;
   std::ranges::fill(latest_masks_, 0);
@@ -31,7 +31,7 @@ void VoteAttendance::note_ballot(TimePoint now) {
   std::ranges::fill(current_masks_, 0);
 }
 
-Status VoteAttendance::set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now) {
+Status VoteParticipation::set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now) {
   const size_t expected_size = SignerSet::create_empty(validator_count_).bits.size();
   if (voters.bits.size() != expected_size) {
     return make_error("voters_invalid", "voters has {} bytes, expected {}", voters.bits.size(), expected_size);
@@ -40,7 +40,7 @@ Status VoteAttendance::set_peer_voters(uint32_t producer_index, SignerSet voters
   return {};
 }
 
-SignerSet VoteAttendance::get_local_voters(TimePoint now) const {
+SignerSet VoteParticipation::get_local_voters(TimePoint now) const {
   SignerSet voters = SignerSet::create_empty(validator_count_);
   for (uint32_t group = 0; group < current_masks_.size(); ++group) {
     MemberMask members = current_masks_[group] | (is_period_complete(now) ? 0 : previous_masks_[group]);
@@ -50,7 +50,7 @@ SignerSet VoteAttendance::get_local_voters(TimePoint now) const {
   return voters;
 }
 
-SignerSet VoteAttendance::get_voters(TimePoint now) const {
+SignerSet VoteParticipation::get_voters(TimePoint now) const {
   SignerSet voters = get_local_voters(now);
   for (const auto& [producer_index, report] : peer_reports_) {
     if (is_period_complete(now) && report.time < period_start_) continue;

@@ -10,9 +10,9 @@ namespace proofledger {
 
 /// Records which validators answer ballots, also after a ballot has its quorum. It takes the forwarders' word for it,
 /// so it serves only monitoring. Only a new ballot ages the record: nobody is absent while there is nothing to vote on.
-class VoteAttendance {
+class VoteParticipation {
  public:
-  VoteAttendance(const Topology& topology, size_t validator_count);
+  VoteParticipation(const Topology& topology, size_t validator_count);
 
   void note_ballot(TimePoint now);
   /// The group and the members of `part` must be in range.

@@ -4,9 +4,9 @@
 
 #include <sodium/utils.h>
 
-#include "crypto/lanes/field.hpp"
+#include "crypto/simd/field.hpp"
 
-namespace proofledger::lanes {
+namespace proofledger::simd {
 namespace {
 
 /// The first 64 fractional bits of the square roots of the first 8 primes, and of the cube roots of the first 80.
@@ -32,26 +32,26 @@ constexpr std::array<uint64_t, 80> round_constants{
     0x431d67c49c100d4c, 0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817};
 constexpr size_t block_word_count = 16;
 
-using Block = std::array<Lanes, block_word_count>;
+using Block = std::array<Slots, block_word_count>;
 
-PROOFLEDGER_LANES_INLINE Vector rotate_right(Vector value, unsigned bit_count) {
+PROOFLEDGER_SIMD_INLINE Vector rotate_right(Vector value, unsigned bit_count) {
   return (value >> bit_count) | (value << (64 - bit_count));
 }
 
 /// Uses `block` for the message schedule, and leaves the digest in its first eight words.
-PROOFLEDGER_LANES void compress_block(Block& block) {
+PROOFLEDGER_SIMD void compress_block(Block& block) {
   Vector state[8];
   PROOFLEDGER_UNROLL
   for (size_t index = 0; index < 8; ++index) state[index] = Vector{} + initial_state[index];
   for (size_t first_round = 0; first_round < round_constants.size(); first_round += block_word_count) {
     PROOFLEDGER_UNROLL
     for (size_t index = 0; index < block_word_count; ++index) {
-      Vector word = join_lanes(block[index]);
+      Vector word = join_slots(block[index]);
       if (first_round > 0) {
-        const Vector older = join_lanes(block[(index + 1) % block_word_count]);
-        const Vector newer = join_lanes(block[(index + 14) % block_word_count]);
+        const Vector older = join_slots(block[(index + 1) % block_word_count]);
+        const Vector newer = join_slots(block[(index + 14) % block_word_count]);
         word += (rotate_right(older, 1) ^ rotate_right(older, 8) ^ (older >> 7)) +
-                join_lanes(block[(index + 9) % block_word_count]) +
+                join_slots(block[(index + 9) % block_word_count]) +
                 (rotate_right(newer, 19) ^ rotate_right(newer, 61) ^ (newer >> 6));
         std::memcpy(block[index].data(), &word, sizeof(word));
       }
@@ -71,29 +71,29 @@ PROOFLEDGER_LANES void compress_block(Block& block) {
     }
   }
   PROOFLEDGER_UNROLL
-  for (size_t index = 0; index < 8; ++index) block[index] = split_lanes(state[index] + initial_state[index]);
+  for (size_t index = 0; index < 8; ++index) block[index] = split_slots(state[index] + initial_state[index]);
 }
 
-PROOFLEDGER_LANES std::vector<WideScalar> hash_inputs(std::span<const std::byte> inputs, size_t input_size) {
+PROOFLEDGER_SIMD std::vector<WideScalar> hash_inputs(std::span<const std::byte> inputs, size_t input_size) {
   std::vector<WideScalar> digests(inputs.size() / input_size);
   const size_t word_count = input_size / sizeof(uint64_t);
-  for (size_t first = 0; first < digests.size(); first += lane_count) {
-    const size_t count = std::min(lane_count, digests.size() - first);
+  for (size_t first = 0; first < digests.size(); first += slot_count) {
+    const size_t count = std::min(slot_count, digests.size() - first);
     Block block{};
     block[word_count].fill(uint64_t{1} << 63);
     block.back().fill(8 * input_size);
-    for (size_t lane = 0; lane < count; ++lane) {
+    for (size_t slot = 0; slot < count; ++slot) {
       for (size_t index = 0; index < word_count; ++index) {
         uint64_t word = 0;
-        std::memcpy(&word, &inputs[(first + lane) * input_size + index * sizeof(word)], sizeof(word));
-        block[index][lane] = __builtin_bswap64(word);
+        std::memcpy(&word, &inputs[(first + slot) * input_size + index * sizeof(word)], sizeof(word));
+        block[index][slot] = __builtin_bswap64(word);
       }
     }
     compress_block(block);
-    for (size_t lane = 0; lane < count; ++lane) {
+    for (size_t slot = 0; slot < count; ++slot) {
       for (size_t index = 0; index < 8; ++index) {
-        const uint64_t word = __builtin_bswap64(block[index][lane]);
-        std::memcpy(&digests[first + lane][index / 4].bytes[index % 4 * sizeof(word)], &word, sizeof(word));
+        const uint64_t word = __builtin_bswap64(block[index][slot]);
+        std::memcpy(&digests[first + slot][index / 4].bytes[index % 4 * sizeof(word)], &word, sizeof(word));
       }
     }
     sodium_memzero(&block, sizeof(block));
@@ -102,4 +102,4 @@ PROOFLEDGER_LANES std::vector<WideScalar> hash_inputs(std::span<const std::byte>
 }
 
 }  // namespace
-}  // namespace proofledger::lanes
+}  // namespace proofledger::simd

@@ -1,0 +1,64 @@
+#include "overlay/vote_participation.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+class VoteParticipationTest : public testing::Test {
+ protected:
+  void note_vote(uint32_t index) {
+    participation.note_part({.group = topology.get_group(index), .members = topology.get_member_bit(index)});
+  }
+
+  TestChain chain;
+  const size_t validator_count = chain.get_context().membership.validators.size();
+  Topology topology{chain.get_context(), false};
+  VoteParticipation participation{topology, validator_count};
+  const TimePoint start_time{100s};
+};
+
+TEST_F(VoteParticipationTest, ValidatorIsAbsentOnlyAfterItMissesBallot) {
+  participation.note_ballot(start_time);
+  note_vote(0);
+  note_vote(1);
+  EXPECT_TRUE(participation.get_voters(start_time + 1h).contains(1));
+
+  participation.note_ballot(start_time + 1h);
+  note_vote(0);
+  EXPECT_TRUE(participation.get_voters(start_time + 1h + 1s).contains(1));
+  EXPECT_FALSE(participation.get_voters(start_time + 1h + 3s).contains(1));
+  EXPECT_TRUE(participation.get_voters(start_time + 1h + 3s).contains(0));
+}
+
+TEST_F(VoteParticipationTest, ValidatorThatStopsWithinPeriodIsAbsentWithoutFurtherBallot) {
+  participation.note_ballot(start_time);
+  note_vote(1);
+  participation.note_ballot(start_time + 1s);
+  note_vote(0);
+  EXPECT_TRUE(participation.get_voters(start_time + 3s).contains(1));
+  EXPECT_FALSE(participation.get_voters(start_time + 4s).contains(1));
+  EXPECT_TRUE(participation.get_voters(start_time + 4s).contains(0));
+}
+
+TEST_F(VoteParticipationTest, PeerReportCountsUntilNextPeriodAndIsNotPassedOn) {
+  SignerSet voters = SignerSet::create_empty(validator_count);
+  voters.insert(2);
+  participation.note_ballot(start_time);
+  ASSERT_TRUE(participation.set_peer_voters(1, voters, start_time + 1s));
+  EXPECT_TRUE(participation.get_voters(start_time + 5s).contains(2));
+  EXPECT_FALSE(participation.get_local_voters(start_time + 5s).contains(2));
+
+  participation.note_ballot(start_time + 5s);
+  EXPECT_FALSE(participation.get_voters(start_time + 8s).contains(2));
+}
+
+TEST_F(VoteParticipationTest, RejectsReportOfAnotherSize) {
+  EXPECT_EQ(participation.set_peer_voters(1, SignerSet::create_empty(validator_count + 8), start_time).error().code,
+            "voters_invalid");
+}
+
+}  // namespace
+}  // namespace proofledger
