@@ -34,7 +34,8 @@ Status run_example(const std::filesystem::path& cluster_directory) {
   const auto result = send_payment(**client, key, {.sender = 0, .recipient = 1, .amount = 1250});
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->status != SubmissionStatus::finalized) {
-    return make_error(get_submission_status_name(result->status), "retry with nonce {}", result->transaction.nonce);
+    return make_error(ErrorCode::from_name(get_submission_status_name(result->status)), "retry with nonce {}",
+                      result->transaction.nonce);
   }
   std::cout << get_outcome_name(result->get_record().outcome) << " at height " << result->get_height() << '\n';
 

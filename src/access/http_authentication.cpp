@@ -61,7 +61,7 @@ Result<GrantPtr> authenticate_http_request(const AccessPolicy& policy, const Htt
   return grant;
 }
 
-std::optional<unsigned> find_access_status(std::string_view error_code) {
+std::optional<unsigned> find_access_status(const ErrorCode& error_code) {
   if (error_code == "unauthenticated") return 401;
   if (error_code == "forbidden" || error_code == "tls_required") return 403;
   if (error_code == "quota_exceeded") return 429;

@@ -11,7 +11,7 @@ Result<GrantPtr> authenticate_http_request(const AccessPolicy& policy, const Htt
                                            uint64_t wall_time_ms);
 
 /// Returns the HTTP status for an error code of access control, and nothing for any other code.
-std::optional<unsigned> find_access_status(std::string_view error_code);
+std::optional<unsigned> find_access_status(const ErrorCode& error_code);
 /// Returns the response for an error of authenticate_http_request().
 HttpResponse make_access_problem(const Error& error);
 

@@ -22,7 +22,7 @@ BOOST_DESCRIBE_STRUCT(TokenRegistry, (), (tokens))
 namespace {
 
 constexpr uint32_t registry_format_version = 1;
-constexpr std::string_view error_code = "token_registry_invalid";
+constexpr ErrorCode error_code = "token_registry_invalid";
 /// Shorter than the start of a process, so a token works as soon as the command that issued it has returned.
 constexpr Duration file_check_interval = 1ms;
 
@@ -118,7 +118,7 @@ Result<std::vector<TokenRecord>> load_token_registry(const std::filesystem::path
   std::error_code error;
   if (!std::filesystem::exists(path, error) && !error) return std::vector<TokenRecord>();
   return read_text_file(path).and_then(parse_token_registry).map_error([&](const Error& cause) {
-    return Error{std::string(error_code), fmt::format("token registry {}: {}", path.string(), cause.message)};
+    return Error{error_code, fmt::format("token registry {}: {}", path.string(), cause.message)};
   });
 }
 

@@ -21,7 +21,7 @@ void BulkLookup::add_answer(BulkLookupAnswer answer) {
   std::ranges::move(answer.pending_transactions, std::back_inserter(answer_.pending_transactions));
 }
 
-bool BulkLookup::try_shrink_query(std::string_view error_code) {
+bool BulkLookup::try_shrink_query(const ErrorCode& error_code) {
   if (error_code != "answer_too_large" || get_next_key_count() <= 1) return false;
   key_count_max_ = get_next_key_count() / 2;
   return true;

@@ -14,7 +14,7 @@ class BulkLookup {
   /// Takes the answer to get_next_query().
   void add_answer(BulkLookupAnswer answer);
   /// Returns true if get_next_query() has become small enough to avoid the error with `error_code`.
-  bool try_shrink_query(std::string_view error_code);
+  bool try_shrink_query(const ErrorCode& error_code);
 
   /// Its finalized height is the lowest of all answers, at which every absent nonce was unused.
   const BulkLookupAnswer& get_answer() const { return answer_; }

@@ -212,7 +212,7 @@ struct RegistryAnswer {
 
 struct QueryError {
   /// For example "not_ready", "overloaded", "not_found" or "unknown_account".
-  std::string code;
+  ErrorCode code;
   std::string message;
   bool is_retryable = false;
 };

@@ -7,12 +7,13 @@
 #include <tl/expected.hpp>
 #include <utility>
 
+#include "base/error_code.hpp"
+
 namespace proofledger {
 
 /// A rejection of bad input. Bugs use PROOFLEDGER_ASSERT instead, and I/O failures throw.
 struct Error {
-  /// Stable snake_case name of the cause, such as "proof_signature_invalid".
-  std::string code;
+  ErrorCode code;
   /// Description that names the offending parameters and values.
   std::string message;
 };
@@ -22,9 +23,9 @@ using Result = tl::expected<Value, Error>;
 using Status = Result<void>;
 
 template <typename... Arguments>
-tl::unexpected<Error> make_error(std::string_view code, fmt::format_string<Arguments...> format,
+tl::unexpected<Error> make_error(const ErrorCode& code, fmt::format_string<Arguments...> format,
                                  Arguments&&... arguments) {
-  return tl::unexpected<Error>(Error{std::string(code), fmt::format(format, std::forward<Arguments>(arguments)...)});
+  return tl::unexpected<Error>(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
 }  // namespace proofledger

@@ -41,7 +41,7 @@ Status probe_producer(const std::string& url, const HttpCredentials& credentials
   const auto response = send_http_request("GET", url + "/v1/accounts/0", "", probe_timeout, credentials);
   PROOFLEDGER_RETURN_IF_ERROR(response);
   if (response->status != 401 && response->status != 403) return {};
-  return make_error(response->status == 401 ? "unauthenticated" : "forbidden",
+  return make_error(response->status == 401 ? ErrorCode("unauthenticated") : ErrorCode("forbidden"),
                     "{} answers with status {}, expected a token for all accounts", url, response->status);
 }
 

@@ -59,7 +59,7 @@ class LoadRun {
         // Once transfers are out, their report matters more than the error. The remaining ones are unresolved.
         if (batched_count_ == 0) return tl::unexpected(status.error());
         const std::lock_guard lock(state_->mutex);
-        state_->recorder.record_event(status.error().code);
+        state_->recorder.record_event(status.error().code.get_name());
         has_failed_ = true;
       }
       if (state_->clock.poll_progress_timer() && context_.on_progress) context_.on_progress(take_progress());

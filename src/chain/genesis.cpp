@@ -7,7 +7,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view genesis_error_code = "genesis_invalid";
+constexpr ErrorCode genesis_error_code = "genesis_invalid";
 /// 10^18 is the largest power of ten below the supply limit.
 constexpr uint8_t decimal_count_max = 18;
 constexpr uint64_t supply_max = std::numeric_limits<int64_t>::max();
@@ -29,7 +29,7 @@ Status validate_proof_profile(const ProofProfile& profile) {
 
 }  // namespace
 
-Status validate_currencies(const std::vector<Currency>& currencies, std::string_view error_code) {
+Status validate_currencies(const std::vector<Currency>& currencies, const ErrorCode& error_code) {
   if (currencies.empty()) return make_error(error_code, "currencies is empty, expected at least one entry");
   std::set<CurrencyCode> codes;
   for (size_t index = 0; index < currencies.size(); ++index) {

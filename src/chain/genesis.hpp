@@ -20,7 +20,7 @@ struct Currency {
 };
 
 /// Checks the codes, their uniqueness, the decimal counts and the supplies.
-Status validate_currencies(const std::vector<Currency>& currencies, std::string_view error_code);
+Status validate_currencies(const std::vector<Currency>& currencies, const ErrorCode& error_code);
 
 /// The lower bound leaves room for the statement and a signature.
 inline constexpr uint32_t proof_size_min = 640;

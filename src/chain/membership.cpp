@@ -14,7 +14,7 @@ namespace {
 constexpr uint32_t copy_count_min = 3;
 /// The longest DNS name, a colon and a port.
 constexpr size_t address_size_max = 253 + 6;
-constexpr std::string_view error_code = "membership_invalid";
+constexpr ErrorCode error_code = "membership_invalid";
 
 bool is_valid_address(std::string_view address) {
   const size_t colon_offset = address.rfind(':');

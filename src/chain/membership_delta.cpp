@@ -9,8 +9,8 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view malformed_code = "membership_delta_invalid";
-constexpr std::string_view continuity_code = "membership_change_unsafe";
+constexpr ErrorCode malformed_code = "membership_delta_invalid";
+constexpr ErrorCode continuity_code = "membership_change_unsafe";
 
 Status check_delta_epoch(const Membership& membership, const MembershipDelta& delta) {
   if (delta.epoch != membership.epoch) {

@@ -26,8 +26,8 @@ struct ClusterOptions {
 };
 
 Error classify_error(Error error) {
-  constexpr std::array usage_codes{"topology_invalid", "setting_invalid", "node_unknown", "host_unknown",
-                                   "arguments_rejected"};
+  static constexpr std::array<ErrorCode, 5> usage_codes{"topology_invalid", "setting_invalid", "node_unknown",
+                                                        "host_unknown", "arguments_rejected"};
   if (std::ranges::count(usage_codes, error.code) != 0) error.code = usage_error_code;
   return error;
 }

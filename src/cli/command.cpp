@@ -18,7 +18,8 @@ constexpr const char* json_flag_description = "Print exactly one JSON object on 
 int print_error(const Error& error, bool prints_json) {
   std::cerr << fmt::format("error: {} ({})\n", error.message, error.code);
   if (prints_json) {
-    std::cout << boost::json::object{{"ok", false}, {"error", {{"code", error.code}, {"message", error.message}}}}
+    std::cout << boost::json::object{{"ok", false},
+                                     {"error", {{"code", error.code.get_name()}, {"message", error.message}}}}
               << '\n';
   }
   return error.code == usage_error_code ? 2 : 1;
@@ -70,7 +71,7 @@ int CommandLine::run(int argument_count, const char* const* arguments) {
     const std::string help = root_.help();
     return print_output({.json = {{"help", help}}, .text = help}, prints_json_);
   } catch (const CLI::ParseError& error) {
-    return print_error({std::string(usage_error_code), fmt::format("{}; see --help", error.what())}, prints_json_);
+    return print_error({usage_error_code, fmt::format("{}; see --help", error.what())}, prints_json_);
   }
   Result<CommandOutput> output = run_selected_command();
   return output ? print_output(std::move(*output), prints_json_) : print_error(output.error(), prints_json_);

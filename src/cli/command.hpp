@@ -13,7 +13,7 @@
 namespace proofledger {
 
 /// The error code that makes the program exit with 2 instead of 1.
-inline constexpr std::string_view usage_error_code = "usage_invalid";
+inline constexpr ErrorCode usage_error_code = "usage_invalid";
 
 /// What a command prints on standard output. Only text that is too large to hold is printed there directly.
 struct CommandOutput {

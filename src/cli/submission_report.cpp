@@ -32,7 +32,7 @@ CommandOutput report_final_result(const SubmissionRequest& request, const Client
   }
   const Outcome outcome = result.get_record().outcome;
   if (outcome == Outcome::applied || outcome == Outcome::unchanged) return {.json = std::move(summary)};
-  return make_failure(std::move(summary), {get_outcome_name(outcome), request.failure_message});
+  return make_failure(std::move(summary), {ErrorCode::from_name(get_outcome_name(outcome)), request.failure_message});
 }
 
 CommandOutput report_conflict(Nonce nonce, const SubmissionResult& result) {
@@ -59,7 +59,7 @@ CommandOutput report_missing_receipt(const SubmissionResult& result) {
   const std::string refusal =
       result.refusal ? fmt::format(" (last refusal: {})", get_refusal_name(*result.refusal)) : "";
   return make_failure(std::move(summary),
-                      {is_rejected ? get_refusal_name(*result.refusal) : "timeout",
+                      {is_rejected ? ErrorCode::from_name(get_refusal_name(*result.refusal)) : ErrorCode("timeout"),
                        fmt::format("{}{}; to retry without paying twice, repeat the command with {}", cause, refusal,
                                    format_retry_options(result.transaction))});
 }

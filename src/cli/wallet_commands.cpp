@@ -78,7 +78,8 @@ Result<CommandOutput> run_opening(const OpeningOptions& options) {
   }
   report_repeat(*result);
   const OutcomeRecord& record = result->get_record();
-  if (record.outcome != Outcome::applied) return make_error(get_outcome_name(record.outcome), "no wallet was opened");
+  if (record.outcome != Outcome::applied)
+    return make_error(ErrorCode::from_name(get_outcome_name(record.outcome)), "no wallet was opened");
   return CommandOutput{.json = {{"wallet", record.opened_account},
                                 {"address", format_address(record.opened_account)},
                                 {"currency", get_currency_code({*currency})},

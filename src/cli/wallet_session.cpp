@@ -134,7 +134,7 @@ void report_repeat(const SubmissionResult& result) {
 
 CommandOutput make_failure(boost::json::object summary, const Error& error) {
   print_progress(fmt::format("error: {} ({})", error.message, error.code));
-  summary["error"] = {{"code", error.code}, {"message", error.message}};
+  summary["error"] = {{"code", error.code.get_name()}, {"message", error.message}};
   return {.json = std::move(summary), .is_success = false};
 }
 

@@ -10,7 +10,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "topology_invalid";
+constexpr ErrorCode error_code = "topology_invalid";
 constexpr uint32_t default_failure_domain_count = 4;
 constexpr size_t holder_count_min = 3;
 
@@ -133,7 +133,7 @@ Result<std::vector<HostPlan>> read_topology_file(const std::filesystem::path& pa
   const auto text = read_text_file(path);
   PROOFLEDGER_RETURN_IF_ERROR(text);
   return parse_document(*text).and_then(convert_topology).map_error([&](const Error& error) {
-    return Error{std::string(error_code), fmt::format("topology {}: {}", path.string(), error.message)};
+    return Error{error_code, fmt::format("topology {}: {}", path.string(), error.message)};
   });
 }
 

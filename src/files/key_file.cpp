@@ -19,8 +19,8 @@ Result<std::string> read_secret_file(const fs::path& path, std::string_view kind
   std::error_code error;
   const fs::perms mode = fs::status(path, error).permissions();
   if ((mode & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
-    return make_error(fmt::format("{}_file_invalid", kind), "{} file {} has mode {:04o}, expected 0600", kind,
-                      path.string(), static_cast<unsigned>(mode));
+    return make_error(ErrorCode::from_name(fmt::format("{}_file_invalid", kind)),
+                      "{} file {} has mode {:04o}, expected 0600", kind, path.string(), static_cast<unsigned>(mode));
   }
   text->erase(text->find_last_not_of(" \t\r\n") + 1);
   return text;

@@ -87,7 +87,8 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
     return tl::unexpected(std::move(error));
   }
   if (const Outcome outcome = result->get_record().outcome; outcome != Outcome::applied) {
-    return make_error(get_outcome_name(outcome), "the change was not applied at height {}", result->get_height());
+    return make_error(ErrorCode::from_name(get_outcome_name(outcome)), "the change was not applied at height {}",
+                      result->get_height());
   }
   return wait_for_epoch(epochs, change.delta.epoch + 1).map([&] { return result->extract_receipt(); });
 }

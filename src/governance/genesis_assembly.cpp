@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view error_code = "accounts_invalid";
+constexpr ErrorCode error_code = "accounts_invalid";
 constexpr size_t chunk_account_count = 1 << 16;
 constexpr size_t task_account_count = 1024;
 

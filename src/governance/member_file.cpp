@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t format_version = 1;
-constexpr std::string_view error_code = "member_invalid";
+constexpr ErrorCode error_code = "member_invalid";
 
 Hash hash_member_file(const MemberFile& file) {
   return hash_values(HashDomain("proofledger member file"), file.member, file.identity_key, file.voting_key);

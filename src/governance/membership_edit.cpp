@@ -8,7 +8,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "edit_invalid";
+constexpr ErrorCode error_code = "edit_invalid";
 constexpr uint32_t no_home_producer = UINT32_MAX;
 
 /// Calls `visit` with the member list of `role`.

@@ -125,8 +125,8 @@ Status check_warnings_accepted(const RecoveryReview& review, std::span<const std
     messages.push_back(message);
   }
   if (codes.empty()) return {};
-  return make_error(codes.front(), "{} To sign nevertheless, add --accept {}", fmt::join(messages, " "),
-                    fmt::join(codes, ","));
+  return make_error(ErrorCode::from_name(codes.front()), "{} To sign nevertheless, add --accept {}",
+                    fmt::join(messages, " "), fmt::join(codes, ","));
 }
 
 }  // namespace proofledger

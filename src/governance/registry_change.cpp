@@ -86,7 +86,7 @@ Result<SubmissionResult> submit_registry_change(Wallet& wallet, const RegistryDr
   PROOFLEDGER_RETURN_IF_ERROR(
       verify_governance_claim(draft.chain->membership, draft.compute_digest(), change.signatures));
   Result<SubmissionResult> result = wallet.send_new_operation(change);
-  if (result || result.error().code != get_refusal_name(RefusalReason::not_authorized)) return result;
+  if (result || result.error().code != "not_authorized") return result;
   return make_error(
       "change_stale",
       "epoch {} has ended, or a change of sequence {}, perhaps this one, has executed; see \"registry show\"",

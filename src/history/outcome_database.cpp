@@ -201,8 +201,8 @@ OutcomeDatabase::~OutcomeDatabase() = default;
 Status OutcomeDatabase::load() {
   const auto convert_status = [&](const rocksdb::Status& status) -> Status {
     if (status.ok()) return {};
-    return make_error(is_corruption(status) ? "corrupt" : "index_open_failed", "outcome index {}: {}",
-                      directory_.string(), status.ToString());
+    return make_error(is_corruption(status) ? ErrorCode("corrupt") : ErrorCode("index_open_failed"),
+                      "outcome index {}: {}", directory_.string(), status.ToString());
   };
   rocksdb::DB* database = nullptr;
   PROOFLEDGER_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(make_options(*pruning_filter_), directory_, &database)));

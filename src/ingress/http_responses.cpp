@@ -129,7 +129,7 @@ json::object make_account_state(Height height, const Account& account) {
 }
 
 HttpResponse make_refusal_response(const Refusal& refusal, std::string_view pruned_hint) {
-  const Error error{get_refusal_name(refusal.reason),
+  const Error error{ErrorCode::from_name(get_refusal_name(refusal.reason)),
                     fmt::format("sender {}, nonce {}: {}", refusal.key.sender, refusal.key.nonce,
                                 get_refusal_detail(refusal.reason))};
   if (!is_retryable(refusal.reason))

@@ -29,9 +29,9 @@ inline SharedBytes encode_answer(uint64_t request_id, Answer answer) {
 }
 
 template <typename... Arguments>
-QueryError make_retryable_error(std::string_view code, fmt::format_string<Arguments...> format,
+QueryError make_retryable_error(const ErrorCode& code, fmt::format_string<Arguments...> format,
                                 Arguments&&... arguments) {
-  return {std::string(code), fmt::format(format, std::forward<Arguments>(arguments)...), true};
+  return {code, fmt::format(format, std::forward<Arguments>(arguments)...), true};
 }
 
 /// Reports stored data that this producer cannot read now, although another one may.

@@ -7,7 +7,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view delta_error_code = "registry_delta_invalid";
+constexpr ErrorCode delta_error_code = "registry_delta_invalid";
 
 bool is_strictly_ascending(std::span<const RoleAssignment> assignments) {
   return std::ranges::adjacent_find(assignments, std::greater_equal()) == assignments.end();

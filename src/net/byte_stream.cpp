@@ -13,7 +13,7 @@ class SocketStream final : public ByteStream, public std::enable_shared_from_thi
     // The buffer grows only on connections that fill it; most carry nothing but small consensus messages.
     if (last_read_size_ == read_buffer_.size()) read_buffer_.resize(std::min(chunk_size_, 2 * read_buffer_.size()));
     socket_.async_read_some(asio::buffer(read_buffer_), [this, self = shared_from_this(), handler = std::move(handler)](
-                                                            ErrorCode error, size_t size) {
+                                                            SystemErrorCode error, size_t size) {
       last_read_size_ = size;
       handler(error, {read_buffer_.data(), size});
     });
@@ -22,9 +22,9 @@ class SocketStream final : public ByteStream, public std::enable_shared_from_thi
   void write(Bytes bytes, WriteHandler handler) override {
     write_buffer_ = std::move(bytes);
     // The default completion condition would limit each system call to 64 KiB.
-    const auto get_next_size = [this](ErrorCode error, size_t) { return error ? 0 : write_buffer_.size(); };
+    const auto get_next_size = [this](SystemErrorCode error, size_t) { return error ? 0 : write_buffer_.size(); };
     asio::async_write(socket_, asio::buffer(write_buffer_), get_next_size,
-                      [this, self = shared_from_this(), handler = std::move(handler)](ErrorCode error, size_t) {
+                      [this, self = shared_from_this(), handler = std::move(handler)](SystemErrorCode error, size_t) {
                         write_buffer_ = Bytes();
                         handler(error);
                       });

@@ -11,8 +11,8 @@ namespace proofledger {
 class ByteStream {
  public:
   /// The bytes are valid until the handler returns or starts the next read.
-  using ReadHandler = std::function<void(ErrorCode, ByteSpan)>;
-  using WriteHandler = std::function<void(ErrorCode)>;
+  using ReadHandler = std::function<void(SystemErrorCode, ByteSpan)>;
+  using WriteHandler = std::function<void(SystemErrorCode)>;
 
   virtual ~ByteStream() = default;
 

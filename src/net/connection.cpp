@@ -87,7 +87,7 @@ void Connection::read_next() {
   is_reading_ = true;
   read_tick_count_ = 0;
   // The stream may store its handlers, so they must not own the connection.
-  stream_->read([this, weak_self = weak_from_this()](ErrorCode error, ByteSpan ciphertext) {
+  stream_->read([this, weak_self = weak_from_this()](SystemErrorCode error, ByteSpan ciphertext) {
     const auto self = weak_self.lock();
     if (!self) return;
     is_reading_ = false;
@@ -167,7 +167,7 @@ void Connection::write_next() {
   if (traffic_ != nullptr) traffic_->sent_size += tls_->get_output().size();
   is_writing_ = true;
   write_tick_count_ = 0;
-  stream_->write(std::exchange(tls_->get_output(), {}), [this, weak_self = weak_from_this()](ErrorCode error) {
+  stream_->write(std::exchange(tls_->get_output(), {}), [this, weak_self = weak_from_this()](SystemErrorCode error) {
     const auto self = weak_self.lock();
     // The read side reports a broken connection, after the error frame that may explain it.
     if (!self || error) return;
@@ -194,7 +194,7 @@ void Connection::schedule_tick() {
   const Duration interval = environment_.tick_interval;
   const auto elapsed_tick_count = (std::chrono::steady_clock::now() - environment_.tick_origin) / interval;
   tick_timer_.expires_at(environment_.tick_origin + (elapsed_tick_count + 1) * interval);
-  tick_timer_.async_wait([this, self = shared_from_this()](ErrorCode) { handle_tick(); });
+  tick_timer_.async_wait([this, self = shared_from_this()](SystemErrorCode) { handle_tick(); });
 }
 
 void Connection::handle_tick() {

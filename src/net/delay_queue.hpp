@@ -41,7 +41,7 @@ class DelayQueue {
   struct Chunk {
     Bytes bytes;
     /// Ends the stream.
-    ErrorCode error;
+    SystemErrorCode error;
   };
 
   DelayQueue(LinkCapacity& capacity, const Path& path, uint64_t seed)

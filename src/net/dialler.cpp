@@ -15,7 +15,7 @@ void Dialler::dial(const std::string& address, Handler handler) {
   target_ = *parsed;
   handler_ = std::move(handler);
   // A look-up starts a thread, which a numeric address does not need.
-  ErrorCode parse_error;
+  SystemErrorCode parse_error;
   ip_addresses_ = {asio::ip::make_address(target_.host, parse_error)};
   parse_error ? poll_lookup(start_name_lookup(target_.host), 0s) : connect_to_next_address();
 }
@@ -41,13 +41,13 @@ void Dialler::connect_to_next_address() {
   if (sockets_.size() == ip_addresses_.size()) return;
   const asio::ip::tcp::endpoint endpoint(ip_addresses_[sockets_.size()], target_.port);
   TcpSocket& socket = sockets_.emplace_back(context_);
-  socket.async_connect(endpoint, [this, self = shared_from_this(), &socket](ErrorCode error) {
+  socket.async_connect(endpoint, [this, self = shared_from_this(), &socket](SystemErrorCode error) {
     if (handler_) handle_connection(socket, error);
   });
   schedule_step(fallback_delay, [this] { connect_to_next_address(); });
 }
 
-void Dialler::handle_connection(TcpSocket& socket, ErrorCode error) {
+void Dialler::handle_connection(TcpSocket& socket, SystemErrorCode error) {
   if (error) return ++failure_count_ == ip_addresses_.size() ? fail(error.message()) : connect_to_next_address();
   enable_socket_option<asio::ip::tcp::no_delay>(socket);
   // Lets a node listen on this socket's port, should it be configured inside the ephemeral range.
@@ -57,7 +57,7 @@ void Dialler::handle_connection(TcpSocket& socket, ErrorCode error) {
 
 void Dialler::schedule_step(Duration delay, Callback step) {
   timer_.expires_after(delay);
-  timer_.async_wait([this, self = shared_from_this(), step = std::move(step)](ErrorCode error) {
+  timer_.async_wait([this, self = shared_from_this(), step = std::move(step)](SystemErrorCode error) {
     if (!error && handler_) step();
   });
 }

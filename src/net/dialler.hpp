@@ -25,7 +25,7 @@ class Dialler : public std::enable_shared_from_this<Dialler> {
  private:
   void poll_lookup(const NameLookup& lookup, Duration elapsed);
   void connect_to_next_address();
-  void handle_connection(TcpSocket& socket, ErrorCode error);
+  void handle_connection(TcpSocket& socket, SystemErrorCode error);
   /// Replaces the pending step.
   void schedule_step(Duration delay, Callback step);
   void fail(const std::string& reason);

@@ -17,7 +17,7 @@ void EventLoop::schedule(Duration delay, Callback callback) {
   if (delay <= Duration::zero()) return post(std::move(callback));
   auto timer = std::make_unique<asio::steady_timer>(context_, delay);
   asio::steady_timer& started_timer = *timer;
-  started_timer.async_wait([timer = std::move(timer), callback = std::move(callback)](ErrorCode) { callback(); });
+  started_timer.async_wait([timer = std::move(timer), callback = std::move(callback)](SystemErrorCode) { callback(); });
 }
 
 void EventLoop::run() {

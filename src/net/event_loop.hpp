@@ -9,7 +9,7 @@
 namespace proofledger {
 
 namespace asio = boost::asio;
-using ErrorCode = boost::system::error_code;
+using SystemErrorCode = boost::system::error_code;
 
 /// An Asio context that one thread runs, so its callbacks need no strand.
 class EventLoop {

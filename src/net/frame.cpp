@@ -64,13 +64,14 @@ Result<Hello> decode_hello(ByteSpan payload, const Hash& chain_id) {
 }
 
 Bytes encode_error(const Error& error) {
-  return encode(Error{error.code.substr(0, 64), error.message.substr(0, control_frame_size_max - 128)});
+  return encode(Error{ErrorCode::from_name(error.code.get_name().substr(0, 64)),
+                      error.message.substr(0, control_frame_size_max - 128)});
 }
 
 Error decode_error(ByteSpan payload) {
   const auto error = decode<Error>(payload);
   if (!error) return {"malformed", "the peer's error frame is malformed"};
-  return {make_printable(error->code), make_printable(error->message)};
+  return {ErrorCode::from_name(make_printable(error->code.get_name())), make_printable(error->message)};
 }
 
 Status MessagePolicy::check_message(Channel channel, size_t size) const {

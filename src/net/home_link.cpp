@@ -69,7 +69,7 @@ class DelayedStream final : public ByteStream, public std::enable_shared_from_th
 
   void start_timer(Clock::time_point time) {
     timer_.expires_at(time);
-    timer_.async_wait([this, self = shared_from_this()](ErrorCode error) {
+    timer_.async_wait([this, self = shared_from_this()](SystemErrorCode error) {
       if (error) return;
       timer_.expires_at(Clock::time_point::max());
       advance();
@@ -78,7 +78,7 @@ class DelayedStream final : public ByteStream, public std::enable_shared_from_th
 
   void read_socket() {
     is_socket_reading_ = true;
-    socket_->read([this, self = shared_from_this()](ErrorCode error, ByteSpan bytes) {
+    socket_->read([this, self = shared_from_this()](SystemErrorCode error, ByteSpan bytes) {
       incoming_.push_chunk({{bytes.begin(), bytes.end()}, error}, get_delay(), Clock::now());
       // After an error the flag stays set, so that no further read starts.
       is_socket_reading_ = error.failed();
@@ -89,7 +89,7 @@ class DelayedStream final : public ByteStream, public std::enable_shared_from_th
   // A failed write needs no handling: the next read reports the broken connection.
   void write_socket() {
     is_socket_writing_ = true;
-    socket_->write(outgoing_.pop_chunk().bytes, [this, self = shared_from_this()](ErrorCode) {
+    socket_->write(outgoing_.pop_chunk().bytes, [this, self = shared_from_this()](SystemErrorCode) {
       is_socket_writing_ = false;
       advance();
     });

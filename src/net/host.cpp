@@ -78,9 +78,9 @@ class NativeHost final : public Host, private Scheduler {
 
   void handle_stop_signals(Callback on_signal) override {
     signals_.emplace(protocol_loop_.get_context(), SIGINT, SIGTERM);
-    signals_->async_wait([this, on_signal = std::move(on_signal)](ErrorCode, int signal_number) {
+    signals_->async_wait([this, on_signal = std::move(on_signal)](SystemErrorCode, int signal_number) {
       logger_.info("stopping on signal {}", signal_number);
-      signals_->async_wait([this](ErrorCode, int) { stop(); });
+      signals_->async_wait([this](SystemErrorCode, int) { stop(); });
       on_signal();
     });
   }

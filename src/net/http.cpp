@@ -12,10 +12,12 @@ namespace proofledger {
 HttpResponse make_problem_response(unsigned status, const Error& error, bool is_retryable) {
   namespace http = boost::beast::http;
   // The message can quote a request, which need not be valid UTF-8.
-  const boost::json::object problem{
-      {"type", "about:blank"}, {"title", http::obsolete_reason(http::int_to_status(status))},
-      {"status", status},      {"detail", make_printable(error.message)},
-      {"code", error.code},    {"retryable", is_retryable}};
+  const boost::json::object problem{{"type", "about:blank"},
+                                    {"title", http::obsolete_reason(http::int_to_status(status))},
+                                    {"status", status},
+                                    {"detail", make_printable(error.message)},
+                                    {"code", error.code.get_name()},
+                                    {"retryable", is_retryable}};
   HttpResponse response{status, "application/problem+json", boost::json::serialize(problem)};
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;

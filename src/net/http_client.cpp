@@ -46,14 +46,15 @@ class HttpExchange {
   void start_handshake(const std::string& host) {
     tls_stream_.emplace(socket_, *https_context_);
     tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
-    ErrorCode address_error;
+    SystemErrorCode address_error;
     asio::ip::make_address(host, address_error);
     // A reverse proxy selects its certificate by this name, which must not be an IP address.
     if (address_error) SSL_set_tlsext_host_name(tls_stream_->native_handle(), host.c_str());
-    tls_stream_->async_handshake(asio::ssl::stream_base::client, [this](ErrorCode error) { finish_handshake(error); });
+    tls_stream_->async_handshake(asio::ssl::stream_base::client,
+                                 [this](SystemErrorCode error) { finish_handshake(error); });
   }
 
-  void finish_handshake(ErrorCode error) {
+  void finish_handshake(SystemErrorCode error) {
     if (!error) return write_request(*tls_stream_);
     finish(error);
     if (SSL_get_verify_result(tls_stream_->native_handle()) != X509_V_OK)
@@ -63,12 +64,12 @@ class HttpExchange {
   // A server can answer before it has read the whole request, so a failed write is followed by the read too.
   template <typename Stream>
   void write_request(Stream& stream) {
-    http::async_write(stream, request_, [this, &stream](ErrorCode, size_t) {
-      http::async_read(stream, buffer_, parser_, [this](ErrorCode error, size_t) { finish(error); });
+    http::async_write(stream, request_, [this, &stream](SystemErrorCode, size_t) {
+      http::async_read(stream, buffer_, parser_, [this](SystemErrorCode error, size_t) { finish(error); });
     });
   }
 
-  void finish(ErrorCode error) {
+  void finish(SystemErrorCode error) {
     if (error) {
       result_ = make_error("http_failed", "{}", error.message());
       return;

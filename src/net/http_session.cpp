@@ -37,12 +37,12 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
         events_(std::move(events)) {}
 
   void start() override {
-    ErrorCode endpoint_error;
+    SystemErrorCode endpoint_error;
     is_loopback_ = socket_.remote_endpoint(endpoint_error).address().is_loopback();
     if (!context_.security.https_context) return read_header();
     set_timeout(context_.limits.io_timeout, [this] { close(); });
     socket_.async_receive(asio::buffer(&first_byte_, 1), TcpSocket::message_peek,
-                          [this, self = shared_from_this()](ErrorCode error, size_t) {
+                          [this, self = shared_from_this()](SystemErrorCode error, size_t) {
                             if (error || !socket_.is_open()) return close();
                             first_byte_ == tls_handshake_type ? start_tls() : read_header();
                           });
@@ -64,21 +64,23 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
 
   void start_tls() {
     tls_stream_.emplace(socket_, *context_.security.https_context);
-    tls_stream_->async_handshake(asio::ssl::stream_base::server, [this, self = shared_from_this()](ErrorCode error) {
-      error || !socket_.is_open() ? close() : read_header();
-    });
+    tls_stream_->async_handshake(asio::ssl::stream_base::server,
+                                 [this, self = shared_from_this()](SystemErrorCode error) {
+                                   error || !socket_.is_open() ? close() : read_header();
+                                 });
   }
 
   void set_timeout(Duration timeout, Callback on_timeout) {
     timer_.expires_after(timeout);
-    timer_.async_wait([this, self = shared_from_this(), step = ++step_, on_timeout = std::move(on_timeout)](ErrorCode) {
-      if (step == step_ && socket_.is_open()) on_timeout();
-    });
+    timer_.async_wait(
+        [this, self = shared_from_this(), step = ++step_, on_timeout = std::move(on_timeout)](SystemErrorCode) {
+          if (step == step_ && socket_.is_open()) on_timeout();
+        });
   }
 
   /// Returns a completion handler that continues with the request being read.
   auto make_read_handler() {
-    return [this, self = shared_from_this()](ErrorCode error, size_t) {
+    return [this, self = shared_from_this()](SystemErrorCode error, size_t) {
       if (socket_.is_open()) error ? handle_read_error(error) : continue_request();
     };
   }
@@ -128,7 +130,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
         });
   }
 
-  void handle_read_error(ErrorCode error) {
+  void handle_read_error(SystemErrorCode error) {
     const bool is_parse_error = error.category() == http::make_error_code(http::error::bad_method).category();
     if (!is_parse_error || error == http::error::end_of_stream || error == http::error::partial_message) return close();
     const auto abort_with = [this](unsigned status, const Error& cause) {
@@ -230,7 +232,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!is_head_request_) response_.body() = std::move(response.body);
     set_timeout(context_.limits.io_timeout, [this] { close(); });
     use_stream([this](auto& stream) {
-      http::async_write(stream, response_, [this, self = shared_from_this()](ErrorCode error, size_t) {
+      http::async_write(stream, response_, [this, self = shared_from_this()](SystemErrorCode error, size_t) {
         // Assigning a short string would keep the body's capacity.
         std::string().swap(response_.body());
         reservation_.reset();
@@ -246,11 +248,11 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!tls_stream_) return close_output();
     // This sends close_notify without waiting for the peer's.
     SSL_set_shutdown(tls_stream_->native_handle(), SSL_RECEIVED_SHUTDOWN);
-    tls_stream_->async_shutdown([this, self = shared_from_this()](ErrorCode) { close_output(); });
+    tls_stream_->async_shutdown([this, self = shared_from_this()](SystemErrorCode) { close_output(); });
   }
 
   void close_output() {
-    ErrorCode ignored;
+    SystemErrorCode ignored;
     std::ignore = socket_.shutdown(TcpSocket::shutdown_send, ignored);
     buffer_.clear();
     discard_input();
@@ -259,7 +261,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   void discard_input() {
     socket_.async_read_some(
         buffer_.prepare(read_buffer_size_max),
-        [this, self = shared_from_this()](ErrorCode error, size_t) { error ? close() : discard_input(); });
+        [this, self = shared_from_this()](SystemErrorCode error, size_t) { error ? close() : discard_input(); });
   }
 
   EventLoop& loop_;

@@ -15,7 +15,7 @@ constexpr rlim_t reserved_descriptor_count = 512;
 }  // namespace
 
 void close_socket(TcpSocket& socket) {
-  ErrorCode ignored;
+  SystemErrorCode ignored;
   std::ignore = socket.close(ignored);
 }
 
@@ -45,15 +45,17 @@ void Listener::start(LoopSelector select_loop, Handler handler) {
 
 void Listener::accept_next() {
   EventLoop& socket_loop = select_loop_();
-  acceptor_.async_accept(socket_loop.get_context(), source_, [this, &socket_loop](ErrorCode error, TcpSocket socket) {
-    // Without a free descriptor, an immediate retry would spin.
-    if (error) return loop_.schedule(accept_retry_delay, [this] { accept_next(); });
-    // The kernel assigns the lowest free descriptor, so all lower ones are in use.
-    if (std::cmp_greater_equal(socket.native_handle(), get_inbound_descriptor_limit())) return accept_next();
-    enable_socket_option<tcp::no_delay>(socket);
-    handler_(socket_loop, std::move(socket), source_.address().to_string());
-    accept_next();
-  });
+  acceptor_.async_accept(socket_loop.get_context(), source_,
+                         [this, &socket_loop](SystemErrorCode error, TcpSocket socket) {
+                           // Without a free descriptor, an immediate retry would spin.
+                           if (error) return loop_.schedule(accept_retry_delay, [this] { accept_next(); });
+                           // The kernel assigns the lowest free descriptor, so all lower ones are in use.
+                           if (std::cmp_greater_equal(socket.native_handle(), get_inbound_descriptor_limit()))
+                             return accept_next();
+                           enable_socket_option<tcp::no_delay>(socket);
+                           handler_(socket_loop, std::move(socket), source_.address().to_string());
+                           accept_next();
+                         });
 }
 
 }  // namespace proofledger

@@ -15,7 +15,7 @@ void close_socket(TcpSocket& socket);
 /// Fails only on a socket that the peer has reset, which the next read reports.
 template <typename Option>
 void enable_socket_option(TcpSocket& socket) {
-  ErrorCode ignored;
+  SystemErrorCode ignored;
   std::ignore = socket.set_option(Option(true), ignored);
 }
 

@@ -12,8 +12,8 @@ constexpr Duration redial_delay_max = 1s;
 constexpr size_t closing_connection_count_max = 256;
 
 // Codes of error frames that are part of normal operation.
-constexpr const char* closed_code = "link_closed";
-constexpr const char* duplicate_code = "connection_duplicate";
+constexpr ErrorCode closed_code = "link_closed";
+constexpr ErrorCode duplicate_code = "connection_duplicate";
 
 size_t get_queued_size_max(NodeRole self, NodeRole peer) {
   if (self == NodeRole::validator || peer == NodeRole::validator) return size_t{8} << 20;
@@ -308,7 +308,7 @@ void TlsTransport::report_link_up(NodeId peer) {
   if (!std::ranges::all_of(get_connection_kinds(peer), [&](auto kind) { return link.selected[kind] != nullptr; }))
     return;
   link.up_time = scheduler_.get_time();
-  link.last_dial_error_code.clear();
+  link.last_dial_error_code = {};
   if (peer.role < NodeRole::client) info_log_.write_line("connected to {}", format_node_id(peer));
   const SlotsByKind slots = link.selected;
   handler_->on_connected(peer);

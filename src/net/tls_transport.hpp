@@ -77,7 +77,7 @@ class TlsTransport final : public Transport {
     bool is_redial_scheduled = false;
     unsigned redial_count = 0;
     /// Repeats of a failed dial are logged only if their cause changes.
-    std::string last_dial_error_code;
+    ErrorCode last_dial_error_code;
   };
 
   Link& get_link(NodeId peer);

@@ -10,7 +10,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "config_invalid";
+constexpr ErrorCode error_code = "config_invalid";
 
 /// The top-level values as the file spells them.
 struct TopLevelSettings {

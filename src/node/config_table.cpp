@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "config_invalid";
+constexpr ErrorCode error_code = "config_invalid";
 
 Status assign_field(const SettingsTable::Field& field, const std::string& key, const toml::node& value) {
   const auto assign_integer = [&](const SettingsTable::IntegerField& integer) -> Status {

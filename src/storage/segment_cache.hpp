@@ -40,12 +40,12 @@ class SegmentCache {
   }
 
   /// For readers: creates no segment. Fails with `missing_code` if it does not exist, and otherwise with "corrupt".
-  Result<std::shared_ptr<Segment>> find_segment(Height height, std::string_view missing_code) {
+  Result<std::shared_ptr<Segment>> find_segment(Height height, const ErrorCode& missing_code) {
     if (height == 0 || !directory_.has_segment(directory_.get_first_height(height))) {
       return make_error(missing_code, "no segment file covers height {}", height);
     }
     return open_segment(height, /*may_create=*/false).map_error([&](const Error& error) {
-      return Error{std::string(error.code == "not_found" ? missing_code : "corrupt"), error.message};
+      return Error{error.code == "not_found" ? missing_code : ErrorCode("corrupt"), error.message};
     });
   }
 

@@ -262,7 +262,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     follower_.run_maintenance();
   }
 
-  void count_rejection(const Error& error) { ++rejection_counts_[error.code]; }
+  void count_rejection(const Error& error) { ++rejection_counts_[error.code.get_name()]; }
 
   ConsensusContext context_;
   Callback on_finalized_;

@@ -5,7 +5,7 @@
 namespace proofledger {
 namespace {
 
-constexpr std::string_view error_code = "statement_inconsistent";
+constexpr ErrorCode error_code = "statement_inconsistent";
 
 /// Returns the change modulo 2^64.
 Amount compute_change(const OutcomeEntry& entry, AccountId account_id) {

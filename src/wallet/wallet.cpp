@@ -35,8 +35,9 @@ std::vector<NonceRange> plan_cancellations(const Account& account, const NonceSe
 
 Error describe_missing_receipt(const SubmissionResult& result) {
   if (result.status == SubmissionStatus::rejected) {
-    return {get_refusal_name(*result.refusal), fmt::format("the producers refused nonce {} of wallet {}",
-                                                           result.transaction.nonce, result.transaction.sender)};
+    return {ErrorCode::from_name(get_refusal_name(*result.refusal)),
+            fmt::format("the producers refused nonce {} of wallet {}", result.transaction.nonce,
+                        result.transaction.sender)};
   }
   if (result.status == SubmissionStatus::before_checkpoint) {
     return {

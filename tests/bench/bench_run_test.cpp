@@ -69,7 +69,7 @@ TEST_F(BenchRunTest, CountsEachUnsentTransferInExactlyOneShard) {
 TEST_F(BenchRunTest, SendsNothingAfterItsStartTime) {
   const auto report =
       run_load(context, {.rate = 50, .second_count = 1, .start_time = std::chrono::system_clock::now()});
-  EXPECT_EQ(report.error().code, "start_time_passed");
+  EXPECT_EQ(report.error().code, ErrorCode("start_time_passed"));
 }
 
 TEST_F(BenchRunTest, WaitsForAFullClientAndReportsTheLag) {

@@ -95,7 +95,7 @@ TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
 
 TEST(RunRecord, RefusesAnInconsistentHistogram) {
   const RunRecord record{.latencies = {{.bucket_counts = {1}, .finite_count = 2}}};
-  EXPECT_EQ(read_report_record(format_details(record)).error().code, "report_invalid");
+  EXPECT_EQ(read_report_record(format_details(record)).error().code, ErrorCode("report_invalid"));
 }
 
 }  // namespace

@@ -72,8 +72,8 @@ TEST(TraceFile, RefusesABadRowWithItsLineNumber) {
 }
 
 TEST(TraceFile, RefusesAMissingFileOrHeader) {
-  EXPECT_EQ(read_trace_file(testing::TempDir() + "absent/trace.csv", 1).error().code, "file_unreadable");
-  EXPECT_EQ(read_trace_file(testing::TempDir(), 1).error().code, "file_unreadable");
+  EXPECT_EQ(read_trace_file(testing::TempDir() + "absent/trace.csv", 1).error().code, ErrorCode("file_unreadable"));
+  EXPECT_EQ(read_trace_file(testing::TempDir(), 1).error().code, ErrorCode("file_unreadable"));
   for (const char* text : {"", "0,1,2,3,submit\n", "offset_us,sender,recipient,amount\n"}) {
     EXPECT_THAT(parse_trace_text(text).error().message, testing::HasSubstr("line 1: expected the header"));
   }

@@ -71,7 +71,7 @@ TEST(ClientReceipts, DiscardsATruncatedNotice) {
   client.behaviors[1].truncates_receipts = true;
   client.submit_rounds(3);
   client.expect_all_applied(1s);
-  EXPECT_EQ(client.simulator.get_network().get_rejected_messages().at(0).error.code, "malformed");
+  EXPECT_EQ(client.simulator.get_network().get_rejected_messages().at(0).error.code, ErrorCode("malformed"));
 }
 
 TEST(ClientReceipts, DoesNotTakeAValidReceiptOfAnotherNonceForItsOwn) {

@@ -140,7 +140,7 @@ std::vector<Bytes> make_frame_streams() {
   write_frame(FrameType::hello, encode(Hello{}));
   write_frame(FrameType::keepalive, {});
   write_frame(get_frame_type(Channel::client), encode(ClientRequest()));
-  write_frame(FrameType::error, encode_error({"code", "message"}));
+  write_frame(FrameType::error, encode_error({ErrorCode::from_name("code"), "message"}));
   return {std::move(stream).take_bytes()};
 }
 

@@ -20,6 +20,10 @@ void visit_children(Value& value, const Visitor& visit) {
   if constexpr (is_raw<Value> || std::is_scalar_v<Value> || std::is_same_v<Value, Bytes> ||
                 std::is_same_v<Value, std::string>) {
     return;
+  } else if constexpr (std::is_same_v<Value, ErrorCode>) {
+    std::string name = value.get_name();
+    visit(name);
+    value = ErrorCode::from_name(name);
   } else if constexpr (codec_detail::is_instance<Value, Boxed>) {
     auto copy = *value;
     visit(copy);

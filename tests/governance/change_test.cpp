@@ -60,20 +60,20 @@ TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCountOfAProductionChain) {
       .additions = {make_member_file({.role = "producer", .address = "127.0.0.1:7000", .failure_domain = 4})}};
   EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 4U);
   edit.custody_signer_count = 3;
-  EXPECT_EQ(draft_change(epochs, edit).error().code, "custody_too_weak");
+  EXPECT_EQ(draft_change(epochs, edit).error().code, ErrorCode("custody_too_weak"));
   edit.is_development_cluster = true;
   EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 3U);
 }
 
 TEST_F(ChangeTest, BadEditsAreRefused) {
-  EXPECT_EQ(draft_edit({}).error().code, "change_empty");
-  EXPECT_EQ(draft_edit({.custody_signer_count = 3}).error().code, "custody_too_weak");
-  EXPECT_EQ(draft_edit({.removals = {"validator-10"}}).error().code, "member_unknown");
-  EXPECT_EQ(draft_edit({.stake_assignments = {"prover-0=2"}}).error().code, "edit_invalid");
-  EXPECT_EQ(draft_edit({.stake_assignments = {"validator-0"}}).error().code, "edit_invalid");
-  EXPECT_EQ(draft_edit({.address_assignments = {"prover-0=a\n:1"}}).error().code, "member_invalid");
+  EXPECT_EQ(draft_edit({}).error().code, ErrorCode("change_empty"));
+  EXPECT_EQ(draft_edit({.custody_signer_count = 3}).error().code, ErrorCode("custody_too_weak"));
+  EXPECT_EQ(draft_edit({.removals = {"validator-10"}}).error().code, ErrorCode("member_unknown"));
+  EXPECT_EQ(draft_edit({.stake_assignments = {"prover-0=2"}}).error().code, ErrorCode("edit_invalid"));
+  EXPECT_EQ(draft_edit({.stake_assignments = {"validator-0"}}).error().code, ErrorCode("edit_invalid"));
+  EXPECT_EQ(draft_edit({.address_assignments = {"prover-0=a\n:1"}}).error().code, ErrorCode("member_invalid"));
   EXPECT_EQ(draft_edit({.additions = {make_member_file({.role = "validator"})}, .default_stake = 5}).error().code,
-            "membership_change_unsafe");
+            ErrorCode("membership_change_unsafe"));
 }
 
 TEST_F(ChangeTest, FileOfLaterEpochVerifiesFromTheGenesisAlone) {
@@ -84,9 +84,9 @@ TEST_F(ChangeTest, FileOfLaterEpochVerifiesFromTheGenesisAlone) {
   EXPECT_EQ(parse_copy(file).value().chain->total_stake, 9U);
 
   EXPECT_EQ(parse_change_file(format_change_file(file), TestChain({.salt = 1}).get_shared_context()).error().code,
-            "chain_mismatch");
+            ErrorCode("chain_mismatch"));
   file.handovers = encode(std::vector<Handover>());
-  EXPECT_EQ(parse_copy(file).error().code, "epoch_mismatch");
+  EXPECT_EQ(parse_copy(file).error().code, ErrorCode("epoch_mismatch"));
 }
 
 TEST_F(ChangeTest, SignaturesMergeInAnyOrderAndCoverTheDelta) {
@@ -97,10 +97,11 @@ TEST_F(ChangeTest, SignaturesMergeInAnyOrderAndCoverTheDelta) {
   ASSERT_TRUE(copy.add_signature(make_test_governance_key(0)));
   ASSERT_TRUE(draft.merge_signatures(copy));
   EXPECT_TRUE(verify_governance_signatures(draft.file.chain_id, draft.chain->membership, draft.file.change));
-  EXPECT_EQ(draft.merge_signatures(draft_edit({.removals = {"prover-0"}}).value()).error().code, "change_mismatch");
+  EXPECT_EQ(draft.merge_signatures(draft_edit({.removals = {"prover-0"}}).value()).error().code,
+            ErrorCode("change_mismatch"));
 
   draft.file.change.delta.validators[0].member = make_test_validator(0, 3);
-  EXPECT_EQ(parse_copy(draft.file).error().code, "governance_unauthorized");
+  EXPECT_EQ(parse_copy(draft.file).error().code, ErrorCode("governance_unauthorized"));
 }
 
 TEST_F(ChangeTest, WarningsCountOfflineAndNewMembers) {

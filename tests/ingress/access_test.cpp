@@ -37,7 +37,7 @@ class IngressAccessTest : public IngressTest {
   std::string get_query_code(NodeId client, const Query& body) {
     const Answer answer = query(body, client);
     const auto* error = std::get_if<QueryError>(&answer);
-    return error == nullptr ? "ok" : error->code;
+    return error == nullptr ? "ok" : error->code.get_name();
   }
 
   uint64_t count_signature_checks() const { return get_status_number("ingress_signature_checks_total"); }

@@ -97,7 +97,8 @@ TEST_F(CurrentStateTest, FailedConfirmationGivesNotReady) {
   submit(first_client, {make_transfer_with_new_key(), make_transfer({.sender = 99})});
   release_confirmations(false);
   EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(not_ready, not_ready));
-  EXPECT_EQ(std::get<QueryError>(take_responses<QueryResponse>(first_client).at(0).answer).code, "not_ready");
+  EXPECT_EQ(std::get<QueryError>(take_responses<QueryResponse>(first_client).at(0).answer).code,
+            ErrorCode("not_ready"));
 }
 
 TEST_F(CurrentStateTest, StaleProducerGivesOnlyPermanentAnswers) {
@@ -106,7 +107,7 @@ TEST_F(CurrentStateTest, StaleProducerGivesOnlyPermanentAnswers) {
   EXPECT_FALSE(std::get<StatusAnswer>(query(StatusQuery{})).is_ready);
   for (const Query& body : std::vector<Query>{LookupQuery{{0, 1}}, BulkLookupQuery{{{0, 1}}}, AccountsQuery{{0}},
                                               AccountProofQuery{0}, StatementQuery{}, OutcomesQuery{}}) {
-    EXPECT_EQ(std::get<QueryError>(query(body)).code, "not_ready");
+    EXPECT_EQ(std::get<QueryError>(query(body)).code, ErrorCode("not_ready"));
   }
   for (const Query& body :
        std::vector<Query>{LookupQuery{{0, 0}}, HeadersQuery{1}, BlockQuery{1}, OutcomesQuery{.last_height = 1}}) {

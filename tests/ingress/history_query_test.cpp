@@ -11,7 +11,7 @@ using testing::ElementsAre;
 
 class HistoryQueryTest : public IngressTest {
  protected:
-  std::string query_error(const Query& body) { return std::get<QueryError>(query(body)).code; }
+  std::string query_error(const Query& body) { return std::get<QueryError>(query(body)).code.get_name(); }
 
   void commit_blocks_at(std::initializer_list<uint64_t> timestamps_ms) {
     for (const uint64_t timestamp_ms : timestamps_ms) {

@@ -14,7 +14,7 @@ class QueryTest : public IngressTest {
   /// Returns the error's code and whether it is retryable.
   std::string query_error(const Query& query_body) {
     const auto error = std::get<QueryError>(query(query_body));
-    return error.code + (error.is_retryable ? " retryable" : "");
+    return error.code.get_name() + (error.is_retryable ? " retryable" : "");
   }
 };
 

@@ -43,7 +43,7 @@ class DiallerTest : public testing::Test {
  protected:
   void start_dialling(const std::string& name) {
     std::make_shared<Dialler>(context)->dial(fmt::format("{}:{}", name, port), [this, name](Result<TcpSocket> socket) {
-      results[name] = socket ? socket->remote_endpoint().address().to_string() : socket.error().code;
+      results[name] = socket ? socket->remote_endpoint().address().to_string() : socket.error().code.get_name();
     });
   }
 

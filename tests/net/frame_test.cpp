@@ -48,7 +48,7 @@ TEST(FrameTest, DiscardKeepsThePartlySentFrameAndRefusesLaterMessages) {
 
   queue.discard_frames();
   EXPECT_FALSE(queue.try_push_frame(message_type, make_test_message(1), SIZE_MAX));
-  queue.push_control_frame(FrameType::error, encode_error({"code", std::string(5000, '\n')}));
+  queue.push_control_frame(FrameType::error, encode_error({ErrorCode::from_name("code"), std::string(5000, '\n')}));
   frames = transfer_frames(queue, decoder, 64);
   ASSERT_EQ(frames.size(), 2);
   EXPECT_EQ(decode_error(frames[1].payload).message, std::string(896, '?'));

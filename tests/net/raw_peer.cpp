@@ -55,7 +55,7 @@ std::optional<Frame> RawPeer::read_frame() {
 
 std::string RawPeer::read_error_code() {
   while (const auto frame = read_frame()) {
-    if (frame->type == FrameType::error) return decode_error(frame->payload).code;
+    if (frame->type == FrameType::error) return decode_error(frame->payload).code.get_name();
   }
   return "closed";
 }

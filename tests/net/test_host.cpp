@@ -92,7 +92,8 @@ void TestHost::on_disconnected(NodeId peer) {
 Status TestHost::on_message(NodeId peer, Channel channel, ByteSpan message) {
   const std::lock_guard lock(mutex_);
   EXPECT_EQ(link_event_counts_[peer] % 2, 1) << "a message arrived while the link was down";
-  if (as_string_view(message) == refused_message) return make_error("test_refused", "the test refuses this message");
+  if (as_string_view(message) == refused_message)
+    return make_error(ErrorCode::from_name("test_refused"), "the test refuses this message");
   messages_.push_back({peer, channel, {message.begin(), message.end()}});
   return {};
 }

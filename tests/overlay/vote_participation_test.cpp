@@ -57,7 +57,7 @@ TEST_F(VoteParticipationTest, PeerReportCountsUntilNextPeriodAndIsNotPassedOn) {
 
 TEST_F(VoteParticipationTest, RejectsReportOfAnotherSize) {
   EXPECT_EQ(participation.set_peer_voters(1, SignerSet::create_empty(validator_count + 8), start_time).error().code,
-            "voters_invalid");
+            ErrorCode("voters_invalid"));
 }
 
 }  // namespace

@@ -61,10 +61,10 @@ TEST(PayoutFile, RefusesInvalidRowsWithTheirLines) {
   for (const auto& [row, code] : cases) {
     const Result<PayoutFile> file = read_text("recipient,amount,reference,currency\n1,1,,\n2,2,,USD\n" + row);
     ASSERT_FALSE(file) << row;
-    EXPECT_EQ(file.error().code, code);
+    EXPECT_EQ(file.error().code.get_name(), code);
     EXPECT_THAT(file.error().message, HasSubstr("line 4: "));
   }
-  EXPECT_EQ(read_text("recipient,amount\n").error().code, "payout_empty");
+  EXPECT_EQ(read_text("recipient,amount\n").error().code, ErrorCode("payout_empty"));
 }
 
 TEST(PayoutFile, ReadsOtherHeadersAndMappedColumns) {
@@ -116,10 +116,10 @@ TEST(PayoutFile, RefusesWhatWouldPayAnotherAmount) {
   for (const auto& [text, code] : cases) {
     const Result<PayoutFile> file = read_text(text);
     ASSERT_FALSE(file) << text;
-    EXPECT_EQ(file.error().code, code) << text;
+    EXPECT_EQ(file.error().code.get_name(), code) << text;
   }
   EXPECT_EQ(read_text("recipient,Net €\n2,1", {{'U', 'S', 'D'}, 2}, {.amount = "Net €"}).error().code,
-            "currency_mismatch");
+            ErrorCode("currency_mismatch"));
   EXPECT_TRUE(read_text("Payroll in US$\nrecipient,amount,Unit\n2,1,$"));
   EXPECT_TRUE(read_text("Payroll in R$\nrecipient,amount\n2,1", {{'B', 'R', 'L'}, 2}));
   EXPECT_EQ(read_text("recipient,amount,reference,name\n1,1,250,RON\n2,2,1001,ANN").value().total_amount, 300);

@@ -56,7 +56,7 @@ class HeaderStoreTest : public testing::Test {
       if (const auto proof = store.read_finality_proof(height, 1)) {
         expect_proof(*proof, height, proofs.lower_bound(height)->first);
       } else {
-        EXPECT_EQ(proof.error().code, "corrupt");
+        EXPECT_EQ(proof.error().code, ErrorCode("corrupt"));
         ++corrupt_count;
       }
     }

@@ -74,11 +74,13 @@ TEST(RecordLogTest, NamesEachIdentityMismatch) {
     modify(identity);
     return RecordLog::open(disk, log_path, OpenMode::read_write_create, identity).error();
   };
-  EXPECT_EQ(open_modified([](auto& identity) { identity.format.magic[0] = 'X'; }).code, "file_kind_mismatch");
-  EXPECT_EQ(open_modified([](auto& identity) { identity.chain_id = make_test_hash(1); }).code, "chain_mismatch");
-  EXPECT_EQ(open_modified([](auto& identity) { identity.height_count = 9; }).code, "segment_range_mismatch");
+  EXPECT_EQ(open_modified([](auto& identity) { identity.format.magic[0] = 'X'; }).code,
+            ErrorCode("file_kind_mismatch"));
+  EXPECT_EQ(open_modified([](auto& identity) { identity.chain_id = make_test_hash(1); }).code,
+            ErrorCode("chain_mismatch"));
+  EXPECT_EQ(open_modified([](auto& identity) { identity.height_count = 9; }).code, ErrorCode("segment_range_mismatch"));
   const Error version_error = open_modified([](auto& identity) { identity.format.version = 2; });
-  EXPECT_EQ(version_error.code, "format_version_unsupported");
+  EXPECT_EQ(version_error.code, ErrorCode("format_version_unsupported"));
   EXPECT_THAT(version_error.message, testing::HasSubstr("format version 3"));
 }
 

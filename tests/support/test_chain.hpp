@@ -102,7 +102,7 @@ class FakeCpuBurner final : public CpuBurner {
 /// Returns the error's code, or "ok".
 template <typename Value>
 std::string get_error_code(const Result<Value>& result) {
-  return result ? "ok" : result.error().code;
+  return result ? "ok" : result.error().code.get_name();
 }
 
 }  // namespace proofledger

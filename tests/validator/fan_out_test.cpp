@@ -301,7 +301,7 @@ TEST(FanOutTest, MalformedMessageIsRejectedByName) {
   const auto send_from = [&](uint32_t index, const SharedBytes& bytes) {
     cluster.get_validator_host(index).get_runtime().transport.send(make_producer_id(0), Channel::consensus, bytes);
     cluster.simulator.run_for(10ms);
-    return cluster.simulator.get_network().get_rejected_messages().back().error.code;
+    return cluster.simulator.get_network().get_rejected_messages().back().error.code.get_name();
   };
   EXPECT_EQ(send_from(0, std::make_shared<const Bytes>(Bytes{0, 1, 2})), "malformed");
   EXPECT_EQ(send_from(1, encode_consensus_message(VoteBatch{.parts = {{.members = 1U << 4}}})), "vote_part_invalid");

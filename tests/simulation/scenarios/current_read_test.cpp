@@ -28,7 +28,7 @@ class LookupClient final : public TransportHandler {
                     encode_shared(ClientRequest(QueryRequest{0, LookupQuery{{0, Nonce{1} << 20}}})));
     cluster_.wait_until("the look-up has an answer", [this] { return answer_.has_value(); });
     if (const auto* lookup = std::get_if<LookupAnswer>(&answer_.value())) return lookup->finalized_height;
-    EXPECT_EQ(std::get<QueryError>(answer_.value()).code, "not_ready");
+    EXPECT_EQ(std::get<QueryError>(answer_.value()).code, ErrorCode("not_ready"));
     return std::nullopt;
   }
 

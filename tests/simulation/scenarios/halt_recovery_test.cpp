@@ -268,7 +268,7 @@ TEST_F(HaltRecoveryTest, ProducersCannotRecoverWithoutTheGovernanceThreshold) {
     send_from_producers(forgery);
     expect_finality_halt(5s);
     ASSERT_GT(rejections.size(), rejection_count);
-    EXPECT_EQ(rejections.back().error.code, "governance_unauthorized");
+    EXPECT_EQ(rejections.back().error.code, ErrorCode("governance_unauthorized"));
   }
   resume_chain(draft);
 }

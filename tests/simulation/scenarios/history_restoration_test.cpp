@@ -194,7 +194,7 @@ TEST_P(LostHistoryTest, ChainContinuesThroughDiskReplacementsAndRestarts) {
   const Height lost_height = target.get_number("first_unavailable_height");
   const auto submissions = cluster.get_workload().get_submissions();
   const TransactionKey lost_key = (*std::ranges::find(submissions, lost_height, &Submission::height))->get_key();
-  EXPECT_EQ(std::get<QueryError>(look_up(cluster, target, lost_key)).code, "unavailable");
+  EXPECT_EQ(std::get<QueryError>(look_up(cluster, target, lost_key)).code, ErrorCode("unavailable"));
   const TransactionKey new_key = cluster.get_workload().submit_transfer(1, 2, 1).get_key();
   cluster.run_for(3s);
   EXPECT_TRUE(std::get<LookupAnswer>(look_up(cluster, target, new_key)).receipt);

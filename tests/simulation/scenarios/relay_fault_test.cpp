@@ -109,8 +109,8 @@ TEST(AggregateInflaterTest, AttacksOnlyWhileItFetchesNoHeaders) {
   ASSERT_NE(vote_delay_min, Duration::max());
   EXPECT_GT(vote_delay_min / 1ms, 2000);
   EXPECT_THAT(cluster.get_network().get_rejected_messages(),
-              testing::Contains(
-                  testing::Field(&RejectedMessage::error, testing::Field(&Error::code, "vote_part_not_allowed"))));
+              testing::Contains(testing::Field(&RejectedMessage::error,
+                                               testing::Field(&Error::code, ErrorCode("vote_part_not_allowed")))));
 }
 
 }  // namespace

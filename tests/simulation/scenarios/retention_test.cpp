@@ -22,7 +22,7 @@ TEST_F(RetentionTest, DisksOfProducersAndValidatorsStayBounded) {
 
 TEST_F(RetentionTest, PrunedLookUpNamesTheArchives) {
   const QueryError error = std::get<QueryError>(look_up(cluster, producer, get_oldest_submission().get_key()));
-  EXPECT_EQ(error.code, "pruned");
+  EXPECT_EQ(error.code, ErrorCode("pruned"));
   EXPECT_THAT(error.message, testing::HasSubstr(cluster.get_chain().get_address(archive.get_id())));
 }
 
@@ -65,7 +65,8 @@ TEST_F(RetentionTest, DiscardedIndexResumesAboveThePrunedHeight) {
   const Height height = cluster.get_finalized_height();
   producer.discard_outcome_index();
   cluster.wait_until("the history is complete", [&] { return producer.get_number("history_height") >= height; });
-  EXPECT_EQ(std::get<QueryError>(look_up(cluster, producer, get_oldest_submission().get_key())).code, "pruned");
+  EXPECT_EQ(std::get<QueryError>(look_up(cluster, producer, get_oldest_submission().get_key())).code,
+            ErrorCode("pruned"));
   cluster.finish();
 }
 

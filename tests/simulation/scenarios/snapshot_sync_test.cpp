@@ -60,7 +60,7 @@ TEST_F(SnapshotSyncTest, EmptyProducerSkipsReplayAndRestoresHistory) {
 
   const auto& submissions = cluster.get_workload().get_submissions();
   const Answer answer = look_up(cluster, target, submissions[submissions.size() * 6 / 10]->get_key());
-  EXPECT_EQ(std::get<QueryError>(answer).code, "index_lagging");
+  EXPECT_EQ(std::get<QueryError>(answer).code, ErrorCode("index_lagging"));
 
   // Custody now needs the producer that lacks history.
   get_follower(cluster, 1).host.crash();
@@ -103,7 +103,7 @@ TEST_F(SnapshotSyncTest, IndexThatIsDiscardedWhileRunningIsBackfilled) {
   target.discard_outcome_index();
   const Answer answer = look_up(cluster, target, old_key);
   ASSERT_TRUE(std::holds_alternative<QueryError>(answer));
-  EXPECT_EQ(std::get<QueryError>(answer).code, "index_lagging");
+  EXPECT_EQ(std::get<QueryError>(answer).code, ErrorCode("index_lagging"));
 
   // The second discard interrupts the backfill.
   cluster.wait_until("the backfill has started", [&] { return target.get_number("indexed_height") > 0; });
