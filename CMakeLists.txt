@@ -15,7 +15,8 @@ set(client_modules base crypto runtime chain proof storage membership net files 
 # Each module is one library and depends only on modules listed before it.
 foreach(module
     base crypto runtime chain proof storage membership overlay consensus net files node validator
-    ledger ordering execution history availability recovery backup prover proving api access ingress diagnosis explorer
+    ledger ordering execution history availability recovery backup prover proving api access
+    sessions queries admission ingress http_api diagnosis explorer
     producer client csv bench wallet payout deployment audit governance cli)
   if(PROJECT_IS_TOP_LEVEL OR module IN_LIST client_modules)
     add_subdirectory(src/${module})

@@ -10,7 +10,7 @@ target_link_libraries(data_path_benchmark PRIVATE allocator benchmark::benchmark
                                                   proofledger_bench)
 
 add_executable(history_benchmark history_benchmark.cpp)
-target_link_libraries(history_benchmark PRIVATE proofledger_ingress test_support CLI11::CLI11)
+target_link_libraries(history_benchmark PRIVATE proofledger_queries test_support CLI11::CLI11)
 
 add_executable(payout_history_benchmark payout_history_benchmark.cpp)
 target_link_libraries(payout_history_benchmark PRIVATE benchmark::benchmark_main proofledger_payout test_support)

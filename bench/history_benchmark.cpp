@@ -11,9 +11,9 @@
 #include "base/assert.hpp"
 #include "call_times.hpp"
 #include "history_traffic.hpp"
-#include "ingress/final_blocks.hpp"
-#include "ingress/history_queries.hpp"
 #include "net/host.hpp"
+#include "queries/final_blocks.hpp"
+#include "queries/history_queries.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {

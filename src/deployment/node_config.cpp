@@ -4,10 +4,10 @@
 
 #include "consensus/settings.hpp"
 #include "deployment/access_files.hpp"
-#include "ingress/settings.hpp"
 #include "node/config_table.hpp"
 #include "producer/settings.hpp"
 #include "prover/settings.hpp"
+#include "sessions/settings.hpp"
 
 namespace proofledger {
 namespace {

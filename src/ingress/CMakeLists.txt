@@ -1,1 +1,1 @@
-add_module(ingress proofledger_access proofledger_history proofledger_net PkgConfig::xxhash)
+add_module(ingress proofledger_admission)

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "ingress/client_service.hpp"
+#include "sessions/client_service.hpp"
 
 namespace proofledger {
 

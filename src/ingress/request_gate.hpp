@@ -2,8 +2,8 @@
 
 #include "access/policy.hpp"
 #include "access/token_bucket.hpp"
-#include "ingress/client_sessions.hpp"
 #include "net/http.hpp"
+#include "sessions/client_sessions.hpp"
 
 namespace proofledger {
 

@@ -5,8 +5,8 @@
 #include "crypto/instruction_set.hpp"
 #include "explorer/diagnosis_endpoint.hpp"
 #include "explorer/explorer.hpp"
-#include "ingress/http_api.hpp"
-#include "ingress/http_handovers.hpp"
+#include "http_api/http_api.hpp"
+#include "http_api/http_handovers.hpp"
 #include "node/daemon.hpp"
 #include "producer/producer.hpp"
 

@@ -2,8 +2,8 @@
 
 #include "chain/epoch_source.hpp"
 #include "consensus/settings.hpp"
-#include "ingress/client_service.hpp"
 #include "producer/settings.hpp"
+#include "sessions/client_service.hpp"
 
 namespace proofledger {
 

@@ -1,6 +1,7 @@
 #include "producer/producer_node.hpp"
 
 #include "execution/skipped_change.hpp"
+#include "ingress/ingress.hpp"
 #include "producer/state_loader.hpp"
 
 namespace proofledger {
@@ -50,7 +51,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                     [this](OrderedBlockPtr block, const ProofRange& range) {
                       ordering_.get_exchange().report_invalid_batches(std::move(block), range.begin, range.end);
                     }}),
-      clients_(ClientService::create(
+      clients_(create_client_service(
           {.runtime = runtime,
            .chain = chain,
            .settings = options_.ingress,

@@ -2,7 +2,7 @@
 
 #include "execution/pipeline.hpp"
 #include "history/snapshot.hpp"
-#include "ingress/client_service.hpp"
+#include "sessions/client_service.hpp"
 
 namespace proofledger {
 

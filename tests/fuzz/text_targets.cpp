@@ -20,8 +20,7 @@
 #include "fuzz/targets.hpp"
 #include "history/account_rows.hpp"
 #include "history/block_record.hpp"
-#include "ingress/http_parameters.hpp"
-#include "ingress/settings.hpp"
+#include "http_api/http_parameters.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "net/address.hpp"
@@ -31,6 +30,7 @@
 #include "payout/payout_log.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "producer/settings.hpp"
+#include "sessions/settings.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
 

@@ -1,1 +1,1 @@
-add_module_tests(ingress proofledger_ingress proofledger_client test_support simulator)
+add_module_tests(ingress proofledger_ingress proofledger_http_api proofledger_client test_support simulator)

@@ -1,4 +1,4 @@
-#include "ingress/final_blocks.hpp"
+#include "queries/final_blocks.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "ingress/http_api.hpp"
+#include "http_api/http_api.hpp"
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>

@@ -1,4 +1,4 @@
-#include "ingress/http_handovers.hpp"
+#include "http_api/http_handovers.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,7 @@
 #include "ingress/ingress_fixture.hpp"
 
+#include "ingress/ingress.hpp"
+
 namespace proofledger {
 
 bool RecordingTransport::send(NodeId peer, Channel channel, SharedBytes message) {
@@ -55,7 +57,7 @@ void IngressTest::restart_service() {
   service.reset();
   scheduler = std::make_unique<PausableScheduler>(runtime.scheduler);
   service =
-      ClientService::create({{*scheduler, transport, file_system, runtime.random, runtime.cpu_burner, runtime.logger},
+      create_client_service({{*scheduler, transport, file_system, runtime.random, runtime.cpu_burner, runtime.logger},
                              chain.get_context(),
                              settings,
                              *header_store,

@@ -7,7 +7,7 @@
 
 #include <set>
 
-#include "ingress/client_service.hpp"
+#include "sessions/client_service.hpp"
 #include "simulator/simulator.hpp"
 #include "support/memory_outcome_index.hpp"
 #include "support/test_ledger.hpp"

@@ -1,0 +1,1 @@
+add_module(admission proofledger_queries PkgConfig::xxhash)

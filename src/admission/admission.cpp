@@ -1,0 +1,324 @@
+#include "admission/admission.hpp"
+
+#include "admission/state_refusal.hpp"
+
+namespace proofledger {
+namespace {
+
+/// At 80 microseconds a signature, without AVX-512, a full queue takes 0.66 s to verify, and one client's share takes
+/// half of that.
+constexpr size_t queue_capacity_per_thread = 8192;
+/// Enough to keep the threads busy while the protocol thread executes a block, and few enough that a new client waits
+/// at most 20 ms for its turn.
+constexpr size_t running_batches_per_thread = 4;
+constexpr size_t batch_size_divisor_max = 8;
+constexpr size_t duplicate_batch_size = 64;
+/// Duplicates keep at most one of this many threads busy.
+constexpr size_t threads_per_duplicate_batch = 4;
+/// Transactions whose refusal awaits a confirmation of the state. One client's share holds an HTTP batch.
+constexpr size_t unconfirmed_count_max = 32768;
+/// A governance change is large, so it counts as this many of them.
+constexpr size_t unconfirmed_change_cost = 1024;
+
+/// The last transactions that the lane accepts are reserved for clients with few unanswered transactions.
+constexpr size_t reserved_lane_capacity = 256;
+constexpr size_t reserved_count_per_client = 64;
+
+constexpr Duration release_interval = 5ms;
+constexpr uint64_t failing_usage_key = UINT64_MAX;
+
+/// A key that can never verify would lock its account. Only the signer is harmed, and the check costs as much as a
+/// signature, so it is made here and not by every executor.
+bool assigns_unusable_key(const Operation& operation) {
+  return visit_operation(
+      operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
+      [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
+      [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
+                     ChangeRegistry> auto&) { return false; });
+}
+
+std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
+                                                              const Hash& chain_id) {
+  std::vector<std::optional<RefusalReason>> reasons(transactions.size());
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    if (assigns_unusable_key(transactions[index].operation)) reasons[index] = RefusalReason::invalid_fields;
+  }
+  for (const uint32_t index : find_invalid_signatures(transactions, chain_id)) {
+    reasons[index] = RefusalReason::signature_invalid;
+  }
+  return reasons;
+}
+
+}  // namespace
+
+Admission::Admission(const ClientService::Dependencies& dependencies, ClientSessions& sessions,
+                     ReceiptDelivery& delivery)
+    : dependencies_(dependencies),
+      sessions_(sessions),
+      delivery_(delivery),
+      job_queue_(
+          dependencies.runtime.scheduler.create_job_queue("verify", dependencies.settings.verifier_thread_count)),
+      queue_({.capacity = queue_capacity_per_thread * dependencies.settings.verifier_thread_count,
+              .running_batch_count_max = running_batches_per_thread * dependencies.settings.verifier_thread_count,
+              .parallelism = dependencies.settings.verifier_thread_count,
+              .batch_size_min = dependencies.settings.verifier_batch_size / batch_size_divisor_max,
+              .batch_size_max = dependencies.settings.verifier_batch_size},
+             sessions.get_owner_lookup(), std::bind_front(&Admission::verify_batch, this, std::ref(queue_))),
+      duplicate_queue_(
+          {.capacity = queue_capacity_per_thread,
+           .running_batch_count_max =
+               std::max<size_t>(dependencies.settings.verifier_thread_count / threads_per_duplicate_batch, 1),
+           .batch_size_min = duplicate_batch_size,
+           .batch_size_max = duplicate_batch_size},
+          sessions.get_owner_lookup(), std::bind_front(&Admission::verify_batch, this, std::ref(duplicate_queue_))),
+      confirmations_(dependencies.host, {unconfirmed_count_max, sessions.get_owner_lookup()}),
+      verified_hashes_(dependencies.host.get_executor().get_account_count()) {}
+
+void Admission::admit_transactions(NodeId client, const SubmitRequest& request) {
+  submitted_count_ += request.transactions.size();
+  if (!dependencies_.host.is_ready()) {
+    return sessions_.send_refusals(client, request.transactions, RefusalReason::not_ready);
+  }
+  if (sessions_.is_congested(client)) {
+    return sessions_.send_refusals(client, request.transactions, RefusalReason::overloaded);
+  }
+  enqueue_transactions(client, request, /*is_state_confirmed=*/false);
+}
+
+void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed) {
+  const IngressHost& host = dependencies_.host;
+  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  const std::vector<Hash> hashes = hash_transactions(request.transactions);
+  for (const Hash& hash : hashes) verified_hashes_.prefetch_slot(hash);
+  const auto pause = host.get_executor().pause_execution();
+  // A loop of its own overlaps the cache misses of the senders' accounts.
+  std::vector<uint64_t> usage_keys(hashes.size());
+  std::ranges::transform(request.transactions, usage_keys.begin(), std::bind_front(&Admission::get_usage_key, this));
+  size_t available_count = get_lane_share(client);
+  VerifiedBatch verified;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const Transaction& transaction = request.transactions[index];
+    const Candidate candidate{transaction, hashes[index], request.reports_pending, is_state_confirmed, now};
+    // The queues count items, so only the governance keys may fill them with large ones.
+    const bool is_large = is_governance_change(transaction.operation);
+    bool is_accepted = true;
+    if (verified_hashes_.contains_hash(candidate.hash)) {
+      verified.candidates.push_back(candidate);
+    } else if (const auto reason = host.get_executor().find_skip_reason(transaction);
+               reason == SkipReason::nonce_used) {
+      is_accepted = (!is_large || duplicate_queue_.get_quota().get_total_count() < duplicate_batch_size) &&
+                    duplicate_queue_.push_item(client, candidate);
+    } else if (is_large && reason) {
+      refuse_skipped_candidate(client, candidate, *reason);
+    } else {
+      is_accepted = available_count > 0 && try_start_verification(client, candidate, usage_keys[index]);
+      if (is_accepted) available_count = subtract_saturating(available_count, candidate.get_weight());
+    }
+    if (!is_accepted) sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
+  }
+  queue_.start_batches();
+  duplicate_queue_.start_batches();
+  verified.refusal_reasons.resize(verified.candidates.size());
+  order_batch(client, verified, available_count);
+}
+
+uint64_t Admission::get_usage_key(const Transaction& transaction) const {
+  const Executor& executor = dependencies_.host.get_executor();
+  const auto can_pay = [&](const Leg& leg) {
+    return leg.amount > 0 && leg.amount <= executor.get_executed_balance(leg.sender) &&
+           leg.recipient < executor.get_account_count();
+  };
+  const bool is_paying = visit_operation(
+      transaction.operation,
+      [&](const Transfer& transfer) { return can_pay({transaction.sender, transfer.recipient, transfer.amount}); },
+      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && can_pay(transfer.legs.front()); },
+      [&](const OneOf<Issue, Redeem, SetFrozen> auto&) {
+        return std::ranges::count(executor.get_executed_registry().roles, transaction.sender,
+                                  &RoleAssignment::account_id) != 0;
+      },
+      [&](const OneOf<OpenAccount, RotateKey, CancelNonces, SaltAccounts> auto&) {
+        return executor.get_executed_balance(transaction.sender) > 0;
+      },
+      [](const OneOf<ChangeMembership, ChangeRegistry> auto&) { return true; });
+  return is_paying ? transaction.sender : failing_usage_key;
+}
+
+bool Admission::can_wait(uint64_t usage_key, TimePoint now) {
+  return waiting_.get_size() == 0 || waiting_.can_accept(sender_usage_.get_rank(usage_key, now), now);
+}
+
+bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key) {
+  const TimePoint now = candidate.arrival_time;
+  if (!can_wait(usage_key, now)) return false;
+  // A burst that fills the client's share of the queue must not exclude its other senders.
+  const uint64_t session_key = usage_key ^ (uint64_t{client.index} << 32);
+  const bool is_light = unverified_usage_.count_transaction(session_key, now) <= light_sender_rank_max;
+  return queue_.push_item(client, candidate, is_light);
+}
+
+void Admission::handle_final_block(const CommittedBlock& committed) {
+  // The block's proof covers their signatures.
+  for (const OutcomeRecord& record : committed.outcomes.records) verified_hashes_.insert_hash(record.transaction_hash);
+}
+
+void Admission::add_status(NodeStatus& status) const {
+  status.numbers["ingress_verifying_transactions"] =
+      queue_.get_quota().get_total_count() + duplicate_queue_.get_quota().get_total_count();
+  status.numbers["ingress_waiting_transactions"] = waiting_.get_size();
+  status.numbers["ingress_nonce_leaves"] = dependencies_.host.get_executor().get_nonce_leaf_total();
+  status.numbers["ingress_signature_checks_total"] = signature_check_count_;
+  status.numbers["ingress_submitted_total"] = submitted_count_;
+  status.numbers["ingress_ordered_total"] = ordered_count_;
+  status.histograms["stage_verification_seconds"] = verification_times_;
+}
+
+size_t Admission::get_available_count(NodeId client) const {
+  return std::min(get_lane_share(client), queue_.get_quota().get_available_count(client));
+}
+
+size_t Admission::get_lane_share(NodeId client) const {
+  if (sessions_.is_congested(client)) return 0;
+  const FairQuota& verifying = queue_.get_quota();
+  const size_t verifying_count = verifying.get_count(client);
+  const size_t unanswered_count = verifying_count + delivery_.get_quota().get_count(client);
+  const size_t lane_capacity = subtract_saturating(dependencies_.host.get_lane_capacity(), verifying.get_total_count());
+  // Under overload, the owners with less than an equal share thus take first what the lane frees.
+  const size_t reserved_count = reserved_lane_capacity * (delivery_.get_quota().is_above_equal_share(client) ? 2 : 1);
+  const size_t lane_share =
+      std::max(subtract_saturating(lane_capacity, reserved_count),
+               std::min(lane_capacity, subtract_saturating(reserved_count_per_client, unanswered_count)));
+  return std::min(lane_share, subtract_saturating(delivery_.get_available_count(client), verifying_count));
+}
+
+void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates) {
+  signature_check_count_ += candidates.size();
+  size_t weight = 0;
+  for (const Candidate& candidate : candidates) weight += candidate.get_weight();
+  auto work = [&chain = dependencies_.chain, candidates = std::move(candidates)]() mutable {
+    std::vector<Transaction> transactions(candidates.size());
+    std::ranges::transform(candidates, transactions.begin(), &Candidate::transaction);
+    return VerifiedBatch{std::move(candidates), check_without_state(transactions, chain.chain_id)};
+  };
+  run_job(job_queue_, std::move(work), [this, &queue, client, weight](const VerifiedBatch& batch) {
+    queue.finish_batch(client, weight);
+    for (size_t index = 0; index < batch.candidates.size(); ++index) {
+      if (!batch.refusal_reasons[index]) verified_hashes_.insert_hash(batch.candidates[index].hash);
+    }
+    order_batch(client, batch, dependencies_.host.get_lane_capacity());
+  });
+}
+
+void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason) {
+  const SubmittedTransaction submitted = candidate.get_submitted();
+  const RefusalReason reason = select_state_refusal(dependencies_, candidate.transaction, skip_reason);
+  if (!requires_account_change(reason) || candidate.is_state_confirmed) {
+    return sessions_.send_refusal(client, submitted, reason);
+  }
+  // The client may have the receipt of an opening or a rotation that has not reached this producer.
+  const auto check_again = [this, client, submitted, candidate](bool is_confirmed) {
+    if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
+    enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);
+  };
+  const size_t cost = is_governance_change(candidate.transaction.operation)
+                          ? unconfirmed_change_cost
+                          : get_weight(candidate.transaction.operation);
+  if (!confirmations_.push_request(client, cost, check_again)) {
+    sessions_.send_refusal(client, submitted, RefusalReason::overloaded);
+  }
+}
+
+bool Admission::check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
+                            bool is_ready) {
+  const Executor& executor = dependencies_.host.get_executor();
+  const SubmittedTransaction submitted = candidate.get_submitted();
+  if (const bool is_forged = stateless_reason == RefusalReason::signature_invalid; is_forged || !is_ready) {
+    sessions_.send_refusal(client, submitted, is_forged ? *stateless_reason : RefusalReason::not_ready);
+  } else if (const auto reason = executor.find_skip_reason(candidate.transaction); reason == SkipReason::nonce_used) {
+    NonceStateReader nonces(executor);
+    delivery_.subscribe_to_used_nonce(client, submitted, candidate.reports_pending, nonces);
+  } else if (stateless_reason) {
+    sessions_.send_refusal(client, submitted, *stateless_reason);
+  } else if (reason) {
+    refuse_skipped_candidate(client, candidate, *reason);
+  } else if (const MembershipChange* change = find_membership_change(candidate.transaction);
+             change != nullptr && dependencies_.host.removes_needed_copies(change->delta)) {
+    sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void Admission::accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity,
+                                 AcceptedBatch& accepted) {
+  if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {
+    return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
+  }
+  if (delivery_.subscribe_to_unused_nonce(client, candidate.get_submitted(), candidate.reports_pending,
+                                          accepted.weight < lane_capacity)) {
+    accepted.transactions.push_back(candidate.transaction);
+    accepted.weight += candidate.get_weight();
+    verification_times_.add_samples(dependencies_.runtime.scheduler.get_time() - candidate.arrival_time, 1);
+  }
+}
+
+void Admission::append_to_lane(std::vector<Transaction> transactions) {
+  ordered_count_ += transactions.size();
+  if (!transactions.empty()) dependencies_.host.append_to_lane(std::move(transactions));
+}
+
+void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity) {
+  const IngressHost& host = dependencies_.host;
+  // It may have changed during verification.
+  const bool is_ready = host.is_ready();
+  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  AcceptedBatch accepted;
+  accepted.transactions.reserve(batch.candidates.size());
+  const auto pause = host.get_executor().pause_execution();
+  for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
+    const Candidate& candidate = batch.candidates[index];
+    if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
+    const uint64_t usage_key = get_usage_key(candidate.transaction);
+    if (!can_wait(usage_key, now)) {
+      sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
+      continue;
+    }
+    const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
+    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank <= light_sender_rank_max)) {
+      accept_candidate(client, candidate, lane_capacity, accepted);
+    } else {
+      if (waiting_.get_size() == 0) schedule_release();
+      waiting_.push_item(rank, now, {client, candidate});
+    }
+  }
+  append_to_lane(std::move(accepted.transactions));
+}
+
+void Admission::schedule_release() {
+  dependencies_.runtime.scheduler.schedule(release_interval, [this] { release_waiting_candidates(); });
+}
+
+void Admission::release_waiting_candidates() {
+  const IngressHost& host = dependencies_.host;
+  const bool is_ready = host.is_ready();
+  const size_t lane_capacity = host.get_lane_capacity();
+  AcceptedBatch accepted;
+  const auto pause = host.get_executor().pause_execution();
+  waiting_.take_items(
+      dependencies_.runtime.scheduler.get_time(),
+      [&](uint32_t rank) {
+        return !is_ready ||
+               accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank <= light_sender_rank_max));
+      },
+      [&](const WaitingCandidate& waiting) {
+        if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;
+        accept_candidate(waiting.client, waiting.candidate, lane_capacity, accepted);
+      },
+      [&](const WaitingCandidate& waiting) {
+        sessions_.send_refusal(waiting.client, waiting.candidate.get_submitted(), RefusalReason::overloaded);
+      });
+  append_to_lane(std::move(accepted.transactions));
+  if (waiting_.get_size() > 0) schedule_release();
+}
+
+}  // namespace proofledger

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "admission/nonce_budget.hpp"
+#include "admission/rank_queue.hpp"
+#include "admission/receipt_delivery.hpp"
+#include "admission/verified_hash_cache.hpp"
+#include "sessions/confirmation_queue.hpp"
+
+namespace proofledger {
+
+/// Takes submitted transactions through the capacity checks, the signature check and the state check into the lane.
+class Admission {
+ public:
+  Admission(const ClientService::Dependencies& dependencies, ClientSessions& sessions, ReceiptDelivery& delivery);
+
+  void admit_transactions(NodeId client, const SubmitRequest& request);
+  /// Returns how many more new transactions of `client` may enter verification.
+  size_t get_available_count(NodeId client) const;
+  bool has_waiting_transactions() const { return waiting_.get_size() > 0; }
+  void handle_final_block(const CommittedBlock& committed);
+  void add_status(NodeStatus& status) const;
+
+ private:
+  struct Candidate {
+    Transaction transaction;
+    Hash hash;
+    bool reports_pending = false;
+    /// The host has confirmed its state since the transaction arrived.
+    bool is_state_confirmed = false;
+    TimePoint arrival_time;
+
+    SubmittedTransaction get_submitted() const { return {{transaction.sender, transaction.nonce}, hash}; }
+    size_t get_weight() const { return proofledger::get_weight(transaction.operation); }
+  };
+  struct AcceptedBatch {
+    std::vector<Transaction> transactions;
+    size_t weight = 0;
+  };
+  struct VerifiedBatch {
+    std::vector<Candidate> candidates;
+    /// For each candidate, the result of the checks that need no state.
+    std::vector<std::optional<RefusalReason>> refusal_reasons;
+  };
+  struct WaitingCandidate {
+    NodeId client;
+    Candidate candidate;
+  };
+
+  /// The same as get_available_count(), apart from the limit of the verification queue.
+  size_t get_lane_share(NodeId client) const;
+  /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
+  uint64_t get_usage_key(const Transaction& transaction) const;
+  bool can_wait(uint64_t usage_key, TimePoint now);
+  bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key);
+  void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
+  /// If the refusal depends on a current state, confirms the state first and checks the candidate again.
+  void refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason);
+  void verify_batch(FairQueue<Candidate>& queue, NodeId client, std::vector<Candidate> candidates);
+  /// Appends at most `lane_capacity` transactions.
+  void order_batch(NodeId client, const VerifiedBatch& batch, size_t lane_capacity);
+  /// Returns true if the next block would execute the candidate. Otherwise it answers the client.
+  bool check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
+                   bool is_ready);
+  /// Subscribes the client, and adds the transaction to `accepted` unless it is refused or already in the lane.
+  void accept_candidate(NodeId client, const Candidate& candidate, size_t lane_capacity, AcceptedBatch& accepted);
+  void append_to_lane(std::vector<Transaction> transactions);
+  void schedule_release();
+  void release_waiting_candidates();
+
+  ClientService::Dependencies dependencies_;
+  ClientSessions& sessions_;
+  ReceiptDelivery& delivery_;
+  JobQueue& job_queue_;
+  FairQueue<Candidate> queue_;
+  /// Transactions with a used nonce that are not in verified_hashes_. They take no capacity from new ones.
+  FairQueue<Candidate> duplicate_queue_;
+  ConfirmationQueue confirmations_;
+  VerifiedHashCache verified_hashes_;
+  /// Of verified transactions, so that nobody can raise another sender's rank.
+  SenderUsage sender_usage_{dependencies_.runtime.random.draw_uint64()};
+  /// Of transactions that entered verification, by session and sender.
+  SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
+  RankQueue<WaitingCandidate> waiting_;
+  NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
+  uint64_t signature_check_count_ = 0;
+  uint64_t submitted_count_ = 0;
+  uint64_t ordered_count_ = 0;
+  DurationHistogram verification_times_;
+};
+
+}  // namespace proofledger

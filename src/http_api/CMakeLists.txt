@@ -1,0 +1,1 @@
+add_module(http_api proofledger_sessions)

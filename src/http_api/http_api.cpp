@@ -1,0 +1,136 @@
+#include "http_api/http_api.hpp"
+
+#include <boost/algorithm/string/split.hpp>
+
+#include "access/http_authentication.hpp"
+#include "http_api/http_queries.hpp"
+#include "http_api/http_responses.hpp"
+#include "http_api/http_submissions.hpp"
+
+namespace proofledger {
+namespace {
+
+/// The memory of one entry of a page, before it is formatted.
+constexpr size_t page_entry_size = 256;
+constexpr size_t request_base_size = size_t{16} << 10;
+/// Holds one transaction of any kind.
+constexpr size_t single_body_size_max = size_t{1} << 20;
+constexpr unsigned bulk_thread_count = 2;
+
+/// Each kind has its own workers, so that polls cannot delay submissions, and pages cannot delay single look-ups.
+enum class RouteKind : uint8_t { submission, batch, lookup, bulk_read };
+
+struct Route {
+  std::string_view method;
+  /// "*" matches any one segment.
+  std::string_view pattern;
+  RouteKind kind;
+  Status (*start)(const HttpExchangePtr&, HttpParameters&, const std::string& body);
+};
+
+constexpr std::array routes{
+    Route{"POST", "/v1/transactions", RouteKind::submission, submit_transaction},
+    Route{"POST", "/v1/transactions/batch", RouteKind::batch, submit_batch},
+    Route{"POST", "/v1/transactions/status", RouteKind::bulk_read, get_transaction_statuses},
+    Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
+    Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
+    Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
+    Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
+    Route{"GET", "/v1/outcomes", RouteKind::bulk_read, get_outcomes},
+    Route{"GET", "/v1/blocks/*/outcomes", RouteKind::bulk_read, get_block_outcomes},
+};
+
+std::vector<std::string> split_path(std::string_view path) {
+  std::vector<std::string> segments;
+  boost::split(segments, path, [](char character) { return character == '/'; });
+  return segments;
+}
+
+/// Returns the segments that match the wildcards, or nothing if the path does not match.
+std::optional<std::vector<std::string>> match_path(std::span<const std::string> pattern,
+                                                   std::span<const std::string> segments) {
+  if (pattern.size() != segments.size()) return std::nullopt;
+  std::vector<std::string> values;
+  for (size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index] == "*") {
+      values.push_back(segments[index]);
+    } else if (pattern[index] != segments[index]) {
+      return std::nullopt;
+    }
+  }
+  return values;
+}
+
+/// A row's receipt is larger than its request, and a page has no body at all.
+size_t estimate_memory(RouteKind kind, const HttpRequest& request) {
+  const size_t row_size = 2 * request.body.size();
+  if (kind != RouteKind::bulk_read) return request_base_size + row_size;
+  return 16 * request_base_size + row_size + page_entry_size * HttpParameters({}, request.query).take_limit();
+}
+
+class ClientApi {
+ public:
+  ClientApi(Scheduler& scheduler, ClientService& service)
+      : scheduler_(scheduler),
+        service_(service),
+        workers_{HttpWorkers{scheduler.create_job_queue("http-submit", 1)},
+                 HttpWorkers{scheduler.create_job_queue("http-batch", bulk_thread_count)},
+                 HttpWorkers{scheduler.create_job_queue("http-lookup", 1)},
+                 HttpWorkers{scheduler.create_job_queue("http-bulk", bulk_thread_count)}} {
+    for (const Route& route : routes) patterns_.push_back(split_path(route.pattern));
+  }
+
+  bool operator()(const HttpRequest& request, const HttpResponder& responder) const {
+    const std::vector<std::string> segments = split_path(request.path);
+    for (size_t index = 0; index < routes.size(); ++index) {
+      auto values = match_path(patterns_[index], segments);
+      if (!values) continue;
+      HttpParameters parameters(std::move(*values), request.query);
+      if (auto problem = start_exchange(routes.at(index), request, parameters, responder))
+        responder(std::move(*problem));
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  std::optional<HttpResponse> start_exchange(const Route& route, const HttpRequest& request, HttpParameters& parameters,
+                                             const HttpResponder& responder) const {
+    const auto grant = service_.authenticate(request);
+    if (!grant) return make_access_problem(grant.error());
+    if (request.method != route.method) {
+      const Error error{"method_not_allowed", fmt::format("method is {}, expected {}", request.method, route.method)};
+      HttpResponse problem = make_problem_response(405, error, false);
+      problem.headers["Allow"] = route.method;
+      return problem;
+    }
+    if (route.kind == RouteKind::submission && request.body.size() > single_body_size_max) {
+      return make_problem_response(
+          413, {"body_too_large", fmt::format("the body exceeds {} bytes", single_body_size_max)}, false);
+    }
+    const HttpWorkers& workers = workers_.at(static_cast<size_t>(route.kind));
+    const auto exchange = std::make_shared<HttpExchange>(
+        HttpExchange::Dependencies{scheduler_, service_, workers, *grant, responder}, get_quota_owner(request));
+    if (!exchange->reserve_memory(estimate_memory(route.kind, request))) {
+      return make_query_error_response({"overloaded", "too many requests of this kind are unfinished", true});
+    }
+    if (const Status status = route.start(exchange, parameters, request.body); !status) {
+      return make_problem_response(400, status.error(), false);
+    }
+    return std::nullopt;
+  }
+
+  Scheduler& scheduler_;
+  ClientService& service_;
+  /// By RouteKind.
+  std::array<HttpWorkers, 4> workers_;
+  std::vector<std::vector<std::string>> patterns_;
+};
+
+}  // namespace
+
+HttpHandler create_client_api_handler(Scheduler& scheduler, ClientService& service) {
+  return ClientApi(scheduler, service);
+}
+
+}  // namespace proofledger

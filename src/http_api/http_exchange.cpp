@@ -1,0 +1,66 @@
+#include "http_api/http_exchange.hpp"
+
+#include "base/assert.hpp"
+#include "http_api/http_responses.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr Duration query_timeout = 10s;
+
+}  // namespace
+
+HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
+    : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
+
+void HttpExchange::open_session(ResponseHandler on_response) {
+  session_ = get_service().open_local_session(dependencies_.grant,
+                                              [self = shared_from_this(), on_response = std::move(on_response)](
+                                                  const ClientResponse& response) { on_response(response); });
+}
+
+void HttpExchange::send_request(ClientRequest request) {
+  const Status status = get_service().handle_request(session_.value(), std::move(request));
+  PROOFLEDGER_ASSERT(status, "{}", status.error().message);
+}
+
+// The scheduler cannot cancel, so it holds only an id, and a finished request's memory does not wait for its timeout.
+void HttpExchange::schedule(Duration delay, Callback callback) {
+  timers_[next_timer_id_] = std::move(callback);
+  dependencies_.scheduler.schedule(delay, [weak_self = weak_from_this(), id = next_timer_id_++] {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    if (const auto timer = self->timers_.extract(id)) timer.mapped()();
+  });
+}
+
+void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on_answer) {
+  if (!session_) {
+    open_session([this](const ClientResponse& response) {
+      std::exchange(on_answer_, {})(std::get<QueryResponse>(response).answer);
+    });
+  }
+  on_answer_ = std::move(on_answer);
+  schedule(query_timeout, [this, query_count = ++query_count_] {
+    if (query_count != query_count_ || !on_answer_) return;
+    const QueryError error{"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true};
+    finish([error] { return make_query_error_response(error); });
+  });
+  send_request(QueryRequest{.query = std::move(query)});
+}
+
+void HttpExchange::finish(std::function<HttpResponse()> format_response) {
+  const auto self = shared_from_this();
+  timers_.clear();
+  on_answer_ = {};
+  if (session_) get_service().on_disconnected(*session_);
+  dependencies_.workers.job_queue.submit(
+      [self, format_response = std::move(format_response)] { self->dependencies_.responder(format_response()); },
+      [] {});
+}
+
+void HttpExchange::reject_request(const Error& error) {
+  finish([error] { return make_problem_response(error.code == "batch_too_large" ? 413 : 400, error, false); });
+}
+
+}  // namespace proofledger

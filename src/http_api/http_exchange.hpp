@@ -1,0 +1,73 @@
+#pragma once
+
+#include "net/memory_quota.hpp"
+#include "sessions/client_service.hpp"
+
+namespace proofledger {
+
+/// What the requests of one kind share: threads for JSON, and a limit on the memory of unfinished requests.
+struct HttpWorkers {
+  JobQueue& job_queue;
+  std::shared_ptr<MemoryQuota> quota = std::make_shared<MemoryQuota>(size_t{512} << 20);
+};
+
+/// One authenticated HTTP request, served through a local session. Its pending job or open session keeps it alive. It
+/// runs on the protocol thread, and hands all parsing and formatting to workers.
+class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
+ public:
+  struct Dependencies {
+    Scheduler& scheduler;
+    ClientService& service;
+    HttpWorkers workers;
+    GrantPtr grant;
+    HttpResponder responder;
+  };
+  using ResponseHandler = std::function<void(const ClientResponse&)>;
+
+  HttpExchange(Dependencies dependencies, std::string quota_owner);
+
+  /// Holds `size` bytes of the workers' quota until the exchange is destroyed. Returns false if they are not available.
+  bool reserve_memory(size_t size) { return reservation_.reserve(size); }
+
+  ClientService& get_service() const { return dependencies_.service; }
+  const AccessGrant& get_grant() const { return *dependencies_.grant; }
+  TimePoint get_time() const { return dependencies_.scheduler.get_time(); }
+  size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
+
+  /// Runs `parse` on a worker, and passes its value to `on_parsed` or responds with its error.
+  template <typename Parse, typename OnParsed>
+  void parse_body(std::string body, Parse parse, OnParsed on_parsed) {
+    run_job(
+        dependencies_.workers.job_queue, [body = std::move(body), parse] { return parse(body); },
+        [self = shared_from_this(), on_parsed = std::move(on_parsed)](auto value) mutable {
+          value ? on_parsed(std::move(*value)) : self->reject_request(value.error());
+        });
+  }
+
+  /// The exchange owns `on_response` until finish().
+  void open_session(ResponseHandler on_response);
+  void send_request(ClientRequest request);
+  /// Calls `callback` after `delay`, unless the exchange has finished. The exchange owns it until then.
+  void schedule(Duration delay, Callback callback);
+
+  /// Sends the query, and passes its answer or QueryError to `on_answer`, which may send the next one. Responds with
+  /// "timeout" if a query takes too long.
+  void send_query(Query query, std::function<void(const Answer&)> on_answer);
+
+  /// Closes the session, and responds with what `format_response` returns on a worker.
+  void finish(std::function<HttpResponse()> format_response);
+  void reject_request(const Error& error);
+
+ private:
+  Dependencies dependencies_;
+  MemoryReservation reservation_;
+  std::optional<NodeId> session_;
+  std::function<void(const Answer&)> on_answer_;
+  uint64_t query_count_ = 0;
+  std::map<uint64_t, Callback> timers_;
+  uint64_t next_timer_id_ = 0;
+};
+
+using HttpExchangePtr = std::shared_ptr<HttpExchange>;
+
+}  // namespace proofledger

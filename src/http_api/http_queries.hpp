@@ -1,0 +1,18 @@
+#pragma once
+
+#include "http_api/http_exchange.hpp"
+#include "http_api/http_parameters.hpp"
+
+namespace proofledger {
+
+// The routes that read. Each returns the error of its parameters, or else finishes the exchange later.
+
+Status get_transaction(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+
+}  // namespace proofledger

@@ -1,0 +1,233 @@
+#include "http_api/http_responses.hpp"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "access/http_authentication.hpp"
+#include "api/batch_json.hpp"
+#include "api/json.hpp"
+#include "base/hex.hpp"
+#include "http_api/http_parameters.hpp"
+
+namespace proofledger {
+namespace {
+
+namespace json = boost::json;
+
+HttpResponse make_json_response(unsigned status, const json::object& body) {
+  return {.status = status, .body = json::serialize(body)};
+}
+
+/// Adds an extension member to problem details.
+HttpResponse add_problem_member(HttpResponse problem, std::string_view name, json::value value) {
+  json::value body = json::parse(problem.body);
+  body.as_object()[name] = std::move(value);
+  problem.body = json::serialize(body);
+  return problem;
+}
+
+const char* get_refusal_detail(RefusalReason reason) {
+  constexpr std::array details{
+      "the producer has no capacity for the transaction",
+      "the producer is catching up, cannot confirm that its state is current, or cannot read the receipt",
+      "the account has too many gaps among its used nonces",
+      "the signature or a cosignature does not verify under its public_key for this chain id",
+      "the sender account does not exist",
+      "public_key is not the key of the sender account",
+      "expiry_height is at or below the finalized height",
+      "amount, nonce, last_nonce, legs, cosignatures, a change or a new key is invalid, or a cancelled nonce is used",
+      "the producer requires a valid API token",
+      "the token may not submit for the sender account",
+      "the token exceeds its quota of submissions a second",
+      "the nonce is used, and this producer has pruned its outcome",
+      "the change lacks the governance signatures of the current epoch, or does not name the current sequence",
+      "unfinalized blocks, which may be dropped, make the transaction invalid",
+  };
+  static_assert(details.size() == static_cast<size_t>(get_last_enumerator(RefusalReason{})) + 1);
+  return details.at(static_cast<size_t>(reason));
+}
+
+json::object make_status_object(const TransactionStatus& status) {
+  json::object object{{"status", get_state_name(status.state)}, {"resubmit", should_resubmit(status.state)}};
+  if (status.outcome) object["outcome"] = get_outcome_name(*status.outcome);
+  if (status.height) object["height"] = *status.height;
+  return object;
+}
+
+HttpResponse make_single_response(unsigned code, const TransactionStatus& status,
+                                  const std::optional<Receipt>& receipt) {
+  json::object body = make_status_object(status);
+  body["finalized_height"] = status.finalized_height;
+  if (receipt) body["receipt"] = to_json(*receipt);
+  return make_json_response(code, body);
+}
+
+json::object make_row_object(const RowResult& row) {
+  if (row.refusal) {
+    json::object object{{"status", "refused"},
+                        {"resubmit", is_retryable(row.refusal->reason)},
+                        {"code", get_refusal_name(row.refusal->reason)}};
+    if (is_retryable(row.refusal->reason)) object["retry_after_ms"] = row.refusal->retry_after_ms;
+    return object;
+  }
+  json::object object = make_status_object(row.status);
+  if (const auto& index = row.status.receipt_index) {
+    object["proof_index"] = index->proof_index;
+    object["record_index"] = index->record_index;
+  }
+  if (row.status.transaction) object["transaction"] = to_json(*row.status.transaction);
+  return object;
+}
+
+json::object make_entry_object(const OutcomeEntry& entry) {
+  json::object object{
+      {"height", entry.position.height},       {"index", entry.position.index},
+      {"time_ms", entry.ledger_time_ms},       {"transaction_hash", format_hex(entry.record.transaction_hash)},
+      {"sender", entry.record.sender},         {"nonce", std::to_string(entry.record.first_nonce)},
+      {"operation", to_json(entry.operation)}, {"outcome", get_outcome_name(entry.record.outcome)}};
+  if (entry.record.outcome == Outcome::applied && std::holds_alternative<OpenAccount>(entry.operation)) {
+    object["opened_account"] = entry.record.opened_account;
+  }
+  if (entry.time_range) {
+    object["earliest_time_ms"] = entry.time_range->earliest_ms;
+    object["latest_time_ms"] = entry.time_range->latest_ms;
+  }
+  return object;
+}
+
+json::object make_statement_entry_object(const StatementEntry& entry) {
+  return {{"entry", make_entry_object(entry.entry)},
+          {"change", std::to_string(entry.change)},
+          {"balance", std::to_string(entry.balance)}};
+}
+
+template <typename Element, typename Convert>
+json::array make_array(const std::vector<Element>& elements, Convert convert) {
+  json::array array;
+  array.reserve(elements.size());
+  for (const Element& element : elements) array.push_back(convert(element));
+  return array;
+}
+
+json::object make_batch_object(const BatchResult& result) {
+  return {{"finalized_height", result.finalized_height},
+          {"results", make_array(result.rows, make_row_object)},
+          {"proofs", make_array(result.proofs, [](const OutcomeProof& proof) { return to_json(proof); })}};
+}
+
+json::object make_statuses_object(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
+  BatchResult result{.finalized_height = answer.finalized_height};
+  for (TransactionStatus& status : classify_transactions(requests, answer)) result.rows.push_back({std::move(status)});
+  std::ranges::transform(answer.receipts, std::back_inserter(result.proofs), &BlockReceipts::proof);
+  return make_batch_object(result);
+}
+
+json::object make_account_state(Height height, const Account& account) {
+  json::object state = to_json(account).as_object();
+  state["height"] = height;
+  return state;
+}
+
+HttpResponse make_refusal_response(const Refusal& refusal, std::string_view pruned_hint) {
+  const Error error{ErrorCode::from_name(get_refusal_name(refusal.reason)),
+                    fmt::format("sender {}, nonce {}: {}", refusal.key.sender, refusal.key.nonce,
+                                get_refusal_detail(refusal.reason))};
+  if (!is_retryable(refusal.reason))
+    return make_problem_response(find_access_status(error.code).value_or(422), error, false);
+  if (requires_account_change(refusal.reason)) return make_problem_response(422, error, true);
+  if (refusal.reason == RefusalReason::pruned)
+    return make_problem_response(410, {error.code, fmt::format("{}; {}", error.message, pruned_hint)}, true);
+  const unsigned status =
+      refusal.reason == RefusalReason::not_ready || refusal.reason == RefusalReason::awaiting_finality ? 503 : 429;
+  return add_problem_member(make_problem_response(status, error, true), "retry_after_ms", refusal.retry_after_ms);
+}
+
+}  // namespace
+
+HttpResponse make_query_error_response(const QueryError& error) {
+  unsigned status = find_access_status(error.code).value_or(503);
+  if (error.code == "overloaded") status = 429;
+  if (error.code == "invalid_query") status = 400;
+  if (error.code == "unknown_account" || error.code == "not_found") status = 404;
+  if (error.code == "pruned") status = 410;
+  return make_problem_response(status, {error.code, error.message}, error.is_retryable);
+}
+
+HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
+                                      std::string_view pruned_hint) {
+  const auto& [status, refusal] = result.rows.front();
+  if (refusal) return make_refusal_response(*refusal, pruned_hint);
+  if (!status.receipt_index) return make_single_response(202, status, std::nullopt);
+  const Receipt receipt{status.transaction.value_or(submitted), result.proofs.front()};
+  if (status.state == TransactionState::final) return make_single_response(200, status, receipt);
+  const Error error{"nonce_conflict",
+                    fmt::format("nonce {} of sender {} was consumed by the different transaction {}", submitted.nonce,
+                                submitted.sender, format_hex(receipt.proof.records.front().transaction_hash))};
+  return add_problem_member(make_problem_response(409, error, false), "receipt", to_json(receipt));
+}
+
+HttpResponse make_batch_response(const BatchResult& result) {
+  return make_json_response(200, make_batch_object(result));
+}
+
+HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer) {
+  BulkLookupAnswer bulk{.finalized_height = answer.finalized_height};
+  if (answer.receipt) bulk.receipts.push_back({answer.receipt->proof, {answer.receipt->transaction}});
+  if (answer.pending) bulk.pending_transactions.push_back(*answer.pending);
+  return make_single_response(200, classify_transactions({&request, 1}, bulk).front(), answer.receipt);
+}
+
+HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
+  return make_json_response(200, make_statuses_object(requests, answer));
+}
+
+HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer) {
+  json::object body{{"account_id", account_id},
+                    {"currency", std::string(answer.currency.begin(), answer.currency.end())},
+                    {"from_height", answer.first_height},
+                    {"to_height", answer.last_height},
+                    {"closed", answer.is_closed},
+                    {"opening_balance", std::to_string(answer.opening_balance)},
+                    {"closing_balance", std::to_string(answer.closing_balance)},
+                    {"entries", make_array(answer.entries, make_statement_entry_object)}};
+  if (const auto& range = answer.covering_range) {
+    body["covering_range"] = json::object{{"from_height", range->first_height}, {"to_height", range->last_height}};
+  }
+  if (answer.next_cursor) body["next_cursor"] = format_cursor(*answer.next_cursor);
+  return make_json_response(200, body);
+}
+
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer) {
+  json::object body{{"outcomes", make_array(answer.entries, make_entry_object)},
+                    {"next_cursor", format_cursor(answer.next_position)},
+                    {"finalized_height", answer.finalized_height}};
+  if (!answer.receipts.empty()) {
+    std::vector<StatusRequest> requests;
+    requests.reserve(answer.entries.size());
+    for (const OutcomeEntry& entry : answer.entries)
+      requests.push_back({.key = {entry.record.sender, entry.record.first_nonce}});
+    body["receipts"] = make_statuses_object(requests, {answer.finalized_height, answer.receipts});
+  }
+  return make_json_response(200, body);
+}
+
+HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer) {
+  json::object body;
+  body["outcomes"] = make_array(answer.entries, make_entry_object);
+  if (answer.next_position.height == height) body["next_offset"] = answer.next_position.index;
+  return make_json_response(200, body);
+}
+
+HttpResponse make_registry_response(const RegistryAnswer& answer) {
+  return make_json_response(200, to_json(answer).as_object());
+}
+
+HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed) {
+  return make_json_response(
+      200, {{"account_id", finalized.proof.account_id},
+            {"pending", make_account_state(executed.executed_height, executed.accounts.front().value())},
+            {"final", make_account_state(finalized.finality.headers.front().height, finalized.proof.account)},
+            {"account_proof", to_json(finalized)}});
+}
+
+}  // namespace proofledger

@@ -1,0 +1,27 @@
+#pragma once
+
+// The HTTP form of the client protocol's responses; docs/openapi.yaml has the schemas.
+
+#include "http_api/submitted_rows.hpp"
+#include "net/http.hpp"
+
+namespace proofledger {
+
+HttpResponse make_query_error_response(const QueryError& error);
+
+/// `result` has the one row of `submitted`.
+HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
+                                      std::string_view pruned_hint);
+HttpResponse make_batch_response(const BatchResult& result);
+
+HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer);
+HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);
+
+HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer);
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer);
+HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
+/// `executed` has the one account that `finalized` proves.
+HttpResponse make_registry_response(const RegistryAnswer& answer);
+HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed);
+
+}  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module(queries proofledger_sessions)

@@ -1,0 +1,297 @@
+#include "queries/query_server.hpp"
+
+#include "ledger/nonce_growth.hpp"
+#include "sessions/nonce_state.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr size_t queued_query_count_max = 1024;
+/// While it awaits a confirmation of the state, any other query counts as this many look-ups.
+constexpr size_t unconfirmed_query_cost = 256;
+/// An account proof waits for the state tree's thread, so more queries run than there are reader threads.
+constexpr size_t running_queries_per_thread = 4;
+constexpr size_t header_count_target = 1024;
+/// Keeps an AccountsAnswer below message_size_max, and bounds its time on the protocol thread.
+constexpr size_t answer_nonce_range_count_max = message_size_max / 2 / sizeof(NonceRange);
+
+/// Counts a used range as the most leaves that it can have in a nonce tree, because listing it visits them all.
+size_t count_weighted_ranges(const Account& account) {
+  size_t range_count = account.omitted_nonces.size();
+  for (const NonceRange& range : account.used_nonces) {
+    range_count += 1 + estimate_full_node_count(range);
+  }
+  return range_count;
+}
+
+QueryError make_not_final_error(Height height, Height finalized_height) {
+  return make_retryable_error("not_found", "height {} is above the finalized height {}", height, finalized_height);
+}
+
+QueryError make_unknown_account_error(AccountId account_id, Height height) {
+  return make_retryable_error("unknown_account", "account {} does not exist at finalized height {}", account_id,
+                              height);
+}
+
+QueryError make_genesis_height_error() {
+  return {"invalid_query", "height is 0, expected at least 1: the genesis has no data and no certificate"};
+}
+
+QueryError make_unconfirmed_error(const Executor& executor) {
+  return make_retryable_error("not_ready", "too few holders confirm that finalized height {} is current",
+                              executor.get_finalized_height());
+}
+
+/// Returns true if no later block changes the answer, so that an old state gives it too.
+bool has_permanent_answer(const Executor& executor, const Query& query) {
+  if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
+    return NonceStateReader(executor).get_state(lookup->key) == NonceState::finalized;
+  }
+  if (const auto* outcomes = std::get_if<OutcomesQuery>(&query)) return outcomes->last_height.has_value();
+  return std::holds_alternative<HeadersQuery>(query) || std::holds_alternative<BlockQuery>(query);
+}
+
+}  // namespace
+
+QueryServer::QueryServer(const ClientService::Dependencies& dependencies, ClientSessions& sessions,
+                         FinalBlockReader& reader, ReceiptLookup& lookup)
+    : dependencies_(dependencies),
+      sessions_(sessions),
+      reader_(reader),
+      lookup_(lookup),
+      job_queue_(dependencies.runtime.scheduler.create_job_queue("query", dependencies.settings.reader_thread_count)),
+      queue_({.capacity = queued_query_count_max,
+              .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
+             sessions.get_owner_lookup(),
+             [this](NodeId client, const std::vector<QueryRequest>& batch) { start_query(client, batch.front()); }),
+      confirmations_(dependencies.host,
+                     {queued_query_count_max * unconfirmed_query_cost, sessions.get_owner_lookup()}) {}
+
+void QueryServer::answer_query(NodeId client, QueryRequest request) {
+  ++query_count_;
+  const Ticket ticket{client, request.request_id};
+  const IngressHost& host = dependencies_.host;
+  const Executor& executor = host.get_executor();
+  if (std::holds_alternative<StatusQuery>(request.query)) {
+    return send_answer(ticket,
+                       StatusAnswer{host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
+  }
+  if (auto error = find_obstacle(client)) return send_answer(ticket, std::move(*error));
+  if (has_permanent_answer(executor, request.query)) return enqueue_query(client, std::move(request));
+  if (!host.is_ready()) return send_answer(ticket, make_unconfirmed_error(executor));
+
+  const size_t cost = std::holds_alternative<LookupQuery>(request.query) ? 1 : unconfirmed_query_cost;
+  auto on_done = [this, ticket, request = std::move(request)](bool is_confirmed) mutable {
+    auto error =
+        is_confirmed ? find_obstacle(ticket.client) : make_unconfirmed_error(dependencies_.host.get_executor());
+    error ? send_answer(ticket, std::move(*error)) : enqueue_query(ticket.client, std::move(request));
+  };
+  if (!confirmations_.push_request(client, cost, std::move(on_done))) {
+    send_answer(ticket, make_retryable_error("overloaded", "too many queries await a confirmation of the state"));
+  }
+}
+
+void QueryServer::enqueue_query(NodeId client, QueryRequest request) {
+  const Ticket ticket{client, request.request_id};
+  if (const auto* query = std::get_if<LookupQuery>(&request.query)) {
+    lookup_.answer_query(client, request.request_id, query->key);
+  } else if (queue_.push_item(client, std::move(request))) {
+    queue_.start_batches();
+  } else {
+    send_answer(ticket,
+                make_retryable_error("overloaded", "{} queries are queued", queue_.get_quota().get_total_count()));
+  }
+}
+
+void QueryServer::send_answer(const Ticket& ticket, Answer answer) {
+  sessions_.send_message(ticket.client, encode_answer(ticket.request_id, std::move(answer)));
+}
+
+void QueryServer::add_status(NodeStatus& status) const {
+  status.numbers["ingress_queued_queries"] = queue_.get_quota().get_total_count();
+  status.numbers["ingress_queued_lookups"] = lookup_.get_request_count();
+  status.numbers["ingress_queries_total"] = query_count_;
+}
+
+std::optional<QueryError> QueryServer::find_obstacle(NodeId client) const {
+  if (!dependencies_.host.has_caught_up()) {
+    return make_retryable_error("not_ready", "the producer is catching up, at finalized height {}",
+                                dependencies_.host.get_executor().get_finalized_height());
+  }
+  if (!sessions_.is_open(client) || sessions_.is_congested(client)) {
+    return make_retryable_error("overloaded", "the client has not read its earlier responses");
+  }
+  return {};
+}
+
+template <typename Read>
+void QueryServer::read_history(const Ticket& ticket, Read read) {
+  lookup_.wait_for_index([this, ticket, read = std::move(read)] {
+    finish_query(ticket, [this, read](HistoryReader& history) -> Answer {
+      auto answer = read(history);
+      if (!answer) return reader_.make_query_error(answer.error());
+      return std::move(*answer);
+    });
+  });
+}
+
+void QueryServer::look_up_keys(const Ticket& ticket, const BulkLookupQuery& query) {
+  if (query.keys.size() > lookup_key_count_max) {
+    const auto message =
+        fmt::format("keys has {} entries, expected at most {}", query.keys.size(), lookup_key_count_max);
+    return finish_query(ticket, QueryError{"invalid_query", message});
+  }
+  read_history(ticket, [input = lookup_.prepare_bulk_lookup(query.keys)](HistoryReader& history) {
+    return answer_bulk_lookup(history, input);
+  });
+}
+
+TimeSource QueryServer::get_time_source() const {
+  return {reader_.get_timestamps(), dependencies_.host.find_clock_range()};
+}
+
+void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& query) {
+  const Executor& executor = dependencies_.host.get_executor();
+  const Height height = executor.get_finalized_height();
+  const auto account = executor.find_finalized_account(query.account_id);
+  if (!account) return finish_query(ticket, make_unknown_account_error(query.account_id, height));
+  read_history(ticket, [time_source = get_time_source(), query, height, account = *account](HistoryReader& history) {
+    return read_statement(history, time_source, query, height, account);
+  });
+}
+
+void QueryServer::start_query(NodeId client, const QueryRequest& request) {
+  const Ticket ticket{client, request.request_id};
+  if (auto error = find_obstacle(client)) {
+    finish_query(ticket, std::move(*error));
+  } else if (const auto* accounts = std::get_if<AccountsQuery>(&request.query)) {
+    finish_query(ticket, read_accounts(*accounts));
+  } else if (const auto* account = std::get_if<AccountProofQuery>(&request.query)) {
+    prove_account(ticket, *account);
+  } else if (std::holds_alternative<RegistryQuery>(request.query)) {
+    prove_registry(ticket);
+  } else if (const auto* lookup = std::get_if<BulkLookupQuery>(&request.query)) {
+    look_up_keys(ticket, *lookup);
+  } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
+    start_statement(ticket, *statement);
+  } else if (const auto* outcomes = std::get_if<OutcomesQuery>(&request.query)) {
+    read_history(ticket, [time_source = get_time_source(), query = *outcomes,
+                          height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
+      return read_outcomes(history, time_source, query, height);
+    });
+  } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
+    finish_query(ticket, [this, height = headers->first_height](HistoryReader&) { return read_headers(height); });
+  } else {
+    finish_query(ticket, [this, height = std::get<BlockQuery>(request.query).height](HistoryReader& history) {
+      return read_block(history, height);
+    });
+  }
+}
+
+Answer QueryServer::read_accounts(const AccountsQuery& query) const {
+  dependencies_.host.finish_running_block();
+  const Executor& executor = dependencies_.host.get_executor();
+  AccountsAnswer answer{.executed_height = executor.get_executed_height()};
+  answer.accounts.reserve(query.account_ids.size());
+  size_t range_count = 0;
+  for (const AccountId account_id : query.account_ids) {
+    auto& account = answer.accounts.emplace_back(executor.find_executed_account(account_id));
+    if (!account) continue;
+    // Only a proof needs the salt.
+    account->salt = 0;
+    range_count += count_weighted_ranges(*account);
+    if (range_count > answer_nonce_range_count_max) {
+      return QueryError{"answer_too_large",
+                        fmt::format("the first {} accounts count as {} nonce ranges, expected at most {}",
+                                    answer.accounts.size(), range_count, answer_nonce_range_count_max)};
+    }
+  }
+  return answer;
+}
+
+std::optional<QueryError> QueryServer::check_proof_privacy(NodeId client, AccountId account_id) const {
+  const Result<GrantPtr>& grant = sessions_.get_identity(client).grant;
+  if (grant && (*grant)->can_read_all()) return {};
+  const std::optional<AccountId> exposed_id = dependencies_.host.get_executor().find_exposed_account(account_id);
+  if (!exposed_id) return {};
+  return QueryError{"forbidden", fmt::format("the proof of account {} would expose account {}, which has no salt; the "
+                                             "operator must run `proofledger salt-accounts` once",
+                                             account_id, *exposed_id)};
+}
+
+void QueryServer::prove_account(const Ticket& ticket, const AccountProofQuery& query) {
+  const AccountId account_id = query.account_id;
+  const Executor& executor = dependencies_.host.get_executor();
+  const Height height = executor.get_finalized_height();
+  const auto account = executor.find_finalized_account(account_id);
+  if (!account) {
+    finish_query(ticket, make_unknown_account_error(account_id, height));
+  } else if (auto error = check_proof_privacy(ticket.client, account_id)) {
+    finish_query(ticket, std::move(*error));
+  } else {
+    send_state_proof(ticket, query, [](AccountProofAnswer answer) { return answer; });
+  }
+}
+
+// The path of any account leads to the root of the account tree.
+void QueryServer::prove_registry(const Ticket& ticket) {
+  send_state_proof(
+      ticket, {}, [registry = dependencies_.host.get_executor().get_finalized_registry()](AccountProofAnswer answer) {
+        return RegistryAnswer{{registry, answer.proof.account_count, compute_tree_root(answer.proof).value()},
+                              std::move(answer.finality)};
+      });
+}
+
+void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
+                                   const std::function<Answer(AccountProofAnswer)>& make_answer) {
+  const Height height = dependencies_.host.get_executor().get_finalized_height();
+  if (height == 0) {
+    return finish_query(ticket,
+                        make_retryable_error("not_ready", "the finalized height is 0, which has no certificate"));
+  }
+  dependencies_.host.prove_account(
+      query.account_id, query.first_nonce, [this, ticket, height, make_answer](AccountProof proof) {
+        finish_query(ticket, [this, height, make_answer, proof = std::move(proof)](HistoryReader&) mutable -> Answer {
+          auto finality = dependencies_.header_store.read_finality_proof(height, 1);
+          if (!finality) return make_read_error(height, finality.error());
+          return make_answer({std::move(proof), std::move(*finality)});
+        });
+      });
+}
+
+Answer QueryServer::read_headers(Height first_height) const {
+  if (first_height == 0) return make_genesis_height_error();
+  const Height finalized_height = dependencies_.header_store.get_last_header().height;
+  if (first_height > finalized_height) return make_not_final_error(first_height, finalized_height);
+  auto finality = dependencies_.header_store.read_finality_proof(first_height, header_count_target);
+  if (!finality) return make_read_error(first_height, finality.error());
+  return std::move(*finality);
+}
+
+Answer QueryServer::read_block(const HistoryReader& history, Height height) const {
+  if (height == 0) return make_genesis_height_error();
+  const Height finalized_height = dependencies_.header_store.get_last_header().height;
+  if (height > finalized_height) return make_not_final_error(height, finalized_height);
+  const auto ordered = dependencies_.header_store.read_header(height).and_then(
+      [&](const BlockHeader& header) { return history.read_block(header); });
+  if (!ordered) return make_read_error(height, ordered.error());
+  BlockData data{.descriptor = (*ordered)->block->descriptor};
+  for (const BatchPtr& batch : (*ordered)->extract_batches()) data.batches.push_back(batch->batch);
+  return data;
+}
+
+void QueryServer::finish_query(const Ticket& ticket, std::function<Answer(HistoryReader&)> read_answer) {
+  auto work = [ticket, read_answer = std::move(read_answer)](HistoryReader& history) {
+    return encode_answer(ticket.request_id, read_answer(history));
+  };
+  reader_.run_read_job(job_queue_, std::move(work), [this, ticket](SharedBytes message) {
+    sessions_.send_message(ticket.client, std::move(message));
+    queue_.finish_batch(ticket.client, 1);
+  });
+}
+
+void QueryServer::finish_query(const Ticket& ticket, Answer answer) {
+  finish_query(ticket, [answer = std::move(answer)](HistoryReader&) mutable { return std::move(answer); });
+}
+
+}  // namespace proofledger

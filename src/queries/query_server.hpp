@@ -1,0 +1,61 @@
+#pragma once
+
+#include "queries/history_queries.hpp"
+#include "queries/receipt_lookup.hpp"
+#include "sessions/confirmation_queue.hpp"
+
+namespace proofledger {
+
+/// Answers each query exactly once. Reads that may block, and the encoding of large answers, run on reader threads.
+class QueryServer {
+ public:
+  QueryServer(const ClientService::Dependencies& dependencies, ClientSessions& sessions, FinalBlockReader& reader,
+              ReceiptLookup& lookup);
+
+  void answer_query(NodeId client, QueryRequest request);
+  void add_status(NodeStatus& status) const;
+
+ private:
+  /// Identifies a query.
+  struct Ticket {
+    NodeId client;
+    uint64_t request_id = 0;
+  };
+
+  /// Returns why the client's queries cannot be answered now.
+  std::optional<QueryError> find_obstacle(NodeId client) const;
+  void enqueue_query(NodeId client, QueryRequest request);
+  void send_answer(const Ticket& ticket, Answer answer);
+  void start_query(NodeId client, const QueryRequest& request);
+  Answer read_accounts(const AccountsQuery& query) const;
+  /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.
+  std::optional<QueryError> check_proof_privacy(NodeId client, AccountId account_id) const;
+  void prove_account(const Ticket& ticket, const AccountProofQuery& query);
+  void prove_registry(const Ticket& ticket);
+  /// Answers with what `make_answer` makes of the proof of an existing account.
+  void send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
+                        const std::function<Answer(AccountProofAnswer)>& make_answer);
+  void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
+  void start_statement(const Ticket& ticket, const StatementQuery& query);
+  TimeSource get_time_source() const;
+  /// Runs `read`, which takes a HistoryReader and returns a Result, once the index has the blocks finalized so far.
+  template <typename Read>
+  void read_history(const Ticket& ticket, Read read);
+  Answer read_headers(Height first_height) const;
+  Answer read_block(const HistoryReader& history, Height height) const;
+
+  /// Runs `read_answer` on a reader thread, sends the result and starts the next query.
+  void finish_query(const Ticket& ticket, std::function<Answer(HistoryReader&)> read_answer);
+  void finish_query(const Ticket& ticket, Answer answer);
+
+  ClientService::Dependencies dependencies_;
+  ClientSessions& sessions_;
+  FinalBlockReader& reader_;
+  ReceiptLookup& lookup_;
+  JobQueue& job_queue_;
+  FairQueue<QueryRequest> queue_;
+  ConfirmationQueue confirmations_;
+  uint64_t query_count_ = 0;
+};
+
+}  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module(sessions proofledger_access proofledger_history proofledger_net)

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "runtime/node.hpp"
+#include "runtime/runtime.hpp"
+#include "sessions/fair_queue.hpp"
+#include "sessions/responses.hpp"
+
+namespace proofledger {
+
+struct SessionIdentity {
+  /// The error says why the session is unauthenticated.
+  Result<GrantPtr> grant;
+  bool has_token = false;
+};
+
+/// The connected clients and their outgoing messages. A message for a closed session is discarded. Otherwise it is
+/// delivered, or the session is closed, which tells the client to resubmit.
+class ClientSessions {
+ public:
+  using ResponseHandler = std::function<void(const ClientResponse&)>;
+
+  explicit ClientSessions(const Runtime& runtime) : runtime_(runtime) {}
+
+  void open_remote_session(NodeId client, SessionIdentity identity);
+  /// `on_response` runs from the scheduler, so it may call the service.
+  NodeId open_local_session(GrantPtr grant, ResponseHandler on_response);
+  void close_session(NodeId client);
+  /// Disconnects the remote sessions that match. The local ones become unauthenticated, and receive nothing more.
+  void end_sessions_if(const std::function<bool(const SessionIdentity&)>& is_invalid);
+
+  /// The session must be open.
+  SessionIdentity& get_identity(NodeId client) { return sessions_.at(client).identity; }
+  /// Returns the function with which a FairQuota or a FairQueue gives all sessions of one token one share.
+  QuotaOwnerLookup get_owner_lookup() const;
+
+  bool is_open(NodeId client) const { return sessions_.contains(client); }
+  /// Returns true if the client reads too slowly for the transport's queue.
+  bool is_congested(NodeId client) const;
+
+  void send_message(NodeId client, SharedBytes message);
+  void send_responses(NodeId client, ResponseBatch responses);
+  /// The refusals of one protocol event share a notice.
+  void send_refusal(NodeId client, const SubmittedTransaction& transaction, RefusalReason reason);
+  void send_refusals(NodeId client, std::span<const Transaction> transactions, RefusalReason reason);
+
+  void add_status(NodeStatus& status) const;
+
+ private:
+  struct Session {
+    SessionIdentity identity;
+    /// Empty for a remote session.
+    ResponseHandler on_response;
+    std::vector<Refusal> refusals;
+    /// Messages that the transport has not accepted yet.
+    std::deque<SharedBytes> backlog;
+    size_t backlog_size = 0;
+  };
+
+  void flush_refusals(NodeId client);
+  void deliver_locally(NodeId client, const Bytes& message);
+  void schedule_backlog_retry(NodeId client);
+  void send_backlog(NodeId client);
+  void disconnect_client(NodeId client);
+  void disconnect_slowest_client();
+
+  Runtime runtime_;
+  std::map<NodeId, Session> sessions_;
+  uint32_t next_local_index_ = 0;
+  size_t total_backlog_size_ = 0;
+  uint64_t slow_client_count_ = 0;
+  std::array<uint64_t, static_cast<size_t>(get_last_enumerator(RefusalReason{})) + 1> refusal_counts_{};
+};
+
+}  // namespace proofledger
