@@ -12,16 +12,28 @@ include(cmake/targets.cmake)
 # The client library and the modules that it links. Another project that includes this one gets only these.
 set(client_modules base crypto runtime chain proof storage membership net files ledger ordering api client)
 
+# Adds the modules ARGN of src/<group>, and appends the directories of the client modules to client_module_directories.
+function(add_module_group group)
+  foreach(module IN LISTS ARGN)
+    if(module IN_LIST client_modules)
+      list(APPEND client_module_directories ${PROJECT_SOURCE_DIR}/src/${group}/${module})
+    elseif(NOT PROJECT_IS_TOP_LEVEL)
+      continue()
+    endif()
+    add_subdirectory(src/${group}/${module})
+  endforeach()
+  return(PROPAGATE client_module_directories)
+endfunction()
+
 # Each module is one library and depends only on modules listed before it.
-foreach(module
-    base crypto runtime chain proof storage membership overlay consensus net files node validator
-    ledger ordering execution history availability recovery backup prover proving api access
-    sessions queries admission ingress http_api diagnosis explorer
-    producer client csv bench wallet payout deployment audit governance cli)
-  if(PROJECT_IS_TOP_LEVEL OR module IN_LIST client_modules)
-    add_subdirectory(src/${module})
-  endif()
-endforeach()
+set(client_module_directories "")
+add_module_group(foundations base crypto runtime)
+add_module_group(light_node chain proof storage membership overlay consensus net files node validator)
+add_module_group(state_machine ledger ordering execution api)
+add_module_group(full_node history availability recovery backup prover proving
+  access sessions queries admission ingress http_api diagnosis explorer producer)
+add_module_group(clients client csv wallet payout)
+add_module_group(tools bench deployment audit governance cli)
 include(cmake/client_library.cmake)
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

@@ -16,7 +16,10 @@ if(BLST_LIBRARY AND BLST_INCLUDE_DIRECTORY)
 endif()
 
 target_compile_features(proofledger_client_library PUBLIC cxx_std_20)
-target_include_directories(proofledger_client_library PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+foreach(module_directory IN LISTS client_module_directories)
+  cmake_path(GET module_directory PARENT_PATH group_directory)
+  target_include_directories(proofledger_client_library PUBLIC $<BUILD_INTERFACE:${group_directory}>)
+endforeach()
 # packaging/proofledger-config.cmake finds the same libraries.
 target_link_libraries(proofledger_client_library
   PUBLIC Boost::json OpenSSL::SSL spdlog::spdlog tl::expected Threads::Threads

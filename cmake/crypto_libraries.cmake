@@ -1,6 +1,6 @@
 # Defines the targets blake3 and blst. Both select their SIMD or assembly code at run time.
 
-# BLAKE3 is built from source because src/crypto/hash.cpp calls two functions that its shared library does not export.
+# BLAKE3 is built from source because crypto/hash.cpp calls two functions that its shared library does not export.
 file(GLOB blake3_candidates /usr/share/cargo/registry/blake3-*/c)
 find_path(BLAKE3_SOURCE_DIRECTORY blake3_impl.h PATHS ${blake3_candidates} NO_DEFAULT_PATH
   DOC "The directory c/ of the BLAKE3 sources")
@@ -18,7 +18,7 @@ endif()
 list(TRANSFORM blake3_sources PREPEND ${BLAKE3_SOURCE_DIRECTORY}/)
 add_library(blake3 STATIC ${blake3_sources})
 target_include_directories(blake3 SYSTEM PUBLIC ${BLAKE3_SOURCE_DIRECTORY})
-# Exports the dispatcher's feature mask under prefixed names, so that src/crypto/hash.cpp can limit it.
+# Exports the dispatcher's feature mask under prefixed names, so that crypto/hash.cpp can limit it.
 set_source_files_properties(${BLAKE3_SOURCE_DIRECTORY}/blake3_dispatch.c PROPERTIES COMPILE_DEFINITIONS
   "BLAKE3_TESTING;g_cpu_features=blake3_cpu_features;get_cpu_features=blake3_get_cpu_features")
 

@@ -1,6 +1,5 @@
 option(PROOFLEDGER_WARNINGS_AS_ERRORS "Fail on compiler warnings" ${PROJECT_IS_TOP_LEVEL})
 add_library(proofledger_options INTERFACE)
-target_include_directories(proofledger_options INTERFACE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(proofledger_options INTERFACE
   -Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -Wno-missing-field-initializers
   # GCC 12 reports false positives of these four inside libstdc++ (GCC bugs 105329, 105562 and 107852).
@@ -11,15 +10,19 @@ target_compile_options(proofledger_options INTERFACE
 # Makes the table of resolved symbols read-only before main().
 target_link_options(proofledger_options INTERFACE LINKER:-z,relro,-z,now)
 
-# Builds every source of the current directory except main.cpp into the library proofledger_<name>.
+# Builds every source of the current directory except main.cpp into the library proofledger_<name>. Its include root is
+# the directory of its group, so a target finds only the headers of the groups that it links.
 function(add_module name)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH group_directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   if(sources)
     add_library(proofledger_${name} STATIC ${sources})
+    target_include_directories(proofledger_${name} PUBLIC ${group_directory})
     target_link_libraries(proofledger_${name} PUBLIC proofledger_options ${ARGN})
   else()
     add_library(proofledger_${name} INTERFACE)
+    target_include_directories(proofledger_${name} INTERFACE ${group_directory})
     target_link_libraries(proofledger_${name} INTERFACE proofledger_options ${ARGN})
   endif()
 endfunction()

@@ -48,8 +48,7 @@ string(JOIN ", " ${package_prefix}_PACKAGE_DEPENDS
 set(library_directory lib/${CMAKE_LIBRARY_ARCHITECTURE})
 install(TARGETS proofledger_client_library EXPORT proofledger-targets
   ARCHIVE DESTINATION ${library_directory} COMPONENT development INCLUDES DESTINATION include/proofledger)
-list(TRANSFORM client_modules PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE header_directories)
-install(DIRECTORY ${header_directories} DESTINATION include/proofledger COMPONENT development
+install(DIRECTORY ${client_module_directories} DESTINATION include/proofledger COMPONENT development
   FILES_MATCHING PATTERN *.hpp)
 install(FILES ../examples/CMakeLists.txt ../examples/send_payment.cpp
   DESTINATION share/doc/libproofledger-dev/examples COMPONENT development)

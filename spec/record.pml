@@ -1,4 +1,4 @@
-/* The voting record and its marker (src/consensus/voting_record.cpp, sequence_marker.cpp) under crashes, power losses
+/* The voting record and its marker (src/light_node/consensus/voting_record.cpp, sequence_marker.cpp) under crashes, power losses
  * and restores. A record is its sequence number and the marker identity that it names. Defining a NO_ macro removes one
  * rule. */
 

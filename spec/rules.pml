@@ -1,4 +1,4 @@
-/* The rules of src/consensus/voting_rules.cpp and restart_challenge.cpp. `v` is a Validator, and `ballot` is what it is
+/* The rules of src/light_node/consensus/voting_rules.cpp and restart_challenge.cpp. `v` is a Validator, and `ballot` is what it is
  * asked to sign. Defining a NO_ macro removes one rule. */
 
 #define IS_QUORUM(count) (3 * (count) + IS_SET(NO_STRICT_QUORUM) > 2 * (HONEST_COUNT + BYZANTINE_COUNT))

@@ -8,18 +8,24 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORY = ROOT / "src"
-MODULES = sorted(path.name for path in SOURCE_DIRECTORY.iterdir() if path.is_dir())
+MODULE_DIRECTORIES = [path for path in SOURCE_DIRECTORY.glob("*/*") if path.is_dir()]
+MODULES = {path.name: path for path in MODULE_DIRECTORIES}
 # These headers define only data, so a module may include them without linking theirs.
 DATA_HEADER_PATTERN = re.compile(r"\w+/settings\.hpp|prover/messages\.hpp")
 
 
-def read_table_order():
+def read_table_directories():
+    """Returns the directory of each module in the table. A row without a group continues the group above it."""
     section = (ROOT / "docs/architecture.md").read_text().split("## Modules")[1]
-    return re.findall(r"`(\w+)`", " ".join(re.findall(r"^\|([^|]*)\|", section, re.MULTILINE)))
+    directories, group = [], None
+    for group_cell, module_cell in re.findall(r"^\|([^|]*)\|([^|]*)\|", section, re.MULTILINE):
+        group = group_cell.strip(" `") or group
+        directories += [SOURCE_DIRECTORY / group / module for module in re.findall(r"`(\w+)`", module_cell)]
+    return directories
 
 
 def read_direct_links(module):
-    arguments = re.search(r"add_module\(([^)]*)\)", (SOURCE_DIRECTORY / module / "CMakeLists.txt").read_text())[1]
+    arguments = re.search(r"add_module\(([^)]*)\)", (MODULES[module] / "CMakeLists.txt").read_text())[1]
     return set(re.findall(r"proofledger_(\w+)", arguments))
 
 
@@ -30,16 +36,22 @@ def collect_linked_modules(module):
 
 def list_includes(module):
     """Returns (file name, included header, the header's module) for each project include of `module`."""
-    return [(path.name, *match) for path in (SOURCE_DIRECTORY / module).glob("*.[ch]pp")
+    return [(path.name, *match) for path in MODULES[module].rglob("*.[ch]pp")
             for match in re.findall(r'^#include "((\w+)/[^"]+)"', path.read_text(), re.MULTILINE)]
 
 
 class ModuleTest(unittest.TestCase):
     def test_table_lists_each_module_once(self):
-        self.assertEqual(sorted(read_table_order()), MODULES)
+        self.assertCountEqual(read_table_directories(), MODULE_DIRECTORIES)
+        self.assertCountEqual(MODULES.values(), MODULE_DIRECTORIES, "two groups have a module of the same name")
+
+    def test_clients_link_no_full_node_module(self):
+        for directory in (SOURCE_DIRECTORY / "clients").iterdir():
+            groups = {MODULES[module].parent.name for module in collect_linked_modules(directory.name)}
+            self.assertNotIn("full_node", groups, f"groups that {directory.name} links")
 
     def test_modules_depend_only_on_earlier_ones(self):
-        order = read_table_order()
+        order = [directory.name for directory in read_table_directories()]
         for index, module in enumerate(order):
             dependencies = read_direct_links(module) | {owner for _, _, owner in list_includes(module)}
             self.assertEqual(dependencies - set(order[:index + 1]), set(), f"later modules that {module} uses")
@@ -58,7 +70,7 @@ class ModuleTest(unittest.TestCase):
     def test_type_names_are_unique(self):
         """All modules share one namespace, and the linker does not report two definitions of a type."""
         headers_by_name = defaultdict(list)
-        for path in SOURCE_DIRECTORY.glob("*/*.hpp"):
+        for path in SOURCE_DIRECTORY.glob("*/*/*.hpp"):
             for name in re.findall(r"^(?:class|struct|enum class) (\w+) (?:final )?[{:]", path.read_text(), re.M):
                 headers_by_name[name].append(str(path.relative_to(ROOT)))
         self.assertEqual({name: headers for name, headers in headers_by_name.items() if len(headers) > 1}, {})

@@ -3,7 +3,7 @@ add_library(simulation STATIC ${sources})
 target_link_libraries(simulation PUBLIC
   faults simulator test_support proofledger_governance proofledger_producer proofledger_prover proofledger_validator)
 
-# Object files precede archives on the link line, so these replace the signature schemes of src/crypto.
+# Object files precede archives on the link line, so these replace the signature schemes of src/foundations/crypto.
 add_library(fast_crypto OBJECT fast_crypto/bls.cpp fast_crypto/ed25519.cpp)
 target_link_libraries(fast_crypto PUBLIC proofledger_crypto)
 target_include_directories(fast_crypto PRIVATE ${PROJECT_SOURCE_DIR}/tests)
