@@ -163,3 +163,8 @@ All of these hold. A view has one base unless stated.
 | `implicit_first_view` | 2, 2 | 0 | As `mixed_restarts`; view 1 needs no Join | 1,027,856 |
 | `mass_restore` | 3, 2 | 1 | All restart, any number of them from detected copies | 2,111,338 |
 | `one_third_faulty` | 3, 3 | 0 | Two bases; three validators, one Byzantine | 2,780 |
+
+## The finality gap at a hand-over
+
+In the simulator, with 4,000 validators on home links, the longest finality gap at a hand-over is 0.74 s. It is 1.04 s if the
+leader crashes at the boundary, and 1.64 s if it is partitioned (recorded in commit `ae029b4`). [The journal](handover.md) has the command.
