@@ -32,6 +32,7 @@ present.
 - [current-answers](current-answers.md): Reads that are never stale, and refusals that are permanent
 - [block-time](block-time.md): Dating blocks despite wrong clocks
 - [producer-cpu](producer-cpu.md): A producer's threads and memory at high rates
+- [throughput-ceiling](throughput-ceiling.md): Toward a million transfers a second, and why it is missed
 
 ## Proving
 

@@ -1,6 +1,6 @@
 # Bytes between producers and on their disks
 
-> Later: [Admission](admission.md) addresses the collapse under overload.
+> Later: [Admission](admission.md) addresses the collapse under overload. [Pacing](admission-pacing.md) extends that to saturated links.
 
 Decided 2027-01-08.
 

@@ -1,6 +1,6 @@
 # Judging producers against their peers
 
-> Later: [Domain failover](domain-failover.md) settles three of the misses: the 7 s after a pause, the longer round trip and the relays. The later runs have [moved](earlier-measurements.md#slow-and-silent-producers-on-separate-machines).
+> Later: [Domain failover](domain-failover.md) settles three of the misses: the 7 s after a pause, the longer round trip and the relays. The later runs have [moved](earlier-measurements.md#slow-and-silent-producers-on-separate-machines). [Leader faults](leader-faults.md) shortens the gap, and times each duty of a leader.
 
 ## Problem
 

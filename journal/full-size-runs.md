@@ -1,6 +1,6 @@
 # Full-size runs of the overlapped protocol
 
-> Later: [Admission](admission.md) continues the work on overload, and [other ledgers](one-machine.md#other-ledgers) were compared.
+> Later: [Admission](admission.md) continues the work on overload, and [other ledgers](one-machine.md#other-ledgers) were compared. [The ceiling](throughput-ceiling.md) has the next steps, and a new leader now [selects its tail first](leader-faults.md).
 
 2027-01-08. [Performance](../docs/performance.md) has the current figures. This entry has the comparison with the previous release, the
 runs that missed their targets, and what remains unexplained. The hosts are shared, and steal time reached 28% on some.

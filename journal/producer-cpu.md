@@ -1,5 +1,7 @@
 # The producer's threads at a million transfers a second
 
+> Later: The execution thread and cheaper finalization were [built](throughput-ceiling.md).
+
 2027-01-08. [The index](index-pages.md) has its own entry.
 
 ## Problem and roofline

@@ -1,6 +1,6 @@
 # State tree, rollback and finalized reads
 
-> Later: [Producer CPU](producer-cpu.md) moved the tree to level 2. New account keys are now [checked at admission](../docs/ledger.md#rules).
+> Later: [Producer CPU](producer-cpu.md) moved the tree to level 2. New account keys are now [checked at admission](../docs/ledger.md#rules). Finalization [no longer executes again](throughput-ceiling.md#finalization).
 
 ## Problem
 
