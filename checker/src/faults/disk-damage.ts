@@ -1,6 +1,7 @@
-import { readdirSync, readFileSync, statSync, truncateSync, writeFileSync } from "node:fs";
-import { cp, rm } from "node:fs/promises";
-import { join, relative } from "node:path";
+import { execFile } from "node:child_process";
+import { mkdirSync, readdirSync, readFileSync, statSync, truncateSync, writeFileSync } from "node:fs";
+import { dirname, join, relative } from "node:path";
+import { promisify } from "node:util";
 import type { Random } from "../support/random.js";
 
 export const DISK_DAMAGES = ["erase", "restore-old-copy", "truncate", "flip-bits"] as const;
@@ -17,9 +18,17 @@ function listNonEmptyFiles(directory: string): string[] {
     });
 }
 
+// node:fs/promises takes several event loop iterations for each file, which the recorder's retries stretch to minutes.
+const runProgram = promisify(execFile);
+
+export async function removeDirectory(directory: string): Promise<void> {
+  await runProgram("rm", ["-rf", "--", directory]);
+}
+
 export async function replaceDirectory(source: string, destination: string): Promise<void> {
-  await rm(destination, { recursive: true, force: true });
-  await cp(source, destination, { recursive: true });
+  await removeDirectory(destination);
+  mkdirSync(dirname(destination), { recursive: true });
+  await runProgram("cp", ["-R", "--", source, destination]);
 }
 
 function truncateFile(path: string, random: Random): string {
@@ -44,7 +53,7 @@ export async function damageDirectory(
   random: Random,
 ): Promise<string[]> {
   if (damage === "erase") {
-    await rm(directory, { recursive: true, force: true });
+    await removeDirectory(directory);
     return [];
   }
   if (damage === "restore-old-copy") {

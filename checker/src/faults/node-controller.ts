@@ -1,9 +1,8 @@
-import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import type { Fault, WriteEvent } from "../history.js";
 import { DiskScanner } from "../recorder/disk-scanner.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
-import { replaceDirectory } from "./disk-damage.js";
+import { removeDirectory, replaceDirectory } from "./disk-damage.js";
 import type { ClusterNode, LocalCluster } from "./local-cluster.js";
 
 const SCAN_INTERVAL_MS = 100;
@@ -73,7 +72,7 @@ export class NodeController {
   async eraseNodes(names: string[]): Promise<void> {
     await this.cluster.signalNodes(names, "SIGKILL");
     this.beginDataLoss(names);
-    for (const name of names) await rm(this.cluster.getNode(name).data_directory, { recursive: true });
+    for (const name of names) await removeDirectory(this.cluster.getNode(name).data_directory);
   }
 
   getOldCopyDirectory(name: string): string {

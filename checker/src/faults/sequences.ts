@@ -2,7 +2,7 @@
 import { rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { getTimeMs, sleep, waitUntil } from "../support/time.js";
-import { replaceDirectory } from "./disk-damage.js";
+import { removeDirectory, replaceDirectory } from "./disk-damage.js";
 import type { NodeController } from "./node-controller.js";
 import type { Target } from "./schedule.js";
 import { createSyncDelayEnvironment } from "./system-faults.js";
@@ -126,7 +126,7 @@ async function rollBackCluster(context: SequenceContext): Promise<void> {
   await cluster.signalNodes(holders, "SIGKILL");
   controller.writeFault(name, startMs);
   for (const node of holders) {
-    await rm(getDirectory(node), { recursive: true });
+    await removeDirectory(getDirectory(node));
     await rename(getNewestDirectory(node), getDirectory(node));
   }
   await controller.startNodes(holders);
