@@ -168,3 +168,20 @@ All of these hold. A view has one base unless stated.
 
 In the simulator, with 4,000 validators on home links, the longest finality gap at a hand-over is 0.74 s. It is 1.04 s if the
 leader crashes at the boundary, and 1.64 s if it is partitioned (recorded in commit `ae029b4`). [The journal](handover.md) has the command.
+
+## Backlog and recovery
+
+These were measured at commit `a4798bc`, with the earlier protocol, and not repeated at full size. A backlog this deep
+needs a raised `queue_delay_max_ms`: by default, producers [refuse](../docs/protocol.md#backpressure) the excess.
+
+| Measure | Target | Result |
+|---|---|---|
+| Backlog: final after the load ends | 45 s | 32.5 s, from 2.39 million unproven |
+| Backlog: proving repeated after the leader is erased | 10 core-seconds | 1.3 |
+| Backlog: share of prover CPU in proofs | 95% | 98.8% |
+
+For the backlog, the provers ran 80 threads, half of what the load needs, for 30 s at peak. Goodput was 73,400 transfers a
+second while the backlog grew and 74,700 while it drained, of the 76,500 that the profile allows. No block was dropped.
+Clients of the killed leader resent their transfers to get receipts.
+
+![The backlog grows for 30 s and drains](../docs/images/backlog.png)
