@@ -68,12 +68,14 @@ TEST(AdmissionWindowTest, BurstIsBoundedByTheProversBeforeAnyMeasurement) {
 
 TEST(AdmissionWindowTest, FollowsTheCapacityDownAndUp) {
   ModelledCluster cluster;
-  for (const uint64_t capacity : {100'000, 30'000, 200'000}) {
+  // The allowance for large blocks becomes a queue here, because the model's delay does not grow with the rate.
+  for (const auto& [capacity, backlog_ms_max] : std::vector<std::pair<uint64_t, uint64_t>>{
+           {10'000, 600}, {3'000, 600}, {20'000, 600}, {100'000, 850}, {30'000, 600}, {200'000, 850}}) {
     cluster.capacity = capacity;
     cluster.run_load(2 * capacity, 8s);
     const auto report = cluster.run_load(2 * capacity, 60s);
     EXPECT_GE(report.completed_count, 59 * capacity);
-    EXPECT_LE(report.backlog_max, capacity * 6 / 10);
+    EXPECT_LE(report.backlog_max, capacity * backlog_ms_max / 1000);
   }
   cluster.run_load(100'000, 1s);
   EXPECT_EQ(cluster.run_load(100'000, 10s).refused_count, 0);
@@ -97,6 +99,16 @@ TEST(AdmissionWindowTest, SaturationEndsAfterAStallAlthoughProofsTakeLong) {
   cluster.capacity = 240'000;
   cluster.run_load(150'000, 10s);
   EXPECT_EQ(cluster.window.get_size(), initial_size);
+}
+
+TEST(AdmissionWindowTest, SlowHostsDoNotHoldThePeakLoadBelowTheCapacity) {
+  ModelledCluster cluster{.capacity = 240'000, .fixed_delay = 400ms};
+  cluster.run_load(150'000, 5s);
+  cluster.capacity = 0;
+  cluster.run_load(150'000, 800ms);
+  cluster.capacity = 240'000;
+  cluster.run_load(150'000, 5s);
+  EXPECT_EQ(cluster.run_load(150'000, 30s).refused_count, 0);
 }
 
 TEST(AdmissionWindowTest, OverloadIsThrottledBeforeItsFirstBlockCompletes) {

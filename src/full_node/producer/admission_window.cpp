@@ -47,6 +47,10 @@ constexpr double lane_demand_factor = 1.25;
 constexpr double large_block_rate_min = 330'000;
 constexpr double large_block_rate_max = 600'000;
 constexpr Duration large_block_delay_max = 400ms;
+/// Likewise at lower rates, where a block's proof starts to need all failure domains. See journal/domain-failover.md.
+constexpr double spread_block_rate_min = 30'000;
+constexpr double spread_block_rate_max = 150'000;
+constexpr Duration spread_block_delay_max = 130ms;
 /// It falls by this part of the elapsed time. If it followed the rate, each throttling would cause the next.
 constexpr double large_block_delay_decay = 0.01;
 
@@ -111,10 +115,13 @@ void AdmissionWindow::advance_limits(double elapsed_time, const Sample& sample) 
     count = std::max(count * decay_factor, 1.0);
   const double executed_rate =
       std::reduce(executed_counts_.begin(), executed_counts_.begin() + sample.lane_count) * normalize_duration(1s);
-  const double size_fraction = (executed_rate - large_block_rate_min) / (large_block_rate_max - large_block_rate_min);
+  const auto interpolate_delay = [&](double rate_min, double rate_max, Duration delay_max) {
+    return std::clamp((executed_rate - rate_min) / (rate_max - rate_min), 0.0, 1.0) * delay_max;
+  };
   const auto decayed_delay = large_block_delay_ - large_block_delay_decay * elapsed_time * get_target_delay();
   large_block_delay_ = std::chrono::round<Duration>(
-      std::max(decayed_delay, std::clamp(size_fraction, 0.0, 1.0) * large_block_delay_max));
+      std::max({decayed_delay, interpolate_delay(large_block_rate_min, large_block_rate_max, large_block_delay_max),
+                interpolate_delay(spread_block_rate_min, spread_block_rate_max, spread_block_delay_max)}));
   const double lane_share = compute_lane_share(sample.lane_count);
   // Batches on the links count too. A lane that waits longer than the others counts as if they all did.
   const double unseen_count =
