@@ -10,6 +10,7 @@ from harness import (DEFAULT_BALANCE, SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTes
 
 CLIENT_FRAME = 4
 HELLO_FRAME = 0x80
+PROTOCOL_VERSION = 2
 
 
 def encode_frame(frame_type, payload, declared_size=None):
@@ -54,7 +55,7 @@ class RunningClusterTest(ClusterTestCase):
 
     def encode_hello(self):
         chain_id = bytes.fromhex(self.cluster.get_status()["chain_id"])
-        return encode_frame(HELLO_FRAME, struct.pack("<I32sBQ", 1, chain_id, 0, 1))
+        return encode_frame(HELLO_FRAME, struct.pack("<I32sBQ", PROTOCOL_VERSION, chain_id, 0, 1))
 
     def test_malformed_frames_are_named(self):
         self.assertIn(b"frame_malformed", self.send_frames(encode_frame(0xFF, b"")))

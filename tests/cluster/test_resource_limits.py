@@ -12,7 +12,7 @@ import threading
 from pathlib import Path
 
 from harness import BIN_DIRECTORY, SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, wait_until
-from test_bad_input import CLIENT_FRAME, HELLO_FRAME, encode_frame, split_address
+from test_bad_input import CLIENT_FRAME, HELLO_FRAME, PROTOCOL_VERSION, encode_frame, split_address
 
 MIB = 1 << 20
 CONSENSUS_FRAME = 0
@@ -84,7 +84,8 @@ class ResourceLimitTest(ClusterTestCase):
         connection = self.tls_context.wrap_socket(socket.create_connection(self.peer_address, TIMEOUT_SECONDS))
         self.connections.append(connection)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.sendall(encode_frame(HELLO_FRAME, struct.pack("<I32sB8s", 1, self.chain_id, 0, os.urandom(8))))
+        hello = struct.pack("<I32sB8s", PROTOCOL_VERSION, self.chain_id, 0, os.urandom(8))
+        connection.sendall(encode_frame(HELLO_FRAME, hello))
         self.assertEqual(read_frame(connection)[0], HELLO_FRAME)
         return connection
 

@@ -8,7 +8,7 @@ import type { Endpoint, RecordingClient } from "./recording-client.js";
 
 const FrameType = { client: 4, hello: 128, keepalive: 129, error: 130 };
 const FRAME_HEADER_SIZE = 5;
-const PROTOCOL_VERSION = 1;
+const PROTOCOL_VERSION = 2;
 const QUERY_REQUEST_TAG = 1;
 const AUTHENTICATE_REQUEST_TAG = 2;
 const BLOCK_QUERY_TAG = 5;

@@ -7,7 +7,7 @@
 
 namespace proofledger {
 
-inline constexpr uint32_t protocol_version = 1;
+inline constexpr uint32_t protocol_version = 2;
 
 /// A value below `hello` is the Channel of a message.
 enum class FrameType : uint8_t { hello = 0x80, keepalive = 0x81, error = 0x82 };
