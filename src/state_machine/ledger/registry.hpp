@@ -25,7 +25,7 @@ struct RoleAssignment {
 };
 
 struct Registry {
-  /// The number of applied registry changes. While it is 0, the registry is that of the genesis.
+  /// The number of registry changes with an outcome. While it is 0, the registry is that of the genesis.
   uint64_t sequence = 0;
   /// In the order in which they were added.
   std::vector<Currency> currencies;

@@ -36,7 +36,7 @@ inline const MembershipChange* find_membership_change(const Transaction& transac
 
 uint64_t sum_weights(std::span<const Transaction> transactions);
 
-/// Returns the message of each cosignature: it covers all fields but the keys and signatures.
+/// Returns the digest that each cosigner signs with its account id. It covers all fields but keys and signatures.
 Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id);
 /// Adds or replaces the cosignature of `account_id`. Cosigners sign in any order, and the sender last.
 void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountId account_id, const SigningKey& key);
