@@ -11,3 +11,6 @@ foreach(test_file ${test_files})
   set_tests_properties(cluster.${module} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 1800
     ENVIRONMENT PROOFLEDGER_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+# The genesis of a stored cluster fixes its ports.
+set_tests_properties(cluster.test_account_salts cluster.test_stored_format PROPERTIES RESOURCE_LOCK stored_cluster_ports)
