@@ -57,3 +57,32 @@ A producer that resumes after a pause or a partition serves as soon as it has ca
 
 Without a domain, the provers' spare capacity is about a sixth of the load. So each 100 ms in which they idle takes 0.6 s to make up, and a leader's fault
 idles them for at least half a second. Fair admission puts that backlog on the busiest wallet, which sends half of the transfers and so waits twice as long.
+
+## Real runs, and the admission window
+
+Four runs at 150,000 a second used the [smaller deployment](../docs/failures.md#slow-silent-and-lying-producers). Only the last was audited. In the last two,
+two producers had 18 to 28% of steal time. Slowest transfer in ms:
+
+| Fault | Window before pacing | Paced, `b56e9a0` | A draft of `574f70a` | With the allowance, `7af3ace` |
+|---|---|---|---|---|
+| Follower domain paused | 1,712 | 3,233 | 2,496 | 2,156 |
+| Follower domain cut off | 1,502 | 4,320 | 2,312 | |
+| Follower domain's links at 70 Mbit/s | 2,028 | 3,776 | 5,218 | |
+| Follower domain's disks at 5 MiB/s | 1,258 | 1,220 | 1,338 | |
+| Follower domain killed | | 1,572 | 1,730 | |
+| Leader's domain paused | 2,817 | 4,811 | 28,291 | 1,944 |
+| Leader's domain cut off | 2,907 | | 1,923 | |
+| Leader's domain's links at 70 Mbit/s | 7,552 | 3,811 | 3,838 | |
+| Leader's domain throttled | 5,923 | 11,530 | 5,313 | 2,412 |
+| Leader's domain killed | 2,238 | 3,031 | 2,072 | |
+
+The simulator had shown none of the window's faults, because its hosts have no noise and its blocks cost no time outside the provers.
+
+- **A saturation never ended.** A normal proof took longer than the threshold for a queue, so each lane stayed at 1.12 sixteenths of the load. A client
+  that had lost one of its four producers fell behind without bound. A saturation now ends after three target delays without the target wait. One
+  was better here, but ended it in the lulls of a simulated overload: 3 of 4 seeds collapsed in the drain, against 1 of 4 with three and without the rule.
+- **Service time was taken for a queue.** On slow hosts it reached the target wait, and the rate sank to 110,000 a second for 90 s with idle provers.
+  The allowance of 130 ms is a constant where a measurement belongs. In the unit test's model, it lengthens the worst wait under overload from 600 to
+  830 ms. Its cost in a real overload was not measured. I would try next to keep admitting the rate from before a saturation for as long as the backlog is bounded.
+- **Withholders protected each other.** A client suspends its verdicts while any producer refuses as overloaded, and a withholder's lane does fill. Now only
+  producers that deliver count. Measuring that against the clock gave 2.4 s instead of 3.2 for the leader's domain in the simulator, but failed two overload tests.
