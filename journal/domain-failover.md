@@ -86,3 +86,9 @@ The simulator had shown none of the window's faults, because its hosts have no n
   830 ms. Its cost in a real overload was not measured. I would try next to keep admitting the rate from before a saturation for as long as the backlog is bounded.
 - **Withholders protected each other.** A client suspends its verdicts while any producer refuses as overloaded, and a withholder's lane does fill. Now only
   producers that deliver count. Measuring that against the clock gave 2.4 s instead of 3.2 for the leader's domain in the simulator, but failed two overload tests.
+
+## Open
+
+On [the reference deployment](../docs/performance.md#faults-at-peak), the original fault now has a gap of 1.1 s and a slowest transfer of 2.0 s. Slow links
+in the leader's domain still cost 4.2 s, which I did not trace. In the small runs, capped producers took 1 to 3 s to become degraded, and some recovered and relapsed while
+the cap lasted. The leader also still orders their batches. Before any fault, p99 was 616 ms against the earlier 551; the hosts differed, and the two commits were not run alternately.
