@@ -99,9 +99,29 @@ at such rates: they wait up to 400 ms longer.
 The first five builds had trace points. The last run kept every second's p99 under 1 s for 18 s, and then fell as low as 360,000 a second.
 The previous audit was probably still running on all producers, so that run shows neither that the rate holds nor that it does not.
 
+## 750,000 no longer holds
+
+One run of 60 s at `7af3ace`, with default settings, on a fourth set of hosts with at most 9% steal time. It was not audited. Four of the eight
+load hosts had no added delay to any domain.
+
+| | `4a5531f`, other hosts | `7af3ace` |
+|---|---|---|
+| Finalized/s | 744,000 | 713,000 |
+| p50 / p99 | 0.55 / 0.76 s | 1.3 / 8.1 s |
+| Refusals | 44,000 | 16.7 million `overloaded`, 1.0 million `not_ready` |
+| Busiest protocol thread | 76% | 69% |
+
+Every transfer got a receipt, and the view did not change. A second's p99 reached 8.8 s within the first five seconds, fell to 2.9 s by the 38th,
+and rose again to 6.8 s. So the step from idle built the backlog, and there was almost no spare rate to drain it. The load generator lagged by up to 4.5 s.
+
+No thread was saturated on average, and the producers' hosts were 64% busy. Yet the mean of verification was 62 ms, of ordering 115 and of proving 568,
+more than the whole median latency before. The execution thread and the paced window both trade latency for something else, and they went in within
+the same hour without a control run at 750,000. That control should have been the first run on each set of hosts.
+
 ## Open
 
 - The last two runs both lost throughput after about 20 s. The index's first compaction and the first snapshots fall in that time. Under this
   load a snapshot took up to 55 s, so most producers wrote at once. I did not separate the two.
-- 750,000 a second was not repeated on the present code.
+- The regression at 750,000 a second has no known cause. Alternate `4a5531f` and the present code on one set of hosts, and try the latter with
+  `queue_delay_max_ms=2000` and with execution in place. That separates the hosts, the paced window and the execution thread.
 - Each producer still stores, hashes and indexes every transfer. The [partitioned index](index-pages.md) is the largest saving left.
