@@ -114,7 +114,7 @@ present.
 - [source-layout](source-layout.md): The groups of modules, the split of ingress, and renamed terms
 - [error-codes](error-codes.md): Error codes that the compiler checks
 - [second-review](second-review.md): A review of the fixes after version 0.1.0
-- [independent-check](independent-check.md): The promises and the upgrade, checked after the speed work
+- [independent-check](independent-check.md): The promises and the upgrade, checked against recorded histories
 - [curve-and-test-review](curve-and-test-review.md): A review of the curve code and of replaced tests
 
 ## Measurements
