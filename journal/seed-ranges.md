@@ -30,8 +30,14 @@ fork, a wrong outcome or a lost final block. A seed reproduces only on its commi
 | `48370f5` | 9,000,000 | 11,831 | 2 |
 | `af4dbb3` | 9,100,000 | 8,980 | 1 |
 | `204cd90` | 9,200,000 | 8,311 | 0 |
+| `3505f3d` | 30,000,000 | 91,276 | 1 |
 
 Of the second range's failures, 12 were examined: 11 had the halt with one open proposal, and one the lagging inflater.
+
+In the last run, each of 51 hosts started at its own multiple of 10,000 and ran for about 440 s. Its passing seeds had 2.4 million faults,
+86 million outcomes and 159,000 hand-overs, and 3,233 ended with a hub. Seed 30480827 failed: nothing had finalized during its faults, and
+a tail limit of 100 then let its 2,917 submissions through at a steady 49 a second. 29 were left at the timeout of 60 s. It passes with
+twice that timeout. Neither the timeout nor the product was changed.
 
 ## Faults of the product
 
@@ -74,3 +80,4 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
   replaced, while the chain continued. A window of attested blocks above the certified height would bound that.
 - The timeout for a leader that leaves the oldest block unproven follows the measured lease times, which a flood of jobs can raise.
 - A membership change has the priority of its sender. From the heaviest one, under overload, it waited 55 s in seed 9143413.
+- Once a holder prunes or shards, a scenario cancels any removal that is pending for 5 s. Only directed tests detect a wrong refusal there.
