@@ -30,12 +30,13 @@ fork, a wrong outcome or a lost final block. A seed reproduces only on its commi
 | `48370f5` | 9,000,000 | 11,831 | 2 |
 | `af4dbb3` | 9,100,000 | 8,980 | 1 |
 | `204cd90` | 9,200,000 | 8,311 | 0 |
-| `3505f3d` | 30,000,000 | 91,276 | 1 |
+| `3505f3d` | 30,000,000 | 100,154 | 1 |
 
 Of the second range's failures, 12 were examined: 11 had the halt with one open proposal, and one the lagging inflater.
 
-In the last run, each of 51 hosts started at its own multiple of 10,000 and ran for about 440 s. Its passing seeds had 2.4 million faults,
-86 million outcomes and 159,000 hand-overs, and 3,233 ended with a hub. Seed 30480827 failed: nothing had finalized during its faults, and
+In the last run, each of 51 hosts started at its own multiple of 10,000 and ran for about 440 s. One machine added ranges from 31, 32 and
+33 million. The passing seeds had 2.6 million faults,
+94 million outcomes and 175,000 hand-overs, and 3,562 ended with a hub. Seed 30480827 failed: nothing had finalized during its faults, and
 a tail limit of 100 then let its 2,917 submissions through at a steady 49 a second. 29 were left at the timeout of 60 s. It passes with
 twice that timeout. Neither the timeout nor the product was changed.
 
