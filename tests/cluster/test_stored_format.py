@@ -42,6 +42,10 @@ class StoredFormatTest(CurrencyCase):
     def check_cluster(self, cluster):
         expected = json.loads((cluster.directory / "expected.json").read_text())
         cluster.verify_receipt(cluster.directory / "receipt.json")
+        # From version 0.2.0 on, a validator detects that an extracted voting record is a copy.
+        has_copied_records = any(cluster.directory.rglob("voting-sequence"))
+        if has_copied_records:
+            cluster.run_command("cluster", "recover", accept="witnesses_missing")
         cluster.start()
         self.assertEqual(cluster.transfer(**PAYMENT)["height"], expected["payment_height"])
         balances = {int(wallet): balance for wallet, balance in expected["balances"].items()}
@@ -56,7 +60,11 @@ class StoredFormatTest(CurrencyCase):
             for counter in ("repaired_blocks_total", "repaired_headers_total", "backfilled_blocks_total"):
                 self.assertEqual(status.get(counter, 0), 0, f"{counter} of {name}")
             log = (cluster.directory / "logs" / f"{name}.log").read_text()
-            self.assertNotRegex(log, "accounts at height 0;|no intact voting record|discarding|skipping the snapshot")
+            self.assertNotRegex(log, "accounts at height 0;|discarding|skipping the snapshot")
+            if has_copied_records and node["role"] == "validator":
+                self.assertIn("ignoring the voting record", log)
+            else:
+                self.assertNotIn("no intact voting record", log)
 
     def assert_refuses_file(self, cluster, name, path, content):
         original = path.read_bytes() if path.exists() else None

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Writes tests/fixtures/stored-cluster.tar.xz, the stopped cluster that test_stored_format.py opens.
+"""Usage: write_stored_cluster.py tests/fixtures/NAME.tar.xz
+
+Writes a stopped cluster, which test_stored_format.py opens.
 
 Every later version must open a released archive, so after a release add another one instead of replacing it.
 """
@@ -7,6 +9,7 @@ Every later version must open a released archive, so after a release add another
 import json
 import os
 import shutil
+import sys
 import tarfile
 from pathlib import Path
 
@@ -52,4 +55,4 @@ def write_archive(archive_path, extend_chain=lambda cluster: None):
 
 
 if __name__ == "__main__":
-    write_archive(ARCHIVE)
+    write_archive(Path(sys.argv[1]))
