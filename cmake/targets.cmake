@@ -7,6 +7,12 @@ target_compile_options(proofledger_options INTERFACE
   # libstdc++ 12's stable_sort() calls a function that it deprecates itself.
   $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>
   $<$<BOOL:${PROOFLEDGER_WARNINGS_AS_ERRORS}>:-Werror>)
+target_compile_options(proofledger_options INTERFACE -fstack-protector-strong -fstack-clash-protection)
+# The fortified C functions need optimization, and bypass the sanitizers' interceptors.
+if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+  target_compile_options(proofledger_options INTERFACE
+    "$<$<CONFIG:Release,RelWithDebInfo,MinSizeRel>:SHELL:-U_FORTIFY_SOURCE -D_FORTIFY_SOURCE=2>")
+endif()
 # Makes the table of resolved symbols read-only before main().
 target_link_options(proofledger_options INTERFACE LINKER:-z,relro,-z,now)
 
