@@ -119,6 +119,42 @@ TEST_F(BlockStoreTest, RemovedSegmentCanBeWrittenAgain) {
   expect_complete(*open_store(disk));
 }
 
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteSpan contents) {
+  const std::filesystem::path copy_path = path.string() + ".copy";
+  file_system.open_file(copy_path, OpenMode::read_write_create)->write_at(0, contents);
+  file_system.rename_file(copy_path, path);
+}
+
+TEST_F(BlockStoreTest, AppendToAReplacedFileWithUnfinalizedHeightsFails) {
+  const auto store = open_store(disk);
+  store->append_blocks(Blocks{make_block(1)});
+  store->set_finalized_height(segment_height_count - 1);
+  replace_file(disk, get_first_block_file(), disk.copy_image().files.begin()->second);
+  EXPECT_THROW(store->append_blocks(Blocks{make_block(segment_height_count)}), DataDeletedError);
+}
+
+TEST_F(BlockStoreTest, DeletedFinalizedSegmentIsWrittenAgain) {
+  const Blocks blocks{make_block(1), make_block(2)};
+  auto store = open_store(disk);
+  store->append_blocks(blocks);
+  store->set_finalized_height(segment_height_count);
+  disk.remove_file(get_first_block_file());
+  store->append_blocks(blocks);
+  store.reset();
+  EXPECT_EQ(find_unreadable_blocks(*open_store(disk), blocks).size(), 0);
+}
+
+TEST_F(BlockStoreTest, ListingOfAFinalizedSegmentFollowsItsPath) {
+  const Blocks old_blocks{make_block(1)};
+  const auto store = open_store(disk);
+  store->append_blocks(old_blocks);
+  const Bytes old_contents = disk.copy_image().files.begin()->second;
+  store->append_blocks(Blocks{make_block(2)});
+  store->set_finalized_height(segment_height_count);
+  replace_file(disk, get_first_block_file(), old_contents);
+  EXPECT_EQ(store->list_next_blocks(1), get_sorted_keys(old_blocks));
+}
+
 TEST_F(BlockStoreTest, ListsAndReadsBlocksOfAllForks) {
   write_commits();
   const auto store = open_store(disk);

@@ -72,6 +72,7 @@ class ObservedBlockStore final : public BlockStore {
   std::vector<BlockKey> list_next_blocks(Height first_height) const override {
     return inner_->list_next_blocks(first_height);
   }
+  void set_finalized_height(Height height) override { inner_->set_finalized_height(height); }
   void prune_through(Height height) override { inner_->prune_through(height); }
   void remove_segment(Height height) override { inner_->remove_segment(height); }
 

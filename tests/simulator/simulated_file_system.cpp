@@ -99,6 +99,12 @@ class SimulatedFileSystem::OpenFile final : public File {
     return inode_->identity;
   }
 
+  bool is_at_path() const override {
+    check_open();
+    const auto entry = disk_.entries_.find(path_);
+    return entry != disk_.entries_.end() && entry->second == inode_;
+  }
+
   size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
     if (offset >= get_size()) return 0;
     const size_t size = std::min(output.size(), inode_->contents.size() - offset);

@@ -131,6 +131,7 @@ class MeteredFileSystem final : public FileSystem {
 
     uint64_t get_size() const override { return inner_->get_size(); }
     InodeIdentity get_identity() const override { return inner_->get_identity(); }
+    bool is_at_path() const override { return inner_->is_at_path(); }
     size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
       owner_.read_size += output.size();
       return inner_->read_at(offset, output);

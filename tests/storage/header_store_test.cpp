@@ -240,6 +240,20 @@ TEST_F(HeaderStoreTest, SkippedHeightsAreDamagedUntilRepaired) {
   EXPECT_EQ(count_corrupt_heights(*store), 0);
 }
 
+TEST_F(HeaderStoreTest, RepairRestoresFilesThatWereDeletedWhileOpen) {
+  add_proofs({4, 2});
+  auto store = open_store(disk);
+  append_missing_proofs(*store);
+  for (const auto& [path, contents] : disk.copy_image().files) disk.remove_file(path);
+  for (const auto& [height, proof] : proofs) store->repair_headers(proof);
+  add_proofs({1, 3});
+  append_missing_proofs(*store);
+  store.reset();
+  store = open_store(disk);
+  EXPECT_EQ(store->get_last_header(), headers.back());
+  EXPECT_EQ(count_corrupt_heights(*store), 0);
+}
+
 TEST_F(HeaderStoreTest, StartsEmptyIfAllUnprunedHeadersAreLost) {
   add_proofs({4, 3});
   write_store();

@@ -37,6 +37,9 @@ class File {
 
   virtual uint64_t get_size() const = 0;
   virtual InodeIdentity get_identity() const = 0;
+  /// Returns false if the path that this file was opened by now names another file, or none. Reads, writes and syncs
+  /// still succeed then.
+  virtual bool is_at_path() const = 0;
   /// Returns the number of bytes read, which is less than output.size() only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
   virtual void write_at(uint64_t offset, ByteSpan bytes) = 0;

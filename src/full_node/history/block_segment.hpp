@@ -25,6 +25,8 @@ class BlockSegment {
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const;
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const;
   bool has_block(const BlockKey& key) const;
+  /// Returns false if another process has deleted or replaced the block file.
+  bool is_at_path() const { return block_log_.is_at_path(); }
   /// Appends the ascending keys with a height of at least `first_height` to `keys`.
   void collect_keys(Height first_height, std::vector<BlockKey>& keys) const;
 

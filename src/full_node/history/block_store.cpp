@@ -32,13 +32,20 @@ class SegmentedBlockStore final : public BlockStore {
     const std::lock_guard lock(write_mutex_);
     for (const auto& [first_height, segment_blocks] : blocks_by_segment) {
       active_segment_ = segments_.open_segment_or_throw(first_height);
+      if (needs_reopening(first_height, *active_segment_)) {
+        segments_.evict_segment(first_height);
+        active_segment_ = segments_.open_segment_or_throw(first_height);
+      }
       active_segment_->append_blocks(segment_blocks);
       // Writes and syncs succeed on an open file that was deleted.
-      if (!directory_.has_segment(first_height) && first_height > pruned_height_) {
-        throw DataDeletedError(fmt::format("the block segment that starts at height {} was deleted", first_height));
+      if (!active_segment_->is_at_path() && first_height > pruned_height_) {
+        throw DataDeletedError(
+            fmt::format("the block segment that starts at height {} was deleted or replaced", first_height));
       }
     }
   }
+
+  void set_finalized_height(Height height) override { finalized_height_ = height; }
 
   void prune_through(Height height) override {
     pruned_height_ = std::max<Height>(pruned_height_, height);
@@ -93,8 +100,7 @@ class SegmentedBlockStore final : public BlockStore {
       // The first segment may end below `height`, or be empty, so the listing must also name its successor.
       const std::vector<Height> segment_heights = directory_.list_segments(height, 2);
       if (segment_heights.empty()) break;
-      if (const auto segment = segments_.find_segment(segment_heights[0], "not_found"))
-        (*segment)->collect_keys(height, keys);
+      if (const auto segment = find_current_segment(segment_heights[0])) (*segment)->collect_keys(height, keys);
       if (segment_heights.size() == 1) break;
       height = segment_heights[1];
     }
@@ -102,11 +108,25 @@ class SegmentedBlockStore final : public BlockStore {
   }
 
  private:
+  bool needs_reopening(Height first_height, const BlockSegment& segment) const {
+    return first_height < directory_.get_first_height(finalized_height_ + 1) && !segment.is_at_path();
+  }
+
+  /// A listing must describe the file that a restart would find.
+  Result<std::shared_ptr<BlockSegment>> find_current_segment(Height first_height) const {
+    auto segment = segments_.find_segment(first_height, "not_found");
+    if (!segment || !needs_reopening(first_height, **segment)) return segment;
+    const std::lock_guard lock(write_mutex_);
+    segments_.evict_segment(first_height);
+    return segments_.find_segment(first_height, "not_found");
+  }
+
   const SegmentDirectory directory_;
   mutable SegmentCache<BlockSegment> segments_{directory_, open_segment_count_max};
 
   std::atomic<Height> pruned_height_ = 0;
-  std::mutex write_mutex_;
+  std::atomic<Height> finalized_height_ = 0;
+  mutable std::mutex write_mutex_;
   /// Keeps readers of old heights from evicting the segment of the last append.
   std::shared_ptr<BlockSegment> active_segment_;
 };

@@ -21,8 +21,12 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   /// Appends `blocks` and syncs once for each segment that they fall in. A block that was stored before is superseded,
-  /// which repairs a corrupt copy. Throws DataDeletedError if another process has deleted an open segment.
+  /// which repairs a corrupt copy. Throws DataDeletedError if another process has deleted or replaced the open file of
+  /// such a segment, unless all its heights are finalized.
   virtual void append_blocks(std::span<const OrderedBlockPtr> blocks) = 0;
+  /// No attestation depends on the blocks up to `height`. If the file of a segment with no higher heights is deleted or
+  /// replaced, the store continues with what its path names.
+  virtual void set_finalized_height(Height height) = 0;
   /// Removes the segments that have no height above `height`, with all their forks. After a crash they may reappear.
   virtual void prune_through(Height height) = 0;
   /// Removes the segment that covers `height`. A later append creates it again. One thread at a time may call it.

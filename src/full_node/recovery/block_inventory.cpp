@@ -39,6 +39,7 @@ Height BlockInventory::get_pruned_height() const {
 }
 
 void BlockInventory::update() {
+  context_.block_store.set_finalized_height(context_.pipeline.get_finalized_height());
   const Height pruned_height = get_pruned_height();
   missing_heights_ -= HeightInterval(0, pruned_height + 1);
   checked_height_ = std::max(checked_height_, pruned_height);

@@ -51,6 +51,17 @@ class NativeFile final : public File {
     return {attributes.stx_ino, static_cast<uint64_t>(birth_time.tv_sec) * 1'000'000'000 + birth_time.tv_nsec};
   }
 
+  bool is_at_path() const override {
+    struct stat open_attributes{};
+    call_checked("stat", path_, [&] { return ::fstat(descriptor_, &open_attributes); });
+    struct stat path_attributes{};
+    if (::stat(path_.c_str(), &path_attributes) != 0) {
+      if (errno != ENOENT && errno != ENOTDIR) throw_if_error({errno, std::generic_category()}, "stat", path_);
+      return false;
+    }
+    return path_attributes.st_dev == open_attributes.st_dev && path_attributes.st_ino == open_attributes.st_ino;
+  }
+
   size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
     size_t total_size = 0;
     while (total_size < output.size()) {

@@ -59,6 +59,11 @@ void HeaderSegment::sync() {
   are_names_synced_ = true;
 }
 
+void HeaderSegment::restore_files() const {
+  directory_.restore_log(first_height_, certificates_);
+  directory_.restore_log(first_height_, headers_);
+}
+
 Result<HeaderRecord> HeaderSegment::read_header(Height height) const {
   auto record = read_value<HeaderRecord>(headers_, get_header_offset(height));
   if (record && record->header.height != height) {

@@ -34,6 +34,11 @@ class HeaderSegment {
   HeaderRecord write_header(const BlockHeader& header, const QuorumCertificate* certificate);
   void sync();
 
+  /// Returns false if another process has deleted or replaced one of the files.
+  bool is_at_path() const { return headers_.is_at_path() && certificates_.is_at_path(); }
+  /// Writes such files back. The segment must be opened again afterwards.
+  void restore_files() const;
+
   /// Both fail with "corrupt".
   Result<HeaderRecord> read_header(Height height) const;
   Result<QuorumCertificate> read_certificate(const HeaderRecord& record) const;

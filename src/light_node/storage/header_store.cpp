@@ -172,7 +172,7 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (header.height > last_height) break;
       if (header.height <= pruned_height_) continue;
       // A segment with a foreign file header is left alone.
-      const auto segment = segments_.open_segment(header.height);
+      const auto segment = open_for_repair(header.height);
       if (!segment) continue;
       if (const auto record = (*segment)->read_intact_record(header.height)) {
         PROOFLEDGER_ASSERT(record->header == header, "two different headers are final at height {}", header.height);
@@ -205,6 +205,18 @@ class SegmentedHeaderStore final : public HeaderStore {
     Height first_height = 0;
     std::shared_ptr<const HeaderSegment> segment;
   };
+
+  /// A cached segment whose file was deleted would look intact to a repair, although readers cannot find it. Needs
+  /// `write_mutex_`.
+  Result<std::shared_ptr<HeaderSegment>> open_for_repair(Height height) {
+    auto cached = segments_.open_segment(height);
+    if (!cached || (*cached)->is_at_path()) return cached;
+    (*cached)->restore_files();
+    segments_.evict_segment(directory_.get_first_height(height));
+    auto reopened = segments_.open_segment_or_throw(height);
+    if (active_segment_ == *cached) active_segment_ = reopened;
+    return reopened;
+  }
 
   /// Returns the last height that remains. A proof can span segments, so whole segments may be dropped.
   Result<Height> drop_torn_suffix() {

@@ -201,6 +201,21 @@ std::optional<Record> RecordLog::try_read_record(uint64_t offset) const {
   return Record{.offset = offset, .end_offset = end_offset, .payload = std::move(frames)};
 }
 
+void RecordLog::copy_to_path(FileSystem& file_system) const {
+  if (!file_system.exists(path_.parent_path())) {
+    throw DataDeletedError(fmt::format("{} was deleted", path_.parent_path().string()));
+  }
+  const std::filesystem::path temporary_path = path_.string() + ".tmp";
+  const auto copy = file_system.open_file(temporary_path, OpenMode::read_write_create);
+  copy->truncate(0);
+  Bytes buffer(256 * page_size);
+  for (uint64_t offset = 0; const size_t size = file_->read_at(offset, buffer); offset += size) {
+    copy->write_at(offset, ByteSpan(buffer).first(size));
+  }
+  copy->sync();
+  file_system.rename_file(temporary_path, path_);
+}
+
 Result<Record> RecordLog::read_record(uint64_t offset) const {
   if (auto record = try_read_record(offset)) return std::move(*record);
   return make_error("corrupt", "{} has no intact record at offset {}", path_.string(), offset);

@@ -73,6 +73,12 @@ class RecordLog {
   /// Makes the records durable whose writes have returned. Unlike sync(), it may run concurrently with any call.
   void sync_written_records() const { file_->sync(); }
 
+  /// Returns false if another process has deleted or replaced the file. Thread-safe.
+  bool is_at_path() const { return file_->is_at_path(); }
+  /// Atomically replaces whatever the path names with a synced copy of the open file. This object does not refer to
+  /// that copy, whose name needs a sync of the directory. Throws DataDeletedError if the directory is gone too.
+  void copy_to_path(FileSystem& file_system) const;
+
   /// Fails with "corrupt" unless an intact record starts at `offset`.
   Result<Record> read_record(uint64_t offset) const;
   /// Returns a part of the payload of the record at `offset`, without a check: the caller must verify it. Fails with

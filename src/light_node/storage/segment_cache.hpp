@@ -67,6 +67,11 @@ class SegmentCache {
   /// next open_segment() creates a new one.
   void remove_open_segment(Height first_height, const SegmentFileKind& primary_kind) {
     directory_.remove_log(first_height, primary_kind);
+    evict_segment(first_height);
+  }
+
+  /// Makes the next open_segment() open the files again. The users of the evicted object may only read.
+  void evict_segment(Height first_height) {
     const std::lock_guard lock(mutex_);
     slots_.remove_if([&](const auto& slot) { return slot->first_height == first_height; });
   }

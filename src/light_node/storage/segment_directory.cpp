@@ -61,6 +61,12 @@ Result<RecordLog> SegmentDirectory::open_log(Height first_height, const SegmentF
                          kind.oldest_version);
 }
 
+void SegmentDirectory::restore_log(Height first_height, const RecordLog& log) const {
+  if (log.is_at_path()) return;
+  log.copy_to_path(*file_system_);
+  sync_names(first_height);
+}
+
 void SegmentDirectory::remove_log(Height first_height, const SegmentFileKind& kind) const {
   const auto path = get_log_path(first_height, kind);
   if (file_system_->exists(path)) file_system_->remove_file(path);
