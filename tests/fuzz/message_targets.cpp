@@ -153,7 +153,7 @@ std::pair<Bytes, std::string> split_frames(ByteSpan input, size_t chunk_size) {
     status = decoder.decode_frames(input.subspan(offset, std::min(chunk_size, input.size() - offset)), frames);
   }
   for (const Frame& frame : frames) {
-    if (frame.type == FrameType::hello) std::ignore = decode_hello(frame.payload, {});
+    if (frame.type == FrameType::hello) std::ignore = decode_hello(frame.payload, {}, protocol_version);
     if (frame.type == FrameType::error) decode_error(frame.payload);
   }
   return {encode(frames), get_error_code(status)};

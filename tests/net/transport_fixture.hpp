@@ -33,7 +33,10 @@ class TransportFixture : public testing::Test {
   /// Returns a connection after the exchange of hellos.
   std::unique_ptr<RawPeer> open_raw(NodeId self, NodeId acceptor, ConnectionKind kind = ConnectionKind::control) const {
     auto peer = dial_raw(self, acceptor);
-    EXPECT_TRUE(peer->exchange_hello({.chain_id = chain.chain_id, .kind = kind, .session_id = 1}));
+    EXPECT_TRUE(peer->exchange_hello({.version = get_protocol_version(self.role, acceptor.role),
+                                      .chain_id = chain.chain_id,
+                                      .kind = kind,
+                                      .session_id = 1}));
     return peer;
   }
 

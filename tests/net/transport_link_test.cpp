@@ -127,7 +127,7 @@ TEST_F(TransportLinkTest, HoldsMessagesUntilBothConnectionsAreUp) {
   control->send_frame(get_frame_type(Channel::consensus), as_byte_span("early"));
   // A second control connection of the same session is refused, and shows that the link is not up yet.
   const auto duplicate = dial_raw(producer_1, producer_0);
-  duplicate->send_hello({.chain_id = chain.chain_id, .session_id = 1});
+  duplicate->send_hello({.version = node_protocol_version, .chain_id = chain.chain_id, .session_id = 1});
   EXPECT_EQ(duplicate->read_error_code(), "connection_duplicate");
   EXPECT_EQ(producer.get_link_event_count(producer_1), 0);
 

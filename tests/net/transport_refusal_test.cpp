@@ -65,12 +65,14 @@ TEST_F(TransportRefusalTest, RefusesBadFirstFrame) {
   EXPECT_EQ(send_first_frame(get_frame_type(Channel::client), {1}), "frame_malformed");
 }
 
-TEST_F(TransportRefusalTest, RefusesNewerVersionOfAnotherNodeByName) {
+TEST_F(TransportRefusalTest, RefusesOtherVersionOfAnotherNodeByName) {
   TestHost producer(chain, producer_0);
   for (const NodeId node : {producer_1, prover_0, validator_1}) {
-    const auto peer = dial_raw(node, producer_0);
-    peer->send_frame(FrameType::hello, encode(Hello{.version = protocol_version + 1, .chain_id = chain.chain_id}));
-    EXPECT_EQ(peer->read_error_code(), "version_mismatch");
+    for (const uint32_t version : {node_protocol_version - 1, node_protocol_version + 1}) {
+      const auto peer = dial_raw(node, producer_0);
+      peer->send_frame(FrameType::hello, encode(Hello{.version = version, .chain_id = chain.chain_id}));
+      EXPECT_EQ(peer->read_error_code(), "version_mismatch");
+    }
     EXPECT_EQ(producer.get_link_event_count(node), 0);
   }
 }
@@ -145,7 +147,7 @@ TEST_F(TransportRefusalTest, ClientsAndIdleSocketsCannotCrowdOutMembers) {
   while (idle_sockets.size() < 20)
     idle_sockets.push_back(LoopbackSocket::connect_to(loopback.get_port(producer_0), "127.0.0.2"));
   EXPECT_EQ(idle_sockets[16].read_to_end(), "");
-  EXPECT_TRUE(validator->exchange_hello({.chain_id = chain.chain_id}));
+  EXPECT_TRUE(validator->exchange_hello({.version = node_protocol_version, .chain_id = chain.chain_id}));
 }
 
 TEST_F(TransportRefusalTest, NewClientEvictsTheLeastRecentlyActiveClient) {

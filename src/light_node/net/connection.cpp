@@ -37,7 +37,8 @@ void Connection::start_accepted(TcpSocket socket) {
   });
 }
 
-void Connection::send_hello(const Hello& hello) {
+void Connection::send_hello(Hello hello) {
+  hello.version = protocol_version_;
   send_queue_.push_control_frame(FrameType::hello, encode(hello));
   has_sent_hello_ = true;
   request_write();
@@ -118,6 +119,7 @@ Status Connection::authenticate_peer() {
       dialled_peer_ ? authenticator.identify_acceptor(*dialled_peer_, *key) : authenticator.identify_dialler(*key);
   PROOFLEDGER_RETURN_IF_ERROR(peer);
   stream_->set_peer_role(peer->role);
+  protocol_version_ = get_protocol_version(environment_.self.role, peer->role);
   traffic_ = &environment_.traffic.at(static_cast<size_t>(peer->role));
   decoder_.emplace(get_message_policy(environment_.chain, peer->role, environment_.self.role));
   on_event_(PeerAuthenticated{*peer, *peer == bootstrap_peer ? std::nullopt : *key});
@@ -130,7 +132,7 @@ void Connection::handle_frames(std::vector<Frame> frames) {
   messages.backlog_size = frames.size() * sizeof(Frame);
   for (Frame& frame : frames) {
     if (frame.type == FrameType::hello) {
-      const auto hello = decode_hello(frame.payload, environment_.chain.chain_id);
+      const auto hello = decode_hello(frame.payload, environment_.chain.chain_id, protocol_version_);
       if (!hello) return fail(hello.error(), FailureOrigin::local);
       set_state(State::open);
       on_event_(*hello);

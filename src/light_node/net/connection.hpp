@@ -98,7 +98,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// `socket` must belong to the connection's event loop.
   void start_accepted(TcpSocket socket);
 
-  void send_hello(const Hello& hello);
+  /// Sets the version of `hello`.
+  void send_hello(Hello hello);
   /// Returns false if the queue would exceed `queued_size_max`.
   bool send_message(Channel channel, SharedBytes message, size_t queued_size_max);
   size_t get_queued_size() const { return send_queue_.get_size(); }
@@ -141,6 +142,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue send_queue_;
   std::atomic<bool> is_write_requested_ = false;
   std::atomic<bool> has_sent_hello_ = false;
+  /// Set before PeerAuthenticated is emitted.
+  std::atomic<uint32_t> protocol_version_ = protocol_version;
   /// Bytes of the messages that were emitted and not yet released.
   std::atomic<size_t> backlog_size_ = 0;
 

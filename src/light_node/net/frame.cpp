@@ -50,10 +50,10 @@ ConnectionKind get_connection_kind(Channel channel) {
   return channel == Channel::bulk || channel == Channel::snapshot ? ConnectionKind::bulk : ConnectionKind::control;
 }
 
-Result<Hello> decode_hello(ByteSpan payload, const Hash& chain_id) {
+Result<Hello> decode_hello(ByteSpan payload, const Hash& chain_id, uint32_t expected_version) {
   Reader reader(payload);
-  if (const auto version = reader.read<uint32_t>(); !reader.has_failed() && version != protocol_version) {
-    return make_error("version_mismatch", "hello has protocol version {}, expected {}", version, protocol_version);
+  if (const auto version = reader.read<uint32_t>(); !reader.has_failed() && version != expected_version) {
+    return make_error("version_mismatch", "hello has protocol version {}, expected {}", version, expected_version);
   }
   auto hello = decode<Hello>(payload);
   if (hello && hello->chain_id != chain_id) {

@@ -7,7 +7,14 @@
 
 namespace proofledger {
 
+/// That of a link with a client, and of a bootstrap link.
 inline constexpr uint32_t protocol_version = 2;
+/// That of a link between members. It can rise without an upgrade of the clients.
+inline constexpr uint32_t node_protocol_version = 3;
+
+constexpr uint32_t get_protocol_version(NodeRole self_role, NodeRole peer_role) {
+  return self_role < NodeRole::client && peer_role < NodeRole::client ? node_protocol_version : protocol_version;
+}
 
 /// A value below `hello` is the Channel of a message.
 enum class FrameType : uint8_t { hello = 0x80, keepalive = 0x81, error = 0x82 };
@@ -47,7 +54,7 @@ struct Hello {
 };
 
 /// Fails with "version_mismatch", "chain_mismatch" or "malformed".
-Result<Hello> decode_hello(ByteSpan payload, const Hash& chain_id);
+Result<Hello> decode_hello(ByteSpan payload, const Hash& chain_id, uint32_t expected_version);
 
 /// Truncates `error` to fit an error frame.
 Bytes encode_error(const Error& error);
