@@ -209,8 +209,8 @@ void RecordLog::copy_to_path(FileSystem& file_system) const {
   const auto copy = file_system.open_file(temporary_path, OpenMode::read_write_create);
   copy->truncate(0);
   Bytes buffer(256 * page_size);
-  for (uint64_t offset = 0; const size_t size = file_->read_at(offset, buffer); offset += size) {
-    copy->write_at(offset, ByteSpan(buffer).first(size));
+  for (uint64_t offset = 0; offset < file_->get_size(); offset += buffer.size()) {
+    copy->write_at(offset, ByteSpan(buffer).first(file_->read_at(offset, buffer)));
   }
   copy->sync();
   file_system.rename_file(temporary_path, path_);
