@@ -134,6 +134,8 @@ struct RankedHeight {
 struct ReleaseGrant {
   Height final_height = 0;
   RankedHeight proposal;
+  /// The sender knows that the block at this height is final, and has it on disk.
+  Height stored_height = 0;
 };
 
 /// A CustodyCertificate is sent on connect, for each certified fork.

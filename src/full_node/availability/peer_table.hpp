@@ -8,6 +8,8 @@
 namespace proofledger {
 
 inline constexpr Duration holder_status_interval = 100ms;
+/// The copies that every final block must have.
+inline constexpr uint32_t block_copy_count_min = 3;
 
 /// Returns true for the kinds that all holders send at the same rate.
 inline bool is_routine_message(const OrderingMessage& message) {

@@ -7,12 +7,19 @@
 
 namespace proofledger {
 
-ReleaseTracker::ReleaseTracker(const HolderContext& context, Height final_height)
+ReleaseTracker::ReleaseTracker(const HolderContext& context, const BlockTree& tree, Height final_height)
     : context_(context),
+      tree_(tree),
       finality_{.height = final_height},
       granted_heights_(producer_count_max),
       grantors_(producer_count_max) {
   context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_grants(); });
+}
+
+void ReleaseTracker::update_stored_height() {
+  // The periodic grants suffice for a holder that is catching up.
+  if (sent_stored_height_ < finality_.height && get_stored_height() >= finality_.height) send_grants();
+  if (released_height_ < finality_.height) update_released_height();
 }
 
 void ReleaseTracker::handle_proposal(const Vote& vote) {
@@ -36,9 +43,24 @@ void ReleaseTracker::start_epoch(std::span<const uint32_t> replaced_indexes) {
   update_released_height();
 }
 
+Height ReleaseTracker::find_replicated_height() const {
+  const std::vector<ProducerMember>& holders = context_.chain->membership.producers;
+  std::vector<Height> heights{get_stored_height()};
+  for (uint32_t index = 0; index < holders.size(); ++index) {
+    if (index == context_.self_index || holders[index].is_vacant() || !context_.peers.is_connected(index)) continue;
+    heights.push_back(grantors_[index].last_grant.stored_height);
+  }
+  if (heights.size() < block_copy_count_min) return 0;
+  std::ranges::sort(heights, std::greater());
+  return heights[block_copy_count_min - 1];
+}
+
 void ReleaseTracker::send_grants() {
-  const SharedBytes full_grant = encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, proposal_});
-  const SharedBytes final_grant = encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, {}});
+  sent_stored_height_ = get_stored_height();
+  const SharedBytes full_grant =
+      encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, proposal_, sent_stored_height_});
+  const SharedBytes final_grant =
+      encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, {}, sent_stored_height_});
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
     if (index == context_.self_index || !context_.peers.is_connected(index)) continue;
     // Reads wait for the finality of whatever a silent holder was granted.
@@ -65,7 +87,8 @@ void ReleaseTracker::update_released_height() {
     heights.push_back(height);
   }
   std::ranges::sort(heights, std::greater());
-  const Height height = std::min(heights[compute_answer_quorums(membership).release_count - 1], finality_.height);
+  const Height height = std::min(
+      {heights[compute_answer_quorums(membership).release_count - 1], finality_.height, find_replicated_height()});
   if (height <= released_height_) return;
   released_height_ = height;
   context_.request_update();

@@ -3,48 +3,88 @@
 #include "chain/copy_guarantee.hpp"
 
 namespace proofledger {
+namespace {
 
-bool ChangeGuard::has_unsafe_change(std::span<const Transaction> transactions) const {
+/// Several times as long as the views that a change can stall, so that its resubmissions leave the chain mostly live.
+constexpr Duration suspension_duration = 30s;
+
+}  // namespace
+
+std::vector<const MembershipDelta*> ChangeGuard::list_signed_deltas(std::span<const Transaction> transactions) const {
   const ChainContext& chain = *holder_.chain;
-  return std::ranges::any_of(transactions, [&](const Transaction& transaction) {
+  std::vector<const MembershipDelta*> deltas;
+  for (const Transaction& transaction : transactions) {
     const MembershipChange* change = find_membership_change(transaction);
-    if (change == nullptr || !verify_governance_signatures(chain.chain_id, chain.membership, *change)) return false;
-    Membership next = chain.membership;
-    // Execution checks the guarantee too, but not in a block that names the rules of version 1.
-    return apply_slot_updates(next, change->delta) &&
-           (!check_copy_guarantee(chain.membership, next) || removes_needed_copies_(change->delta));
-  });
+    if (change != nullptr && verify_governance_signatures(chain.chain_id, chain.membership, *change)) {
+      deltas.push_back(&change->delta);
+    }
+  }
+  return deltas;
+}
+
+bool ChangeGuard::is_unsafe(const MembershipDelta& delta) const {
+  const Membership& membership = holder_.chain->membership;
+  Membership next = membership;
+  // Execution checks the guarantee too, but not in a block that names the rules of version 1.
+  return apply_slot_updates(next, delta) && (!check_copy_guarantee(membership, next) || removes_needed_copies_(delta));
+}
+
+bool ChangeGuard::is_suspended(const MembershipDelta& delta) const {
+  return holder_.get_time() < suspension_end_time_ && delta == suspended_delta_;
 }
 
 void ChangeGuard::drop_unsafe_batches() {
-  pool_.remove_leading_changes([this](const Batch& batch) { return has_unsafe_change(batch.transactions); });
+  pool_.remove_leading_changes([this](const Batch& batch) {
+    return std::ranges::any_of(list_signed_deltas(batch.transactions), [this](const MembershipDelta* delta) {
+      return is_suspended(*delta) || is_unsafe(*delta);
+    });
+  });
 }
 
-ChangeGuard::ChainCheck ChangeGuard::check_chain(Height settled_height, View view) {
-  if (std::exchange(accepted_epoch_, holder_.get_epoch()) != holder_.get_epoch() || !tree_.is_on_chain(accepted_tip_)) {
+ChangeGuard::ChainCheck ChangeGuard::check_chain(Height certified_height, View view) {
+  const std::pair current_view(holder_.get_epoch(), view);
+  if (std::exchange(checked_view_, current_view) != current_view || !tree_.is_on_chain(accepted_tip_)) {
     accepted_tip_ = {};
+    suspended_block_.reset();
   }
-  Height height = std::max({settled_height, tree_.get_final_height(), accepted_tip_.height});
+  Height height = std::max({certified_height, tree_.get_final_height(), accepted_tip_.height});
   for (; height < tree_.get_tip().height; ++height) {
-    const BlockTree::Entry* entry = tree_.find_entry(tree_.get_key(height + 1));
+    const BlockKey& key = tree_.get_key(height + 1);
+    const BlockTree::Entry* entry = tree_.find_entry(key);
     if (entry == nullptr || !entry->data) break;
-    const bool is_unsafe =
-        entry->data->governance_change_count != 0 && has_unsafe_change(entry->data->block->transactions);
-    if (is_unsafe && try_refuse_block(view)) return {height, true};
-    accepted_tip_ = tree_.get_key(height + 1);
+    if (entry->data->governance_change_count != 0 && !check_block(*entry->data->block, view)) return {height, true};
+    accepted_tip_ = key;
   }
   return {height, false};
 }
 
-// A faulty holder could halt the chain by claiming its copies to each leader and to nobody else. The first honest
-// leader that also finds the change unsafe drops it, so a longer stall means that an honest one has found it safe.
-bool ChangeGuard::try_refuse_block(View view) {
-  if (std::exchange(refusal_height_, tree_.get_final_height()) != tree_.get_final_height()) refusal_views_.clear();
-  if (refusal_views_.insert(view).second) {
+bool ChangeGuard::check_block(const Block& block, View view) {
+  bool is_safe = true;
+  for (const MembershipDelta* delta : list_signed_deltas(block.transactions)) {
+    record_pending_change(*delta, view);
+    if (is_suspended(*delta) && !suspended_block_) suspended_block_ = block.get_key();
+    is_safe = is_safe && !is_unsafe(*delta);
+  }
+  if (!is_safe && std::exchange(logged_view_, view) != view) {
     holder_.runtime.logger.warn("view {} has a membership change that leaves too few copies of final blocks", view);
   }
+  return is_safe;
+}
+
+std::optional<Height> ChangeGuard::find_suspended_height() const {
+  if (!suspended_block_ || !tree_.is_on_chain(*suspended_block_)) return std::nullopt;
+  return suspended_block_->height;
+}
+
+// A faulty holder could halt the chain by claiming its copies to each leader and to nobody else.
+void ChangeGuard::record_pending_change(const MembershipDelta& delta, View view) {
+  // Holders cannot disagree about a change of other members.
+  if (delta.producers.empty()) return;
+  if (std::exchange(pending_height_, tree_.get_final_height()) != tree_.get_final_height()) pending_views_.clear();
   const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
-  return refusal_views_.size() <= faulty_count_max + 1;
+  if (!pending_views_.insert(view).second || pending_views_.size() <= faulty_count_max + 1) return;
+  suspended_delta_ = delta;
+  suspension_end_time_ = holder_.get_time() + suspension_duration;
 }
 
 }  // namespace proofledger

@@ -61,7 +61,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                      },
                  .on_probe = std::bind_front(&DelayMeter::handle_probe, &delay_meter_)}),
       custody_(holder_, tree_),
-      releases_(holder_, dependencies.final_height),
+      releases_(holder_, tree_, dependencies.final_height),
       lane_(holder_.runtime, {.chain_id = holder_.chain->chain_id,
                               .producer_index = holder_.self_index,
                               .key = holder_.key,
@@ -112,13 +112,15 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
   return announced_heads_[view_->leader].second;
 }
 
+Height OrderingService::find_certified_height() const {
+  return std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
+}
+
 Height OrderingService::find_settled_height() const {
-  Height settled_height = std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
   // If even an honest leader gets no quorum without the inherited blocks, validators are locked on them. Their
   // timestamps were then accepted for a custody certificate that has been lost since.
   const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
-  if (failed_view_count_ > faulty_count_max) settled_height = std::max(settled_height, find_inherited_tip_height());
-  return settled_height;
+  return std::max(find_certified_height(), failed_view_count_ > faulty_count_max ? find_inherited_tip_height() : 0);
 }
 
 Height OrderingService::find_inherited_tip_height() const {
@@ -149,8 +151,12 @@ void OrderingService::update_tip() {
     const Height settled_height = find_settled_height();
     const std::optional<Height> height = clock_.find_acceptable_height(settled_height, is_leading());
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
-    const ChangeGuard::ChainCheck check = change_guard_.check_chain(settled_height, view_->view);
+    const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
+    if (const auto change_height = change_guard_.find_suspended_height();
+        change_height && *change_height > settled_height) {
+      tree_.select_tip(tree_.get_key(*change_height - 1));
+    }
     return;
   }
   std::optional<BlockKey> head = find_leader_head();
@@ -172,10 +178,12 @@ void OrderingService::update_data() {
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
   fetcher_.update(context_.pipeline.get_executed_height(), missing_manifest_);
   const Height settled_height = find_settled_height();
-  const Height accepted_height = change_guard_.check_chain(settled_height, view_ ? view_->view : 0).accepted_height;
+  const Height accepted_height =
+      change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height;
   custody_.set_attested_height_max(
       std::min(accepted_height, clock_.find_acceptable_height(settled_height, is_leading()).value_or(0)));
   custody_.update();
+  releases_.update_stored_height();
 }
 
 std::optional<std::string_view> OrderingService::find_leader_stall(std::optional<Height> unleased_height) {
@@ -237,6 +245,7 @@ void OrderingService::reset_chain() {
 
 void OrderingService::handle_connect(uint32_t peer_index) {
   custody_.forget_attestations(peer_index);
+  releases_.forget_stored_height(peer_index);
   holder_.peers.send(peer_index, Channel::ordering,
                      encode_shared<OrderingMessage>(holder_.peers.get_status(holder_.self_index)));
   resend_custody(peer_index);
@@ -308,12 +317,14 @@ void OrderingService::update_tail_limit() {
       compute_tail_size_max(context_.settings, holder_.chain->genesis.proof_profile, std::move(thread_counts));
 }
 
-void OrderingService::update_window(Height proven_height, Height final_height) {
+void OrderingService::update_window(Height proven_height) {
   const Pipeline& pipeline = context_.pipeline;
-  final_height = std::clamp(final_height, pipeline.get_finalized_height(), pipeline.get_executed_height());
-  // Votes take the same time for any number of transactions. Final blocks that are not finalized here are a backlog.
-  const uint64_t voting_count =
-      pipeline.count_transactions(std::max(proven_height, final_height)) - pipeline.count_transactions(final_height);
+  const Height released_height =
+      std::clamp(releases_.get_released_height(), pipeline.get_finalized_height(), pipeline.get_executed_height());
+  // Votes and grants take the same time for any number of transactions. Released blocks that are not finalized here are
+  // a backlog.
+  const uint64_t voting_count = pipeline.count_transactions(std::max(proven_height, released_height)) -
+                                pipeline.count_transactions(released_height);
   const uint64_t pooled_count = pool_.get_transaction_count() + lane_.get_unsealed_count();
   AdmissionWindow::Sample sample{.backlog = {executed_transaction_count_ + pooled_count,
                                              pooled_count + pipeline.count_transactions() - voting_count},

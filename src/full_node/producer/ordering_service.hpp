@@ -71,8 +71,8 @@ class OrderingService {
   Status handle_ordering_message(uint32_t sender_index, ByteSpan message);
 
   void update_tail_limit();
-  /// The blocks up to `proven_height` have a proof and custody. `final_height` may be ahead of the pipeline.
-  void update_window(Height proven_height, Height final_height);
+  /// The blocks up to `proven_height` have a proof and custody.
+  void update_window(Height proven_height);
   size_t get_lane_capacity() const;
   size_t get_window_capacity(bool is_light) const;
   uint64_t get_window_size() const { return window_.get_size(); }
@@ -104,6 +104,8 @@ class OrderingService {
   std::optional<BlockKey> find_leader_head() const;
   /// Returns the height up to which a custody or quorum certificate exempts blocks from BlockClock and ChangeGuard.
   Height find_settled_height() const;
+  /// Returns the height up to which the chain has custody, or lies below the view's base.
+  Height find_certified_height() const;
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
   Status handle_status(uint32_t sender_index, HolderStatus status);

@@ -366,7 +366,7 @@ void ProducerNode::update() {
       std::max({proving_.get_commit_target(), certified_height_, final_headers_.get_final_height()}));
   report_pending_blocks();
   track_initial_tail();
-  ordering_.update_window(std::min(proving_.get_proven_height(), pending_height_), final_headers_.get_final_height());
+  ordering_.update_window(std::min(proving_.get_proven_height(), pending_height_));
   if (catch_up_height_) {
     ordering_.get_freshness().set_heights(
         {pipeline_.get_finalized_height(), std::max(*catch_up_height_, final_headers_.get_final_height())});

@@ -35,7 +35,7 @@ struct ProducerSettings {
   /// derives the number from the account count.
   uint64_t snapshot_sync_transactions_min = 0;
   /// Shortest interval between the starts of two passes that check all stored blocks.
-  Duration scrub_interval = 3600s;
+  Duration scrub_interval = 10s;
   /// Interval between the checks that count the copies of a random block; 0 sends none.
   Duration custody_check_interval = 10s;
   /// A producer prunes the final blocks before the newest this many, once archives hold them; an archive ignores it. It

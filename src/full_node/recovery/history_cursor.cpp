@@ -34,10 +34,11 @@ CommittedBlockPtr rebuild_block(const BlockHeader& header, const BlockPtr& block
 
 }  // namespace
 
-HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory, Duration scrub_interval,
-                             std::function<bool(Height)> is_unrecoverable)
+HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory, const BlockRestorer& restorer,
+                             Duration scrub_interval, std::function<bool(Height)> is_unrecoverable)
     : context_(context),
       inventory_(inventory),
+      restorer_(restorer),
       is_unrecoverable_(std::move(is_unrecoverable)),
       queue_(context.holder.runtime.scheduler.create_job_queue("history", 2)),
       discard_count_(context.outcome_index.get_discard_count()),
@@ -83,12 +84,10 @@ void HistoryCursor::discard_incomplete_index() {
   queue_.submit([this] { context_.outcome_index.discard_if_incomplete(); }, [this] { is_discarding_ = false; });
 }
 
-bool HistoryCursor::skip_block(Height height, Slot& slot) {
-  if (!is_unrecoverable_(height)) return false;
+void HistoryCursor::skip_block(Height height, Slot& slot) {
   slot.state = Slot::State::complete;
   slot.committed = std::make_shared<const CommittedBlock>(make_skipped_block(height));
   context_.holder.request_update();
-  return true;
 }
 
 void HistoryCursor::update() {
@@ -109,7 +108,8 @@ void HistoryCursor::update() {
     if (entry.first > queued_height_ || state == Slot::State::in_job) return false;
     return state != Slot::State::unread || !inventory_.is_stored(entry.first);
   });
-  add_slots();
+  add_backfill_slots();
+  add_scrub_slots();
   for (auto& [height, slot] : slots_) update_slot(height, slot);
 }
 
@@ -135,29 +135,42 @@ bool HistoryCursor::is_index_complete() const {
          context_.outcome_index.get_discard_count() == discard_count_;
 }
 
-void HistoryCursor::add_slots() {
+void HistoryCursor::add_backfill_slots() {
   const Height finalized_height = context_.pipeline.get_finalized_height();
   Height last_height = std::min(finalized_height, queued_height_ + backfill_window_size);
   if (!live_blocks_.empty()) last_height = std::min(last_height, live_blocks_.front()->header.height - 1);
   const Height pruned_height = context_.header_store.get_pruned_height();
   if (queued_height_ < std::max(pruned_height, context_.expiring_height)) last_height = 0;
   for (Height height = queued_height_ + 1; height <= last_height; ++height) slots_.try_emplace(height);
+}
 
-  while (context_.holder.get_time() >= next_scrub_time_ &&
-         std::distance(slots_.begin(), slots_.upper_bound(queued_height_)) < scrub_window_size) {
+void HistoryCursor::add_scrub_slots() {
+  // During a replay, the header store may not have the headers of all indexed blocks yet.
+  if (context_.pipeline.get_finalized_height() < queued_height_) return;
+  bool may_start_pass = scrub_cursor_.get_remaining_count() == 0 && count_scrub_slots() == 0;
+  if (std::exchange(has_started_scrubbing_, true) && may_start_pass) is_verified_ = true;
+  const Height pruned_height = context_.header_store.get_pruned_height();
+  while (context_.holder.get_time() >= next_scrub_time_ && count_scrub_slots() < scrub_window_size) {
+    if (!std::exchange(may_start_pass, false) && scrub_cursor_.get_remaining_count() == 0) return;
     const auto height = scrub_cursor_.take_height(pruned_height, queued_height_);
     if (!height) return;
-    // Replay checks the later blocks, and the header store may not have their headers yet.
     // After a discard of the index, the pass also has heights that the backfill reads.
-    if (*height > pruned_height && *height <= std::min(finalized_height, queued_height_)) slots_.try_emplace(*height);
+    if (*height > pruned_height && *height <= queued_height_ && inventory_.is_stored(*height))
+      slots_.try_emplace(*height);
   }
+}
+
+uint64_t HistoryCursor::count_unverified_blocks() const {
+  if (is_verified_) return 0;
+  return has_started_scrubbing_ ? scrub_cursor_.get_remaining_count() + count_scrub_slots() : queued_height_;
 }
 
 void HistoryCursor::update_slot(Height height, Slot& slot) {
   if (slot.state == Slot::State::fetching_results) return request_results(height, slot);
   if (slot.state != Slot::State::unread || context_.holder.get_time() < slot.next_time) return;
   if (inventory_.is_stored(height)) return read_block(height, slot);
-  skip_block(height, slot);
+  // Any other block is on its way from a holder.
+  if (boost::icl::contains(restorer_.get_lost_heights(), height) && is_unrecoverable_(height)) skip_block(height, slot);
 }
 
 void HistoryCursor::read_block(Height height, Slot& slot) {
@@ -188,6 +201,7 @@ void HistoryCursor::read_block(Height height, Slot& slot) {
 void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
   slot.state = Slot::State::complete;
   if (slot.header.height <= queued_height_) {
+    if (!is_verified_) return;
     next_scrub_time_ = std::max(next_scrub_time_, context_.holder.get_time() - scrub_burst_duration) +
                        scrub_time_per_transaction * static_cast<int64_t>(estimate_replay_cost(slot.header));
   } else if (block->transactions.empty()) {
@@ -200,11 +214,12 @@ void HistoryCursor::handle_block(Slot& slot, const BlockPtr& block) {
 
 void HistoryCursor::request_results(Height height, Slot& slot) {
   const std::set<uint32_t> holders = context_.list_claiming_holders(height, height);
-  const bool is_skipped = std::ranges::includes(slot.lacking_holders, holders) && skip_block(height, slot);
+  if (std::ranges::includes(slot.lacking_holders, holders) && is_unrecoverable_(height))
+    return skip_block(height, slot);
   const auto is_unusable = [&](uint32_t index) {
     return slot.lacking_holders.contains(index) || results_sources_.estimate_delay(index) >= silent_source_timeout;
   };
-  if (!is_skipped && std::ranges::all_of(holders, is_unusable)) replay_results(height, slot);
+  if (std::ranges::all_of(holders, is_unusable)) replay_results(height, slot);
   if (slot.state != Slot::State::fetching_results ||
       (context_.holder.get_time() < slot.next_time && !results_sources_.is_overdue(slot.results_attempts))) {
     return;
@@ -292,8 +307,7 @@ void HistoryCursor::add_status(NodeStatus& status) const {
   const HeightSet& missing_heights = inventory_.get_missing_heights();
   if (!missing_heights.empty()) history_height = std::min(history_height, boost::icl::first(missing_heights) - 1);
   status.numbers["history_height"] = history_height;
-  status.numbers["unscrubbed_blocks"] =
-      scrub_cursor_.get_remaining_count() + std::distance(slots_.begin(), slots_.upper_bound(queued_height_));
+  status.numbers["unscrubbed_blocks"] = count_unverified_blocks();
   status.numbers["backfilled_blocks_total"] = backfilled_block_count_;
   status.numbers["recomputed_blocks_total"] = replayed_block_count_;
   status.numbers["index_discards_total"] = context_.outcome_index.get_discard_count();

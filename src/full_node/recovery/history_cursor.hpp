@@ -4,7 +4,7 @@
 #include <map>
 
 #include "availability/source_selector.hpp"
-#include "recovery/block_inventory.hpp"
+#include "recovery/block_restorer.hpp"
 #include "recovery/results_replayer.hpp"
 #include "runtime/node.hpp"
 #include "storage/scrub_cursor.hpp"
@@ -16,13 +16,13 @@ namespace proofledger {
 /// Above the indexed height it runs at full speed, and also obtains each block's results and feeds the outcome index
 /// (backfill). A block is indexed only after it was read from the disk, so the index is the durable position of the
 /// backfill. Up to the indexed height it runs in rate-limited passes (scrubbing); damaged blocks are not counted
-/// against that rate.
+/// against that rate. Readiness waits for the first pass, so that one has no limit.
 class HistoryCursor {
  public:
-  /// `is_unrecoverable` returns true for a block that is lost, or whose execution needs a lost block. The index skips
-  /// such a block unless its data and another holder's results are available.
-  HistoryCursor(RecoveryContext& context, BlockInventory& inventory, Duration scrub_interval,
-                std::function<bool(Height)> is_unrecoverable);
+  /// `is_unrecoverable` returns true for a block whose execution needs a lost block. The index skips
+  /// such a block if no other holder has its results, and a block that is itself lost.
+  HistoryCursor(RecoveryContext& context, BlockInventory& inventory, const BlockRestorer& restorer,
+                Duration scrub_interval, std::function<bool(Height)> is_unrecoverable);
 
   void update();
   /// Must follow ClientService::on_block_finalized() for every block that the pipeline finalizes.
@@ -32,6 +32,11 @@ class HistoryCursor {
   Height get_queued_height() const { return queued_height_; }
   /// Returns true if the index has taken all old blocks, and follows the pipeline.
   bool is_index_complete() const;
+  /// Returns true once this process has read every block that an earlier one indexed. Replay and the backfill read the
+  /// others.
+  bool is_verified() const { return is_verified_; }
+  /// Returns the number of blocks that the first pass has yet to read.
+  uint64_t count_unverified_blocks() const;
   /// Returns true while the recomputation of results lacks a block below the indexed height.
   bool needs_all_blocks() const { return needs_all_blocks_; }
   void add_status(NodeStatus& status) const;
@@ -54,10 +59,11 @@ class HistoryCursor {
   void rewind_after_discard();
   /// Discards an index with a gap once the blocks of the gap are stored again.
   void discard_incomplete_index();
-  /// Returns false if the block at `height` may still be recovered.
-  bool skip_block(Height height, Slot& slot);
+  void skip_block(Height height, Slot& slot);
   void feed_index();
-  void add_slots();
+  void add_backfill_slots();
+  void add_scrub_slots();
+  ptrdiff_t count_scrub_slots() const { return std::distance(slots_.begin(), slots_.upper_bound(queued_height_)); }
   void update_slot(Height height, Slot& slot);
   void read_block(Height height, Slot& slot);
   void handle_block(Slot& slot, const BlockPtr& block);
@@ -68,6 +74,7 @@ class HistoryCursor {
 
   RecoveryContext& context_;
   BlockInventory& inventory_;
+  const BlockRestorer& restorer_;
   std::function<bool(Height)> is_unrecoverable_;
   JobQueue& queue_;
   bool is_discarding_ = false;
@@ -92,6 +99,8 @@ class HistoryCursor {
   uint64_t replayed_block_count_ = 0;
   ScrubCursor scrub_cursor_;
   TimePoint next_scrub_time_;
+  bool has_started_scrubbing_ = false;
+  bool is_verified_ = queued_height_ == 0;
   uint64_t backfilled_block_count_ = 0;
 };
 

@@ -13,9 +13,6 @@
 
 namespace proofledger {
 
-/// The copies that every final block must have.
-inline constexpr uint32_t block_copy_count_min = 3;
-
 /// The producer, as recovery sees it. Called on the protocol thread.
 class RecoveryHost {
  public:

@@ -17,7 +17,7 @@ RecoveryService::RecoveryService(Dependencies dependencies)
       snapshot_server_(context_),
       results_server_(context_),
       sync_(context_, dependencies.snapshot_sync_transactions_min),
-      history_(context_, inventory_, dependencies.scrub_interval,
+      history_(context_, inventory_, restorer_, dependencies.scrub_interval,
                std::bind_front(&RecoveryService::is_unrecoverable, this)),
       custody_responder_(context_, inventory_),
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
@@ -40,8 +40,8 @@ void RecoveryService::update() {
   // If the segment is needed again, the restorer must not take its blocks for stored just before they go.
   if (!sharder_.is_removing_segment()) restorer_.update();
   history_.update();
-  const std::pair progress(fetcher_.get_repaired_count(),
-                           history_.is_index_complete() ? 0 : history_.get_queued_height());
+  const std::tuple progress(fetcher_.get_repaired_count(), history_.count_unverified_blocks(),
+                            history_.is_index_complete() ? 0 : history_.get_queued_height());
   if (std::exchange(progress_, progress) != progress || !inventory_.is_checked() || has_obtainable_history()) {
     progress_time_ = context_.holder.get_time();
   }
@@ -64,7 +64,8 @@ bool RecoveryService::is_unrecoverable(Height height) const {
 }
 
 bool RecoveryService::has_obtainable_history() const {
-  return (restorer_.get_needed_heights() - restorer_.get_lost_heights()).empty() && history_.is_index_complete();
+  return (restorer_.get_needed_heights() - restorer_.get_lost_heights()).empty() && history_.is_index_complete() &&
+         history_.is_verified();
 }
 
 HistoryState RecoveryService::get_history_state() const {

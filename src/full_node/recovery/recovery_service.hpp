@@ -75,8 +75,9 @@ class RecoveryService {
   HistorySharder sharder_;
   RemoteReadServer read_server_{context_, restorer_};
   RemoteReadClient read_client_{context_};
-  /// The repaired block count and the backfill's height, and when they last changed or nothing had to be restored.
-  std::pair<uint64_t, Height> progress_;
+  /// The repaired and unverified block counts and the backfill's height, and when they last changed or nothing had to
+  /// be restored.
+  std::tuple<uint64_t, uint64_t, Height> progress_;
   TimePoint progress_time_ = context_.holder.get_time();
 };
 

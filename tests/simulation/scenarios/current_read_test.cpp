@@ -51,14 +51,18 @@ class CurrentReadTest : public LoadedClusterTest {
       : LoadedClusterTest({.chain = {.producer_count = producer_count, .governance_key_count = 1},
                            .links = {.latency = {10ms, 10ms}}}) {}
 
-  /// Cuts `side` off from all other members, but not from clients, when the leader sends a certificate that finalizes
-  /// a new block. Returns the leader's height once it has released that block.
-  Height partition_at_finality(const HostList& side) {
-    const ClusterMember& leader = cluster.get_leader();
+  /// Cuts `side` off from all other members, but not from clients.
+  void partition_members(const HostList& side) {
     HostList others;
     for (ClusterMember& member : cluster.get_members()) {
       if (std::ranges::count(side, &member.host) == 0) others.push_back(&member.host);
     }
+    cluster.get_network().partition(side, others);
+  }
+
+  /// Cuts `side` off when the leader sends a certificate that finalizes a new block. Returns that block's height.
+  Height partition_at_finality(const HostList& side) {
+    const ClusterMember& leader = cluster.get_leader();
     Height height = UINT64_MAX;
     const auto finalizes_block = [&](const SentMessage& message) {
       if (&message.sender != &leader.host || message.channel != Channel::consensus) return false;
@@ -67,10 +71,23 @@ class CurrentReadTest : public LoadedClusterTest {
       height = get_commit_tip(certificate->vote).height;
       return true;
     };
-    cluster.schedule_after_message(finalizes_block, [&] { cluster.get_network().partition(side, others); });
-    cluster.wait_until("the leader releases the block",
-                       [&] { return leader.get_number("finalized_height") >= height; });
+    cluster.schedule_after_message(finalizes_block, [&] { partition_members(side); });
+    cluster.wait_until("the block is final",
+                       [&] { return leader.get_header_store()->get_last_header().height >= height; });
     return height;
+  }
+
+  /// Cuts `side` off once the leader has released a block whose certificate `lagging_producer` has not verified.
+  /// Returns the released height.
+  Height partition_after_release(const HostList& side, const ClusterMember& lagging_producer) {
+    const ClusterMember& leader = cluster.get_leader();
+    const DurationRange job_duration = std::exchange(lagging_producer.host.settings.job_duration, {500ms, 500ms});
+    cluster.wait_until("the leader is ahead", [&] {
+      return leader.get_number("finalized_height") > lagging_producer.get_header_store()->get_last_header().height;
+    });
+    partition_members(side);
+    lagging_producer.host.settings.job_duration = job_duration;
+    return leader.get_number("finalized_height");
   }
 
   void expect_no_read_below(const ClusterMember& producer, Height height) {
@@ -88,7 +105,7 @@ class CurrentReadTest : public LoadedClusterTest {
 
 TEST_F(CurrentReadTest, HalfOfTheHoldersServeNoStaleState) {
   const ClusterMember& producer = get_successor(2);
-  expect_no_read_below(producer, partition_at_finality({&producer.host, &get_successor(3).host}));
+  expect_no_read_below(producer, partition_after_release({&producer.host, &get_successor(3).host}, producer));
   cluster.get_network().heal();
   cluster.finish();
   expect_current_read(producer);
@@ -96,9 +113,25 @@ TEST_F(CurrentReadTest, HalfOfTheHoldersServeNoStaleState) {
 
 TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader) {
   const ClusterMember& producer = get_successor(2);
-  const Height height = partition_at_finality({&cluster.get_leader().host});
+  const Height height = partition_after_release({&cluster.get_leader().host}, producer);
   ASSERT_LT(producer.get_number("finalized_height"), height);
   EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
+}
+
+TEST_F(CurrentReadTest, HalfOfTheHoldersReleaseNoBlockThatOnlyTheyKnowToBeFinal) {
+  const ClusterMember& leader = cluster.get_leader();
+  const Height height = partition_at_finality({&get_successor(2).host, &get_successor(3).host});
+  cluster.run_for(5s);
+  EXPECT_LT(leader.get_number("finalized_height"), height);
+  cluster.get_network().heal();
+  cluster.finish();
+}
+
+TEST_F(CurrentReadTest, IsolatedLeaderReleasesNoBlockThatOnlyItKnowsToBeFinal) {
+  const ClusterMember& leader = cluster.get_leader();
+  const Height height = partition_at_finality({&leader.host});
+  cluster.run_for(5s);
+  EXPECT_LT(leader.get_number("finalized_height"), height);
 }
 
 TEST_F(CurrentReadTest, ProducerReleasesNoBlockWithoutAQuorumOfGrants) {

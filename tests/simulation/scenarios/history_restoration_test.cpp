@@ -18,6 +18,11 @@ DiskBackup back_up_without_blocks(const ClusterMember& member) {
   return backup;
 }
 
+void corrupt_block(ClusterMember& member, uint64_t bit_index) {
+  ++member.data_loss_count;
+  member.host.get_file_system().flip_bit(fmt::format("/data/blocks/{0:020}/{0:020}.blocks", 1), bit_index);
+}
+
 class HistoryRestorationTest : public LoadedClusterTest {
  protected:
   explicit HistoryRestorationTest(uint32_t producer_count = 4, bool takes_snapshots = true)
@@ -88,6 +93,54 @@ TEST_F(HistoryRestorationTest, IntactIndexDoesNotHideMissingBlockFiles) {
   cluster.finish();
 }
 
+TEST_F(HistoryRestorationTest, RestartedHolderIsReadyOnlyAfterReadingEveryBlock) {
+  const Height height = cluster.get_finalized_height();
+  cluster.run_for(1s);
+  target.host.settings.job_duration = {20ms, 20ms};
+  // Each start begins its pass at another random height.
+  for (uint64_t bit_index = 800'000; bit_index < 4'000'000; bit_index += 800'000) {
+    target.host.crash();
+    corrupt_block(target, bit_index);
+    cluster.run_for(1s);
+    target.restart();
+    expect_blocks_at_first_signal(target, cluster.get_leader(), height);
+  }
+}
+
+TEST_F(HistoryRestorationTest, CorruptionThatNoClientReadsIsRepairedWithinSeconds) {
+  const Height height = cluster.get_finalized_height();
+  for (const uint32_t offset : {1U, 2U, 3U}) corrupt_block(get_follower(cluster, offset), 800'000);
+  cluster.run_for(12s);
+  for (const uint32_t offset : {1U, 2U, 3U}) {
+    EXPECT_EQ(get_follower(cluster, offset).get_number("repaired_blocks_total"), 1);
+    EXPECT_EQ(count_stored_blocks(cluster, get_follower(cluster, offset), height), height);
+  }
+}
+
+TEST_F(HistoryRestorationTest, ReplacedDisksKeepTheReceiptsOfTheBlocksAfterALostOne) {
+  const Height height = cluster.get_finalized_height();
+  for (uint32_t index = 0; index < 4; ++index) corrupt_block(get_producer(index), 800'000);
+  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restart();
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.wait_until("the block is lost", [&] { return get_producer(index).get_number("lost_blocks") == 1; });
+  }
+  cluster.run_for(3s);
+  const Height lost_height = target.get_number("first_unavailable_height");
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.wait_until_ready();
+    replace_disk(get_producer(index));
+  }
+  cluster.wait_until_ready();
+  std::set<Height> checked_heights{0, lost_height};
+  for (const Submission* submission : cluster.get_workload().get_submissions()) {
+    if (submission->height > height || !checked_heights.insert(submission->height).second) continue;
+    const Answer answer = look_up(cluster, target, submission->get_key());
+    const auto* lookup = std::get_if<LookupAnswer>(&answer);
+    ASSERT_TRUE(lookup != nullptr && lookup->receipt) << "height " << submission->height;
+  }
+  EXPECT_GT(checked_heights.size(), 100);
+}
+
 TEST_F(HistoryRestorationTest, BlocksWithTheFewestCopiesAreRequestedFirst) {
   // A second holder stays with the oldest blocks only, because its requests are ignored.
   ClusterMember& partial_holder = get_follower(cluster, 1);
@@ -145,6 +198,16 @@ TEST_F(HistoryRestorationTest, StalledRestorationIsReportedWhileTheHolderServes)
   expect_complete_history(cluster, target);
 }
 
+TEST(ScrubIntervalTest, ZeroScrubsContinuously) {
+  SimulatedCluster cluster({.settings = {.producer = {.scrub_interval = 0s}}});
+  cluster.wait_until_ready();
+  ClusterMember& holder = get_follower(cluster, 1);
+  corrupt_block(holder, uint64_t{200} * 8);
+  cluster.run_for(1s);
+  EXPECT_EQ(holder.get_number("repaired_blocks_total"), 1);
+  cluster.finish();
+}
+
 class SilentHolderTest : public HistoryRestorationTest {
  protected:
   SilentHolderTest() : HistoryRestorationTest(7) {}
@@ -175,11 +238,7 @@ class LostHistoryTest : public HistoryRestorationTest, public testing::WithParam
 TEST_P(LostHistoryTest, ChainContinuesThroughDiskReplacementsAndRestarts) {
   DiskBackup intact_backup = target.back_up_disk();
   intact_backup.indexed_height = 0;
-  for (uint32_t index = 0; index < 4; ++index) {
-    ClusterMember& producer = get_producer(index);
-    ++producer.data_loss_count;
-    producer.host.get_file_system().flip_bit(fmt::format("/data/blocks/{0:020}/{0:020}.blocks", 1), 800'000);
-  }
+  for (uint32_t index = 0; index < 4; ++index) corrupt_block(get_producer(index), 800'000);
   for (uint32_t index = 0; index < 4; ++index) {
     replace_disk(get_producer(index));
     cluster.wait_until_ready();

@@ -93,6 +93,33 @@ TEST_F(ArchiveRemovalTest, RemovalThatAFaultyLeaderOrdersGetsNoCustody) {
   EXPECT_NE(&cluster.get_leader(), &leader);
 }
 
+TEST_F(ArchiveRemovalTest, RemovalStaysRefusedThroughManyViewsWithoutFinality) {
+  ClusterMember& injector = get_successor();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.host.crash();
+  }
+  cluster.stop_load();
+  cluster.run_for(1s);
+  const Submission& submission = cluster.change_membership(removal);
+  // The fault orders the change once in each process.
+  for (int injection_index = 0; injection_index < 4; ++injection_index) {
+    injector.restart("inject-change");
+    cluster.run_for(10s);
+    while (&cluster.get_leader() != &injector) {
+      const View view = cluster.get_view();
+      const ClusterMember& leader = cluster.get_leader();
+      leader.host.pause();
+      cluster.wait_until("the next view starts", [&] { return cluster.get_view() > view; });
+      leader.host.resume();
+    }
+    cluster.run_for(3s);
+  }
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  wait_for_progress(60s);
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
+  EXPECT_FALSE(submission.record);
+}
+
 /// Claims its old blocks only to the leaders of the current and the next view.
 class CopyConcealer final : public ForwardingTransport {
  public:

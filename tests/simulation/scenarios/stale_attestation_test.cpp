@@ -1,6 +1,6 @@
-// Holders lose their disks after they have attested a block, and before it is proven.
+// Holders lose their disks after they have attested a block, and before it is final.
 
-#include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "simulation/scenarios/history_checks.hpp"
 
 namespace proofledger {
 namespace {
@@ -57,6 +57,35 @@ TEST_F(StaleAttestationTest, RestartedSignersCountOnlyAfterTheyAttestAgain) {
   expect_proofs_without_finality();
   EXPECT_EQ(leader.get_number("live_holder_count"), 4);
   cluster.get_network().set_delay_rule(nullptr);
+  cluster.finish();
+}
+
+/// The signers lose their disks after the committing proposal has left.
+TEST(ErasedSignerTest, FinalBlockGetsNoReceiptUntilThreeHoldersStoreIt) {
+  SimulatedCluster cluster({.chain = {.producer_count = 5, .prover_count = 1}});
+  cluster.wait_until_ready();
+  const ClusterMember& leader = cluster.get_leader();
+  ClusterMember& prover = cluster.get_member(make_prover_id(0));
+  prover.host.crash();
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(1s);
+  const Height released_height = leader.get_number("finalized_height");
+  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+    return message.sender.get_id().role == NodeRole::validator ? 400ms : 0ms;
+  });
+  prover.start_if_stopped();
+  cluster.wait_until("a block is proven", [&] { return leader.get_number("proven_height") > released_height; });
+  cluster.run_for(150ms);
+  ASSERT_EQ(cluster.get_finalized_height(), released_height);
+  const std::array signers{&get_follower(cluster, 1), &get_follower(cluster, 2), &get_follower(cluster, 3)};
+  for (ClusterMember* signer : signers) signer->restore_disk({});
+  cluster.run_for(5s);
+  ASSERT_GT(cluster.get_finalized_height(), released_height);
+  EXPECT_EQ(leader.get_number("finalized_height"), released_height);
+  EXPECT_FALSE(submission.record);
+
+  cluster.get_network().set_delay_rule(nullptr);
+  for (ClusterMember* signer : signers) signer->start_if_stopped();
   cluster.finish();
 }
 
