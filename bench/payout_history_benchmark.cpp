@@ -28,7 +28,7 @@ struct SyntheticHistory {
   std::mt19937_64 random{std::random_device()()};
   Transfer last_transfer = draw_transfer(random);
   TemporaryDirectory directory;
-  FingerprintCache cache{directory.get_path(), Hash{}, 0};
+  FingerprintCache cache{directory.get_path(), Hash{}, 0, [](const CacheAnchor&) { return true; }};
 };
 
 void search_history(benchmark::State& state) {
@@ -39,11 +39,14 @@ void search_history(benchmark::State& state) {
   while (state.KeepRunning()) {
     const RowTable table(rows, MatchRule::similar);
     NonceSet candidate_nonces;
-    history.cache.scan_segments([&](const Fingerprint& fingerprint) { return table.may_match_any_row(fingerprint); },
-                                [&](const NonceSet&, const FingerprintCache::Candidates& candidates) {
-                                  for (const auto& [nonce, fingerprint] : candidates) candidate_nonces += nonce;
-                                });
-    if (!contains(candidate_nonces, earlier_row_count)) state.SkipWithError("the repeated row was not found");
+    const Status status = history.cache.scan_segments(
+        [&](const Fingerprint& fingerprint) { return table.may_match_any_row(fingerprint); },
+        [&](const ScannedSegment& segment) {
+          for (const auto& [nonce, fingerprint] : segment.candidates) candidate_nonces += nonce;
+          return Status();
+        });
+    if (!status || !contains(candidate_nonces, earlier_row_count))
+      state.SkipWithError("the repeated row was not found");
     state.counters["candidate_count"] = static_cast<double>(candidate_nonces.size());
   }
 }

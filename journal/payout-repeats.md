@@ -29,6 +29,8 @@ Three cases came up while writing the rule down.
 
 ## Mistyped names
 
+[`--after`](payout-other-name-pays-again.md) has replaced this rule.
+
 2027-01-08. `--name payrol-2027-01` after `payroll-2027-01` paid the file again with exit code 0.
 
 | Option | Verdict |

@@ -109,7 +109,7 @@ TEST_F(EpochFollowerTest, PinnedClientRejectsEarlierCertificateWithoutPenalty) {
   ClientCore& client = start_client({.checkpoint = make_pinned_checkpoint(latest.get_context())});
   EXPECT_EQ(fetch_headers(client, 0), "ok");
   script.finality = script.handovers.front().finality;
-  EXPECT_EQ(fetch_headers(client, 0), "answer_invalid");
+  EXPECT_EQ(fetch_headers(client, 0), "before_checkpoint");
   EXPECT_EQ(client.get_statistics().invalid_response_count, 0);
 }
 

@@ -45,6 +45,21 @@ TEST(ClientQueries, FailsOverFromPausedAndCrashedProducers) {
   expect_true_lookups(client, transaction);
 }
 
+TEST(ClientQueries, WaitsForAQuotaUntilTheSubmissionTimeout) {
+  SimulatedClient client;
+  size_t refusal_count = 0;
+  // At one attempt in 50 ms, they outlast the query_timeout of 10 s.
+  size_t refusal_count_max = 300;
+  for (uint32_t index = 0; index < SimulatedClient::producer_count; ++index) {
+    client.behaviors[index].modify_response = make_answer_modifier<AccountProofAnswer>([&](Answer& answer) {
+      if (refusal_count++ < refusal_count_max) answer = QueryError{"quota_exceeded", "in debt", true};
+    });
+  }
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "ok");
+  refusal_count_max = SIZE_MAX;
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "quota_exceeded");
+}
+
 TEST(ClientQueries, RejectsAForgedBalance) {
   SimulatedClient client;
   client.behaviors[2].modify_response = make_answer_modifier<AccountProofAnswer>(

@@ -1,10 +1,12 @@
 """Pays files from a shared cluster, and compares the balances with the rows."""
 
 import collections
+import contextlib
 import csv
 import itertools
+import signal
 
-from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, write_csv
+from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, send_http_request, wait_until, write_csv
 
 LOG_FIRST_NONCE = 2**63
 ROW_FIRST_NONCE = 2**63 + 2**32 + 1
@@ -25,6 +27,57 @@ def make_rows(row_count, prefix="INV"):
 def read_csv(path):
     with open(path, encoding="utf-8-sig", newline="") as file:
         return list(csv.DictReader(file))
+
+
+def kill_command(command):
+    command.process.kill()
+    command.process.communicate()
+
+
+@contextlib.contextmanager
+def pause_finality(cluster):
+    provers = [node["name"] for node in cluster.list_nodes("prover")]
+    for name in provers:
+        cluster.send_signal(name, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for name in provers:
+            cluster.send_signal(name, signal.SIGCONT)
+
+
+def fetch_executed_nonces(cluster, sender):
+    """Returns the union over all producers, since any of them may lag."""
+    nonces = set()
+    for node in cluster.list_nodes("producer"):
+        account = wait_until(f"{node['name']} returns the account",
+                             lambda: send_http_request(f"{node['url']}/v1/accounts/{sender}")[1].get("pending"))
+        nonces.update(range(int(account["next_nonce"])),
+                      *(range(int(used["first"]), int(used["last"]) + 1) for used in account["used_nonces"]))
+    return nonces
+
+
+def wait_for_final_status(cluster, sender, nonce):
+    """Returns the status of the nonce once it is final at every producer."""
+    def fetch_final_status():
+        statuses = [send_http_request(f"{node['url']}/v1/transactions/{sender}/{nonce}")[1]
+                    for node in cluster.list_nodes("producer")]
+        return all(status.get("status") == "final" for status in statuses) and statuses[0]
+
+    return wait_until(f"nonce {nonce} is final", fetch_final_status, 0.02)
+
+
+def interrupt_command(cluster, sender, start_command):
+    """Kills a command while its first transaction is pending, and waits until that is final."""
+    used_nonces = fetch_executed_nonces(cluster, sender)
+    with pause_finality(cluster):
+        command = start_command()
+        wait_until("the command has sent a transaction or ended",
+                   lambda: command.process.poll() is not None or fetch_executed_nonces(cluster, sender) - used_nonces,
+                   0.02)
+        kill_command(command)
+    for nonce in fetch_executed_nonces(cluster, sender) - used_nonces:
+        wait_for_final_status(cluster, sender, nonce)
 
 
 class PayoutTestCase(ClusterTestCase):
@@ -48,6 +101,18 @@ class PayoutTestCase(ClusterTestCase):
 
     def run_payout(self, file, expected_exit_code=0, **options):
         return self.start_payout(file, **options).wait_for_json(expected_exit_code)
+
+    def register_file(self, file, **options):
+        """Leaves a final log entry for the file, and none of its rows sent."""
+        used_nonces = fetch_executed_nonces(self.cluster, self.sender)
+        interrupt_command(self.cluster, self.sender, lambda: self.start_payout(file, **options))
+        self.assertGreater(fetch_executed_nonces(self.cluster, self.sender), used_nonces)
+
+    def pause_finality(self):
+        return pause_finality(self.cluster)
+
+    def get_nonce_status(self, nonce):
+        return self.run_wallet_command("status", nonce=nonce)["status"]
 
     def run_wallet_command(self, name, **options):
         return self.cluster.run_command("wallet", name, wallet=self.sender, **options)

@@ -65,7 +65,7 @@ class PayoutTest(PayoutTestCase):
         rows = make_rows(20)
         file = self.write_rows(rows)
         self.run_payout(file)
-        self.assertFalse(self.run_payout(file, name="2027-02")["is_already_paid"])
+        self.assertFalse(self.run_payout(file, name="2027-02", after_nonce=ROW_FIRST_NONCE)["is_already_paid"])
         self.assertTrue(self.run_payout(file, name="2027-02")["is_already_paid"])
         self.assert_error(self.run_payout(self.write_rows(rows[1:]), 1, name="2027-02"), "payout_changed", "--amend")
         self.assert_paid_exactly(2 * rows)
@@ -95,8 +95,8 @@ class PayoutTest(PayoutTestCase):
         self.assert_error(self.run_payout(resaved, 1), "payout_similar")
         self.assert_error(self.run_payout(resaved, 1, amend=True), "payout_not_found")
         next_rows = [(1, 100, "FEB-1"), (2, 200, "FEB-2")]
-        self.assert_error(self.run_payout(self.write_rows(next_rows), 1), "payout_similar", "--name")
-        self.run_payout(self.write_rows(next_rows), name="february")
+        self.assert_error(self.run_payout(self.write_rows(next_rows), 1), "payout_similar", "--after")
+        self.run_payout(self.write_rows(next_rows), name="february", after_nonce=ROW_FIRST_NONCE)
         self.assert_paid_exactly(rows + next_rows)
 
     def test_named_file_is_recognized_without_its_name_after_many_payouts(self):
@@ -116,7 +116,7 @@ class PayoutTest(PayoutTestCase):
         next_rows = rows + [(3, 300, "salary")]
         next_file = self.write_rows(next_rows, "february")
         self.assert_error(self.run_payout(next_file, 1, name="february", amend=True), "payout_not_found", "february")
-        self.run_payout(next_file, name="february")
+        self.run_payout(next_file, name="february", after="january")
         self.assert_paid_exactly(rows + next_rows)
 
     def test_any_row_that_shares_two_fields_with_any_payment_is_refused(self):
@@ -153,23 +153,24 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(self.write_rows(rows), skip_paid=True)
         self.assert_paid_exactly(rows)
 
-    def test_mistyped_name_pays_only_after_confirmation(self):
-        rows, other_rows = make_rows(3), [(9, 900, "other")]
+    def test_no_other_name_pays_a_file_again(self):
+        rows = make_rows(3)
         file = self.write_rows(rows)
-        self.run_payout(file, name="payroll-2027-01")
-        self.run_payout(self.write_rows(other_rows, "other"), name="payrolls-2027-01")
-        for name in "payrol-2027-01", "pyaroll-2027-01", "payroll-2026-01", "payroll-2072-01", "payroll-2027-1":
-            self.assert_error(self.run_payout(file, 1, name=name), "payout_similar", 'error for "payroll2027-01"')
-        self.assert_paid_exactly(rows + other_rows)
-        self.run_payout(file, name="payroll-2027-01b", allow_repeats=True)
-        self.assertTrue(self.run_payout(file, name="payroll-2027-01b")["is_already_paid"])
-        self.assert_paid_exactly(2 * rows + other_rows)
+        self.run_payout(file, name="Februar 2027-02")
+        self.run_payout(file, name="März 2027-03", after="februar_2027_02")
+        for name in ("MÄRZ 2027-03", "Ma\u0308rz 2027-03", "März 202703", "März – 2027-03", "März (2027-03)",
+                     "Mrz 2027-03", "März 2027-033", "März 2027-04", "march"):
+            for options in {}, {"after": "Februar 2027-02"}, {"allow_repeats": True}, {"skip_paid": True}:
+                self.assert_error(self.run_payout(file, 1, name=name, **options), "payout_repeated", "exact name")
+        self.assert_error(self.run_payout(file, 1, name="April", after="Mrz 2027-03"), "payout_not_found")
+        self.assert_error(self.run_payout(file, 1, name="März 2027-03", after="März 2027-03"), "payout_ambiguous")
+        self.assert_paid_exactly(2 * rows)
 
-    def test_recurring_payroll_needs_only_its_name(self):
+    def test_recurring_payroll_needs_only_its_name_and_predecessor(self):
         rows = make_rows(3)
         names = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "2027-01", "2027-02", "2027-10", "run-a", "run-b"]
-        for name in names:
-            self.run_payout(self.write_rows(rows), name=name)
+        for predecessor, name in zip([[], *names], names):
+            self.run_payout(self.write_rows(rows), name=name, after=predecessor)
         self.assert_paid_exactly(len(names) * rows)
 
     def test_payments_are_found_among_more_nonce_ranges_than_one_proof_has(self):
@@ -187,11 +188,11 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(self.write_rows(rows[:2]))
         self.run_payout(self.write_rows(rows[2:4]), name="second")
         merged = self.write_rows(rows)
-        self.assert_error(self.run_payout(merged, 1, amend=True), "payout_ambiguous", "--skip-paid")
-        self.assert_error(self.run_payout(merged, 1, amend=True, name="second"), "payout_similar", "--skip-paid")
+        self.assert_error(self.run_payout(merged, 1, amend=True), "payout_ambiguous", "--payout-nonce")
+        self.assert_error(self.run_payout(merged, 1, amend=True, name="second"), "payout_similar", "Other payouts")
         self.assertEqual(self.run_payout(merged, skip_paid=True)["paid_row_count"], 5)
         self.assertTrue(self.run_payout(merged, skip_paid=True)["is_already_paid"])
-        self.assert_error(self.run_payout(merged, 1, retry_failed=True), "payout_similar")
+        self.assertTrue(self.run_payout(merged, retry_failed=True)["is_already_paid"])
         self.assert_paid_exactly(rows)
 
     def test_amendment_that_replaces_a_paid_row_needs_confirmation(self):
@@ -199,14 +200,15 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(self.write_rows(rows[:2]))
         edited = self.write_rows(rows[::2])
         self.assert_error(self.run_payout(edited, 1, amend=True), "payout_row_changed", "2.00 to wallet 2")
-        self.run_payout(edited, amend=True, allow_repeats=True)
+        self.assert_error(self.run_payout(edited, 1, amend=True, allow_repeats=True), "payout_row_changed")
+        self.run_payout(edited, amend=True, allow_changed_rows=True)
         self.assert_paid_exactly(rows)
 
     def test_names_that_differ_in_case_or_separators_are_one_name(self):
         rows = make_rows(2)
         file = self.write_rows(rows)
-        for name in "Jan-2027", "2027-1-11", "2027-11-1":
-            self.assertFalse(self.run_payout(file, name=name)["is_already_paid"], name)
+        for predecessor, name in ([], "Jan-2027"), ("Jan-2027", "2027-1-11"), ("2027-1-11", "2027-11-1"):
+            self.assertFalse(self.run_payout(file, name=name, after=predecessor)["is_already_paid"], name)
         for name in "jan_2027", "JAN2027", "Jan 2027 ", "2027/1/11":
             self.assertTrue(self.run_payout(file, name=name)["is_already_paid"], name)
         self.assert_paid_exactly(3 * rows)

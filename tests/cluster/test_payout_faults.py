@@ -3,47 +3,20 @@
 import contextlib
 import os
 import random
+import re
 import shutil
-import signal
 import subprocess
 import time
 
 from harness import DEFAULT_BALANCE, wait_until
-from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, make_rows
+from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, kill_command, make_rows
 
 KILL_COUNT = int(os.environ.get("PROOFLEDGER_PAYOUT_KILL_COUNT", 12))
 # Above the 16,384 rows that a run sends before the first receipt.
 LARGE_ROW_COUNT = 17_000
 
 
-def kill_command(command):
-    command.process.kill()
-    command.process.communicate()
-
-
 class PayoutFaultTest(PayoutTestCase):
-    @contextlib.contextmanager
-    def pause_finality(self):
-        provers = [node["name"] for node in self.cluster.list_nodes("prover")]
-        for name in provers:
-            self.cluster.send_signal(name, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            for name in provers:
-                self.cluster.send_signal(name, signal.SIGCONT)
-
-    def get_nonce_status(self, nonce):
-        return self.run_wallet_command("status", nonce=nonce)["status"]
-
-    def register_file(self, file):
-        """Leaves a final log entry for the file, and none of its rows sent."""
-        with self.pause_finality():
-            command = self.start_payout(file)
-            wait_until("the log entry is pending", lambda: self.get_nonce_status(LOG_FIRST_NONCE) == "pending")
-            kill_command(command)
-        wait_until("the log entry is final", lambda: self.get_nonce_status(LOG_FIRST_NONCE) == "final")
-
     def test_runs_killed_at_random_points_pay_each_row_once(self):
         seed = random.randrange(2**32)
         generator = random.Random(seed)
@@ -55,7 +28,8 @@ class PayoutFaultTest(PayoutTestCase):
             file = self.write_rows(rows)
             options = {"name": index} if index % 8 else {}
             start_time = time.monotonic()
-            self.run_payout(self.write_rows([(1, 1, f"probe-{index}")], "probe"), name=f"probe-{index}")
+            self.run_payout(self.write_rows([(1, 1, f"probe-{index}")], "probe"), name=f"probe-{index}",
+                            after=[f"probe-{index - 4}"] if index else [])
             run_seconds = time.monotonic() - start_time
             for _ in range(4):
                 command = self.start_payout(file, **options)
@@ -89,7 +63,8 @@ class PayoutFaultTest(PayoutTestCase):
                   ROW_FIRST_NONCE + 30: (9, 999, "")}
         for nonce, (recipient, amount, _) in others.items():
             self.cluster.transfer(self.sender, recipient, format_amount(amount), nonce=nonce)
-        self.run_payout(file, results=self.results_file)
+        self.assert_error(self.run_payout(file, 1), "payout_similar", "line 11")
+        self.run_payout(file, allow_repeats=True, results=self.results_file)
         self.assertEqual(self.list_outcomes(), 30 * ["applied"])
         self.assertTrue(self.run_payout(file)["is_already_paid"])
         self.assert_paid_exactly(rows + list(others.values()))
@@ -97,10 +72,11 @@ class PayoutFaultTest(PayoutTestCase):
     def test_failed_rows_are_paid_only_on_request(self):
         rows = [(1, 500, "a"), (2, 5000, "b"), (3, 100, "c")]
         file = self.write_rows(rows)
-        self.register_file(file)
-        self.cluster.transfer(self.sender, 4, format_amount(DEFAULT_BALANCE - 1000))
+        self.cluster.run_command("wallet", "freeze", wallet=2)
         self.assert_error(self.run_payout(file, 1, results=self.results_file), "rows_failed", "1 of 3")
-        self.assertEqual(self.list_outcomes(), ["applied", "insufficient_funds", "applied"])
+        self.cluster.run_command("wallet", "unfreeze", wallet=2)
+        self.assertEqual(self.list_outcomes(), ["applied", "recipient_frozen", "applied"])
+        self.cluster.transfer(self.sender, 4, format_amount(DEFAULT_BALANCE - 1000))
         self.assert_error(self.run_payout(file, 1, retry_failed=True), "insufficient_funds")
         self.cluster.transfer(4, self.sender, format_amount(DEFAULT_BALANCE - 1000))
         self.assert_error(self.run_payout(file, 1), "rows_failed")
@@ -161,7 +137,9 @@ class PayoutFaultTest(PayoutTestCase):
         self.assert_error(self.run_payout(file, 1), "payout_similar", "line 2")
         self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 2)
         self.run_payout(self.write_rows(rows[1:2], "part"))
-        self.assert_error(self.run_payout(file, 1, retry_failed=True), "payout_similar", "2 possibly repeated rows")
+        refusal = self.run_payout(file, 1, retry_failed=True)
+        self.assert_error(refusal, "payout_similar")
+        self.assertEqual(re.findall(r"line (\d+): may repeat", refusal["error"]["message"]), ["2", "3"])
         self.run_payout(file, retry_failed=True, skip_paid=True)
         self.assert_paid_exactly(rows)
 
@@ -208,13 +186,22 @@ class PayoutFaultTest(PayoutTestCase):
             transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09",
                                                   nonce=LOG_FIRST_NONCE)
             wait_until("the transfer is pending", lambda: self.get_nonce_status(LOG_FIRST_NONCE) == "pending")
-            # Without a new name, a run would wait for the transfer before it sends its entry.
             self.assert_error(self.run_payout(self.write_rows(rows), 1, name="new", timeout=2), "timeout")
             self.assertEqual(self.get_nonce_status(ROW_FIRST_NONCE), "unknown")
             command = self.start_payout(self.write_rows(rows), name="new")
         transfer.wait_for_json()
         command.wait_for_json()
         self.assert_paid_exactly(rows + [(1, 9, "")])
+
+    def test_files_that_race_for_an_entry_pay_only_their_own_rows(self):
+        row_lists = [[(recipient, 100 + index, "") for recipient in (1, 2, 3)] for index in range(5)]
+        files = [self.write_rows(rows, f"racing-{index}") for index, rows in enumerate(row_lists)]
+        for command in [self.start_payout(file) for file in files]:
+            command.process.communicate()
+        for file in files:
+            self.assertEqual(self.run_payout(file)["paid_row_count"], 3)
+        self.assertEqual(self.get_nonce_status(LOG_FIRST_NONCE + len(files)), "unknown")
+        self.assert_paid_exactly(sum(row_lists, []))
 
     def test_interrupted_payout_continues_with_a_rotated_key(self):
         rows = make_rows(5)

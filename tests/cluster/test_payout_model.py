@@ -42,6 +42,7 @@ class Sequence:
         self.due_counts, self.paid_counts = collections.Counter(), collections.Counter()
         self.last_row_nonce = ROW_FIRST_NONCE
         self.run_seconds = 0
+        self.predecessor_names = []
         self.cache_directory = test.get_path(f"cache-{sender}")
 
     def check(self, condition, description):
@@ -131,15 +132,25 @@ class Sequence:
         self.check(code != "ok" or row_counts <= self.paid_counts, "a successful run left a debt unpaid")
         self.check(not is_new or (code == "ok" and new_counts == row_counts), "a file of new debts was not paid")
 
+    def pay_predecessor(self):
+        """Returns the name of a payout that follows all earlier payments, and pays no debt."""
+        name = f"predecessor-{len(self.trace)}"
+        options = {"name": name, "after": self.predecessor_names[-1:], "allow_repeats": True}
+        self.check(self.finish_run(File([(0, 2, "")]), options) == "ok", "the predecessor was refused")
+        self.predecessor_names.append(name)
+        return name
+
     def pay_new_file(self):
         name = f"name-{len(self.trace)}"
+        options = {}
         if self.files and self.random.random() < 0.2:
+            options = {"after": self.pay_predecessor()}
             file = File(self.random.choice(self.files).rows, name)
             self.due_counts.update(get_debt_id(amount) for _, amount, _ in file.rows)
         else:
             file = File(list(self.create_debts(self.random.randint(1, 5))), self.random.choice([None, name]))
         self.files.append(file)
-        self.run_file(file, {"name": file.name} if file.name else {}, is_new=True)
+        self.run_file(file, {"name": file.name, **options} if file.name else {}, is_new=True)
 
     def run_edited_file(self):
         file = self.edit_file(self.random.choice(self.files[-2:] if self.random.random() < 0.7 else self.files))

@@ -16,14 +16,15 @@ class FingerprintCacheTest : public testing::Test {
   /// Returns the covered nonces and the paid ones.
   std::pair<NonceSet, NonceSet> read_nonces() const {
     std::pair<NonceSet, NonceSet> nonces;
-    cache.scan_segments([](const Fingerprint&) { return true; },
-                        [&](const NonceSet& covered_nonces, const FingerprintCache::Candidates& candidates) {
-                          nonces.first += covered_nonces;
-                          for (const auto& [nonce, fingerprint] : candidates) {
-                            ASSERT_EQ(fingerprint.recipient, nonce);
-                            nonces.second += nonce;
-                          }
-                        });
+    EXPECT_TRUE(cache.scan_segments([](const Fingerprint&) { return true; },
+                                    [&](const ScannedSegment& segment) {
+                                      nonces.first += segment.covered_nonces;
+                                      for (const auto& [nonce, fingerprint] : segment.candidates) {
+                                        EXPECT_EQ(fingerprint.recipient, nonce);
+                                        nonces.second += nonce;
+                                      }
+                                      return Status();
+                                    }));
     return nonces;
   }
 
@@ -32,7 +33,9 @@ class FingerprintCacheTest : public testing::Test {
   }
 
   TemporaryDirectory directory;
-  FingerprintCache cache{directory.get_path(), Hash{}, 1};
+  Hash header_hash;
+  AnchorVerifier verify_anchor = [this](const CacheAnchor& anchor) { return anchor.header_hash == header_hash; };
+  FingerprintCache cache{directory.get_path(), Hash{}, 1, verify_anchor};
 };
 
 TEST_F(FingerprintCacheTest, MergesSmallSegments) {
@@ -48,6 +51,7 @@ TEST_F(FingerprintCacheTest, MergesSmallSegments) {
 
 TEST_F(FingerprintCacheTest, DamagedSegmentCoversNoNonce) {
   for (Nonce nonce = 0; nonce < 131'072; ++nonce) add_transfer(nonce);
+  cache.flush_buffer();
   EXPECT_EQ(read_nonces().second.size(), 131'072);
   std::fstream(list_files().at(0)).seekp(1000) << "damage";
   const auto [covered_nonces, paid_nonces] = read_nonces();
@@ -55,9 +59,32 @@ TEST_F(FingerprintCacheTest, DamagedSegmentCoversNoNonce) {
   EXPECT_EQ(covered_nonces, paid_nonces);
 }
 
+TEST_F(FingerprintCacheTest, SegmentOfAnotherChainIsNeitherReadNorMerged) {
+  add_transfer(1000);
+  cache.flush_buffer();
+  header_hash = {{1}};
+  cache.set_anchor({1, header_hash});
+  for (Nonce nonce = 0; nonce < 40; ++nonce) {
+    add_transfer(nonce);
+    cache.flush_buffer();
+    EXPECT_EQ(read_nonces().first, NonceSet(NonceInterval(0, nonce + 1)));
+  }
+}
+
+TEST_F(FingerprintCacheTest, LegsOfOneNonceShareASegment) {
+  for (Nonce index = 0; index < 90'000; ++index) add_transfer(index / 3);
+  cache.flush_buffer();
+  EXPECT_EQ(list_files().size(), 2);
+  EXPECT_TRUE(cache.scan_segments([](const Fingerprint&) { return true; },
+                                  [](const ScannedSegment& segment) {
+                                    EXPECT_EQ(segment.candidates.size(), 3 * segment.covered_nonces.size());
+                                    return Status();
+                                  }));
+}
+
 TEST_F(FingerprintCacheTest, UnwritableDirectoryIsAnEmptyCache) {
   std::ofstream(directory.get_path() / "file") << "text";
-  cache = {directory.get_path() / "file", Hash{}, 1};
+  cache = {directory.get_path() / "file", Hash{}, 1, verify_anchor};
   add_transfer(1);
   cache.flush_buffer();
   EXPECT_TRUE(read_nonces().first.empty());

@@ -46,12 +46,12 @@ TEST(PayoutLog, SkipsOtherTransactionsAndGroupsBatches) {
   const PayoutBatch other{log_nonce + 11, log_nonce + 11, {{{2}}}, row_nonce + 5, 5};
   const PayoutBatch amendment{log_nonce + 12, log_nonce, {{{3}}}, row_nonce + 10, 2};
   PayoutLog log;
-  log.add_transaction(make_entry(first));
-  log.add_transaction({.nonce = log_nonce + 1, .operation = Transfer{.recipient = 5, .amount = 1 << 24}});
-  log.add_transaction({.nonce = log_nonce + 2, .operation = CancelNonces{log_nonce + 10}});
+  log.add_transaction(make_entry(first), 1);
+  log.add_transaction({.nonce = log_nonce + 1, .operation = Transfer{.recipient = 5, .amount = 1 << 24}}, 1);
+  log.add_transaction({.nonce = log_nonce + 2, .operation = CancelNonces{log_nonce + 10}}, 1);
   EXPECT_EQ(log.next_entry_nonce, log_nonce + 11);
-  log.add_transaction(make_entry(other));
-  log.add_transaction(make_entry(amendment));
+  log.add_transaction(make_entry(other), 1);
+  log.add_transaction(make_entry(amendment), 1);
   EXPECT_THAT(log.find_payout({{1}}), ElementsAre(first, amendment));
   EXPECT_THAT(log.find_payout({{2}}), ElementsAre(other));
   EXPECT_THAT(log.find_payout({{4}}), ElementsAre());
@@ -63,17 +63,53 @@ TEST(PayoutLog, SkipsOtherTransactionsAndGroupsBatches) {
   EXPECT_EQ(choose_first_row_nonce(unused, 4).value(), row_nonce + 16);
 }
 
-TEST(LogCache, IsUsedOnlyIfTheAccountConfirmsIt) {
+TEST(PayoutLog, SkipEntriesCountOnlyForTheNextBatchWithTheirDigest) {
+  PayoutLog log;
+  const auto add_skip_entry = [&](const SkipEntry& entry) {
+    const Transaction transaction{.nonce = log.next_entry_nonce, .operation = encode_skip_entry(entry)};
+    EXPECT_FALSE(decode_log_entry(transaction));
+    log.add_transaction(transaction, 1);
+  };
+  const auto add_batch = [&](const SequenceDigest& digest) {
+    log.add_transaction(make_entry({log.next_entry_nonce, log.next_entry_nonce, {{}, digest}, row_nonce, 0}), 1);
+  };
+  const SkippedRange first_range{0, 7, 2};
+  const SkippedRange second_range{3, 5, 1};
+  add_skip_entry({{{1}}, second_range});
+  add_skip_entry({{{2}}, {0, 20, 1}});
+  add_skip_entry({{{1}}, first_range});
+  add_skip_entry({{{1}}, first_range});
+  add_skip_entry({{{1}}, {leg_count_max, 1, 1}});
+  add_skip_entry({{{1}}, {0, nonce_max, 2}});
+  add_batch({{1}});
+  add_batch({{2}});
+  EXPECT_THAT(log.batches.at(0).skipped_ranges, ElementsAre(first_range, second_range));
+  EXPECT_THAT(list_skipped_ranges(collect_payments(log.batches)), ElementsAre(first_range, second_range));
+  EXPECT_EQ(format_hex(encode_skip_entry({{{1}}, second_range}).reference), "05000000000000000100000000000300");
+}
+
+TEST(PayoutLog, CheckedHeightDerivesFromTheExpiryAndPrecedesTheEntry) {
+  Transaction entry = make_entry({log_nonce, log_nonce, {}, row_nonce, 5});
+  entry.expiry_height = 12'101;
+  for (const auto& [entry_height, expected_height] : {std::pair<Height, Height>(110, 100), {90, 89}}) {
+    PayoutLog log;
+    log.add_transaction(entry, entry_height);
+    EXPECT_EQ(log.batches.at(0).checked_height, expected_height);
+  }
+}
+
+TEST(LogCache, IsUsedOnlyIfTheChainHasItsAnchor) {
   const TemporaryDirectory directory;
   const LogCache cache{.directory = directory.get_path() / "cache", .sender = 1};
-  const NonceSet used_nonces(log_nonce);
-  EXPECT_THAT(cache.load_log(used_nonces).batches, ElementsAre());
+  const auto verify_anchor = [](const CacheAnchor& anchor) { return anchor.height == 7; };
+  EXPECT_THAT(cache.load_log(verify_anchor)->batches, ElementsAre());
   PayoutLog log;
-  log.add_transaction(make_entry({log_nonce, log_nonce, {}, row_nonce, 5}));
-  cache.save_log(log);
-  EXPECT_EQ(cache.load_log(used_nonces).batches, log.batches);
-  EXPECT_THAT(cache.load_log(NonceSet()).batches, ElementsAre());
-  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_log(used_nonces).batches, ElementsAre());
+  log.add_transaction(make_entry({log_nonce, log_nonce, {}, row_nonce, 5}), 1);
+  cache.save_log(log, {7});
+  EXPECT_EQ(cache.load_log(verify_anchor)->batches, log.batches);
+  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_log(verify_anchor)->batches, ElementsAre());
+  cache.save_log(log, {8});
+  EXPECT_THAT(cache.load_log(verify_anchor)->batches, ElementsAre());
 }
 
 }  // namespace

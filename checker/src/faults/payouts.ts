@@ -31,7 +31,10 @@ export class PayoutRunner {
   async run(hasEnded: () => boolean, writeEvent: WriteEvent, signal: AbortSignal): Promise<void> {
     for (let index = 0; !hasEnded(); index++) {
       const name = `payout-${index}`;
-      const is_satisfied = await this.payFile(name, signal);
+      const is_satisfied = await this.payFile(
+        [`--name=${name}`, ...(index === 0 ? [] : [`--after=payout-${index - 1}`])],
+        signal,
+      );
       writeEvent({
         kind: "assertion",
         check: "tools",
@@ -48,7 +51,7 @@ export class PayoutRunner {
     this.balances.set(id, (this.balances.get(id) ?? 0) + amount);
   }
 
-  private payFile(name: string, signal: AbortSignal): Promise<boolean> {
+  private payFile(identityOptions: string[], signal: AbortSignal): Promise<boolean> {
     const rows = createRange(ROW_COUNT).map(() => {
       const [recipient, amount] = [this.random.drawElement(this.recipients), this.random.drawInteger(10, 99)];
       this.addToBalance(this.sender, -amount);
@@ -58,7 +61,7 @@ export class PayoutRunner {
     const file = join(this.cluster.directory, "..", "payout.csv");
     writeFileSync(file, `recipient,amount\n${rows.join("")}`);
     const runPayout = async (abortSignal: AbortSignal) =>
-      (await this.cluster.runCommand(["payout", file, `--from=${this.sender}`, `--name=${name}`], abortSignal))
+      (await this.cluster.runCommand(["payout", file, `--from=${this.sender}`, ...identityOptions], abortSignal))
         .isSuccess;
     const runInterrupted = () => runPayout(AbortSignal.timeout(this.random.drawInteger(1, INTERRUPTION_DELAY_MAX_MS)));
     return waitUntil(async () => {

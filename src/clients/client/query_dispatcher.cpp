@@ -160,7 +160,11 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
       send_attempt(entry->first, pending);
     }
   } else if (Status status = verify_answer(pending.query, response.answer, verifier_); !status) {
-    const auto error = make_error("answer_invalid", "producer-{}: {}", producer_index, status.error().message);
+    const auto error =
+        settings_.checkpoint && status.error().code == "epoch_retired"
+            ? make_error("before_checkpoint", "producer-{}: {}; to read data that old, run without the checkpoint",
+                         producer_index, status.error().message)
+            : make_error("answer_invalid", "producer-{}: {}", producer_index, status.error().message);
     pending.last_error = error.value();
     if (pending.pinned_producer) finish_query(entry, error);
     return status;
@@ -197,7 +201,10 @@ void QueryDispatcher::handle_tick() {
     const Duration age = now - pending.start_time;
     const bool is_unconfirmable = pending.negative_answer && age >= settings_.attempt_timeout &&
                                   pending.asked_producers.empty() && list_targets(pending).empty();
-    if (age >= settings_.query_timeout || is_unconfirmable) {
+    // A token's debt from one large query can outlast query_timeout.
+    const bool is_throttled =
+        pending.last_error && pending.last_error->code == "quota_exceeded" && age < settings_.submission_timeout;
+    if ((age >= settings_.query_timeout && !is_throttled) || is_unconfirmable) {
       finish_query(entry, make_timeout_result(pending));
     } else if (now >= pending.next_attempt_time) {
       send_attempt(entry->first, pending);

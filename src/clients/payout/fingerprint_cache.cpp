@@ -9,7 +9,7 @@
 namespace proofledger {
 namespace {
 
-constexpr HashDomain segment_domain("proofledger fingerprints 1");
+constexpr HashDomain segment_domain("proofledger fingerprints 2");
 constexpr size_t segment_fingerprint_count = size_t{1} << 16;
 constexpr size_t small_segment_size_max = segment_fingerprint_count * sizeof(Fingerprint) / 4;
 constexpr size_t small_segment_count_max = 16;
@@ -42,16 +42,12 @@ void append_range(std::vector<NonceRange>& ranges, NonceRange range) {
   }
 }
 
-struct ScannedSegment {
-  NonceSet covered_nonces;
-  FingerprintCache::Candidates candidates;
-};
-
 ScannedSegment scan_segment(const FingerprintSegment& segment, const FingerprintCache::Filter& filter) {
-  ScannedSegment scanned;
+  ScannedSegment scanned{.anchor = segment.anchor};
   for (const NonceRange& range : segment.covered_nonces) scanned.covered_nonces += make_nonce_interval(range);
   size_t index = 0;
   for (const NonceRange& range : segment.paid_nonces) {
+    scanned.paid_nonces += make_nonce_interval(range);
     for (Nonce nonce = range.first; nonce <= range.last; ++nonce) {
       const auto fingerprint = std::bit_cast<Fingerprint>(segment.fingerprints.at(index++));
       if (filter(fingerprint)) scanned.candidates.emplace_back(nonce, fingerprint);
@@ -68,24 +64,34 @@ Fingerprint compute_fingerprint(const Transfer& transfer) {
           hash_word(words[0] + std::rotl(words[1] * 0xD6E8FEB86659FD93, 29))};
 }
 
-FingerprintCache::FingerprintCache(const std::filesystem::path& cache_directory, const Hash& chain_id,
-                                   AccountId sender) {
+FingerprintCache::FingerprintCache(const std::filesystem::path& cache_directory, const Hash& chain_id, AccountId sender,
+                                   AnchorVerifier verify_anchor)
+    : verify_anchor_(std::move(verify_anchor)) {
   if (!cache_directory.empty()) directory_ = cache_directory / fmt::format("{}-{}-paid", format_hex(chain_id), sender);
 }
 
-void FingerprintCache::scan_segments(const Filter& filter, const SegmentHandler& on_segment) const {
-  OrderedPipeline<ScannedSegment> pipeline(
-      [&](const ScannedSegment& segment) { on_segment(segment.covered_nonces, segment.candidates); });
+Status FingerprintCache::scan_segments(const Filter& filter, const SegmentHandler& on_segment) const {
+  Status status;
+  OrderedPipeline<ScannedSegment> pipeline([&](const ScannedSegment& segment) {
+    if (!status || segment.covered_nonces.empty()) return;
+    status = verify_anchor_(segment.anchor).and_then([&](bool is_valid) {
+      return is_valid ? on_segment(segment) : Status();
+    });
+  });
   for (const std::filesystem::path& path : list_segments())
     pipeline.start_task([&, path] { return scan_segment(read_segment(path), filter); });
   pipeline.finish_tasks();
+  return status;
 }
 
 void FingerprintCache::add_paid_nonce(Nonce nonce, const Transfer& transfer) {
-  append_range(buffer_.covered_nonces, {nonce, nonce});
+  // A segment that covers a nonce must have all its legs.
+  if (buffer_.paid_nonces.empty() || buffer_.paid_nonces.back().last != nonce) {
+    if (buffer_.fingerprints.size() >= segment_fingerprint_count) write_buffer();
+    append_range(buffer_.covered_nonces, {nonce, nonce});
+  }
   append_range(buffer_.paid_nonces, {nonce, nonce});
   buffer_.fingerprints.push_back(std::bit_cast<std::array<uint32_t, 3>>(compute_fingerprint(transfer)));
-  if (buffer_.fingerprints.size() == segment_fingerprint_count) write_segment(std::exchange(buffer_, {}));
 }
 
 void FingerprintCache::add_unpaid_nonces(NonceRange nonces) {
@@ -102,11 +108,18 @@ void FingerprintCache::flush_buffer() {
   if (merged_paths.size() < small_segment_count_max) merged_paths.clear();
   for (const std::filesystem::path& path : merged_paths) {
     const FingerprintSegment segment = read_segment(path);
+    const Result<bool> is_valid = verify_anchor_(segment.anchor);
+    if (!is_valid) {
+      write_buffer();
+      return;
+    }
+    if (!*is_valid) continue;
+    if (segment.anchor.height > buffer_.anchor.height) buffer_.anchor = segment.anchor;
     for (const NonceRange& range : segment.covered_nonces) append_range(buffer_.covered_nonces, range);
     for (const NonceRange& range : segment.paid_nonces) append_range(buffer_.paid_nonces, range);
     std::ranges::copy(segment.fingerprints, std::back_inserter(buffer_.fingerprints));
   }
-  if (!write_segment(std::exchange(buffer_, {}))) return;
+  if (!write_buffer()) return;
   for (const std::filesystem::path& path : merged_paths) std::filesystem::remove(path, ignored_error);
 }
 
@@ -120,7 +133,8 @@ std::vector<std::filesystem::path> FingerprintCache::list_segments() const {
   return paths;
 }
 
-bool FingerprintCache::write_segment(const FingerprintSegment& segment) const {
+bool FingerprintCache::write_buffer() {
+  const FingerprintSegment segment = std::exchange(buffer_, {.anchor = buffer_.anchor});
   if (directory_.empty()) return false;
   create_cache_directory(directory_.parent_path());
   create_cache_directory(directory_);

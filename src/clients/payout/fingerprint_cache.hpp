@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "wallet/nonce_set.hpp"
+#include "payout/cache_anchor.hpp"
 
 namespace proofledger {
 
@@ -20,27 +20,38 @@ struct Fingerprint {
 Fingerprint compute_fingerprint(const Transfer& transfer);
 
 struct FingerprintSegment {
+  CacheAnchor anchor;
   /// Includes the nonces that paid nothing.
   std::vector<NonceRange> covered_nonces;
-  /// One nonce for each fingerprint, in their order.
+  /// One nonce for each fingerprint, in their order. An atomic transfer repeats its nonce for each leg.
   std::vector<NonceRange> paid_nonces;
   std::vector<std::array<uint32_t, 3>> fingerprints;
+};
+
+struct ScannedSegment {
+  CacheAnchor anchor;
+  NonceSet covered_nonces;
+  NonceSet paid_nonces;
+  /// The fingerprints that pass the filter.
+  std::vector<std::pair<Nonce, Fingerprint>> candidates;
 };
 
 class FingerprintCache {
  public:
   /// Thread-safe.
   using Filter = std::function<bool(const Fingerprint&)>;
-  using Candidates = std::vector<std::pair<Nonce, Fingerprint>>;
-  using SegmentHandler = std::function<void(const NonceSet& covered_nonces, const Candidates&)>;
+  using SegmentHandler = std::function<Status(const ScannedSegment&)>;
 
   /// An empty `cache_directory` disables the cache.
-  FingerprintCache(const std::filesystem::path& cache_directory, const Hash& chain_id, AccountId sender);
+  FingerprintCache(const std::filesystem::path& cache_directory, const Hash& chain_id, AccountId sender,
+                   AnchorVerifier verify_anchor);
 
-  /// Calls `on_segment` with the fingerprints of each intact segment that pass `filter`. Segments may overlap.
-  void scan_segments(const Filter& filter, const SegmentHandler& on_segment) const;
+  /// Calls `on_segment` for each intact segment of this chain, until the first error. Segments may overlap.
+  Status scan_segments(const Filter& filter, const SegmentHandler& on_segment) const;
 
-  /// Both add to a buffer, which is written when it is full.
+  /// `anchor` must be at or above the transactions that are added afterwards.
+  void set_anchor(const CacheAnchor& anchor) { buffer_.anchor = anchor; }
+  /// Both add to a buffer, which is written when it is full. The legs of a nonce are added consecutively.
   void add_paid_nonce(Nonce nonce, const Transfer& transfer);
   void add_unpaid_nonces(NonceRange nonces);
   /// Writes the buffer, and merges the small segments if there are many. Ignores failures.
@@ -49,9 +60,10 @@ class FingerprintCache {
  private:
   std::vector<std::filesystem::path> list_segments() const;
   /// Returns false after a failure.
-  bool write_segment(const FingerprintSegment& segment) const;
+  bool write_buffer();
 
   std::filesystem::path directory_;
+  AnchorVerifier verify_anchor_;
   FingerprintSegment buffer_;
 };
 

@@ -8,10 +8,11 @@
 namespace proofledger {
 namespace {
 
-constexpr HashDomain checksum_domain("proofledger payout log cache 1");
+constexpr HashDomain checksum_domain("proofledger payout log cache 2");
 
 struct CacheFile {
   PayoutLog log;
+  CacheAnchor anchor;
   Hash checksum;
 };
 
@@ -19,8 +20,8 @@ std::filesystem::path get_file_path(const LogCache& cache) {
   return cache.directory / fmt::format("{}-{}", format_hex(cache.chain_id), cache.sender);
 }
 
-Hash compute_checksum(const LogCache& cache, const PayoutLog& log) {
-  return hash_values(checksum_domain, cache.chain_id, cache.sender, log);
+Hash compute_checksum(const LogCache& cache, const PayoutLog& log, const CacheAnchor& anchor) {
+  return hash_values(checksum_domain, cache.chain_id, cache.sender, log, anchor);
 }
 
 }  // namespace
@@ -32,22 +33,21 @@ void create_cache_directory(const std::filesystem::path& directory) {
   }
 }
 
-PayoutLog LogCache::load_log(const NonceSet& used_nonces) const {
-  if (directory.empty()) return {};
+Result<PayoutLog> LogCache::load_log(const AnchorVerifier& verify_anchor) const {
+  if (directory.empty()) return PayoutLog{};
   const Result<CacheFile> file = read_text_file(get_file_path(*this)).and_then([](const std::string& text) {
     return decode<CacheFile>(as_byte_span(text));
   });
-  const bool is_valid = file && file->checksum == compute_checksum(*this, file->log) &&
-                        contains(used_nonces, file->log.next_entry_nonce - 1);
-  return is_valid ? file->log : PayoutLog{};
+  if (!file || file->checksum != compute_checksum(*this, file->log, file->anchor)) return PayoutLog{};
+  return verify_anchor(file->anchor).map([&](bool is_valid) { return is_valid ? file->log : PayoutLog{}; });
 }
 
 // A torn or interleaved write fails the checksum.
-void LogCache::save_log(const PayoutLog& log) const {
+void LogCache::save_log(const PayoutLog& log, const CacheAnchor& anchor) const {
   if (directory.empty()) return;
   create_cache_directory(directory);
   std::ofstream(get_file_path(*this), std::ios::binary)
-      << as_string_view(encode(CacheFile{log, compute_checksum(*this, log)}));
+      << as_string_view(encode(CacheFile{log, anchor, compute_checksum(*this, log, anchor)}));
 }
 
 }  // namespace proofledger

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "payout/cache_anchor.hpp"
 #include "payout/payout_log.hpp"
 
 namespace proofledger {
@@ -18,10 +19,10 @@ struct LogCache {
   Hash chain_id;
   AccountId sender = 0;
 
-  /// Returns an empty log if the file is missing or damaged, or has an entry whose nonce is not in `used_nonces`.
-  PayoutLog load_log(const NonceSet& used_nonces) const;
+  /// Returns an empty log if the file is missing or damaged, or is of another chain.
+  Result<PayoutLog> load_log(const AnchorVerifier& verify_anchor) const;
   /// Ignores failures.
-  void save_log(const PayoutLog& log) const;
+  void save_log(const PayoutLog& log, const CacheAnchor& anchor) const;
 };
 
 }  // namespace proofledger

@@ -8,13 +8,15 @@ constexpr size_t table_row_count_max = size_t{1} << 19;
 
 }  // namespace
 
-PaymentHistory::PaymentHistory(Wallet& wallet, const std::filesystem::path& cache_directory, FetchHandler on_fetch)
+PaymentHistory::PaymentHistory(Wallet& wallet, AnchorSource& anchors, const std::filesystem::path& cache_directory,
+                               FetchHandler on_fetch)
     : wallet_(wallet),
-      cache_(cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id()),
+      anchors_(anchors),
+      cache_(cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id(), anchors.get_verifier()),
       on_fetch_(std::move(on_fetch)) {}
 
 Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, const MatchHandler& on_match) {
-  for (size_t chunk_index = 0; chunk_index < rows.get_chunk_count() && !search.nonces.empty();) {
+  for (size_t chunk_index = 0; chunk_index < rows.get_chunk_count() && !search.payments.is_empty();) {
     std::vector<Transfer> transfers;
     std::vector<uint64_t> line_numbers;
     for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
@@ -26,47 +28,68 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
     }
     if (transfers.empty()) break;
     RowTable table(std::move(transfers), search.rule);
-    PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search.nonces, search.first_height));
+    PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search));
     for (const auto& [row_index, paid] : std::move(table).take_matches()) {
       on_match(line_numbers[row_index], paid);
-      if (search.rule == MatchRule::equal) search.nonces -= paid.nonce;
+      if (search.rule == MatchRule::equal) search.payments.remove_payment(paid);
     }
   }
   return {};
 }
 
-Status PaymentHistory::search_table(RowTable& table, NonceSet nonces, Height first_height) {
+Status PaymentHistory::search_table(RowTable& table, const HistorySearch& search) {
+  NonceSet nonces = search.payments.collect_nonces();
   const auto match_transaction = [&](const FinalTransaction& consumer) {
-    const std::optional<PaidTransfer> paid = find_paid_transfer(consumer);
-    if (paid && paid->height >= first_height) table.match_transfer(*paid);
-    return paid;
+    for (const PaidTransfer& paid : list_paid_transfers(consumer)) {
+      if (paid.height >= search.first_height && search.payments.has_payment(paid)) table.match_transfer(paid);
+    }
   };
-  Status status;
-  const auto match_segment = [&](const NonceSet& covered_nonces, const FingerprintCache::Candidates& candidates) {
+  const auto match_segment = [&](const ScannedSegment& segment) -> Status {
     // The matches of one window make the later candidates for the same rows unnecessary.
-    for (auto candidate = candidates.begin(); status && candidate != candidates.end();) {
+    for (auto candidate = segment.candidates.begin(); candidate != segment.candidates.end();) {
       NonceSet window;
-      for (size_t count = 0; candidate != candidates.end() && count < scan_window_size; ++candidate) {
+      for (size_t count = 0; candidate != segment.candidates.end() && count < scan_window_size; ++candidate) {
         if (!contains(nonces, candidate->first) || !table.may_match_open_row(candidate->second)) continue;
         window += candidate->first;
         ++count;
       }
-      status = wallet_.scan_transactions(window, match_transaction);
+      PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(window, match_transaction));
       nonces -= window;
     }
-    nonces -= covered_nonces;
+    nonces -= segment.covered_nonces;
+    return {};
   };
-  cache_.scan_segments([&](const Fingerprint& fingerprint) { return table.may_match_any_row(fingerprint); },
-                       match_segment);
-  if (!status || nonces.empty() || table.is_fully_matched()) return status;
+  PROOFLEDGER_RETURN_IF_ERROR(cache_.scan_segments(
+      [&](const Fingerprint& fingerprint) { return table.may_match_any_row(fingerprint); }, match_segment));
+  return table.is_fully_matched() ? Status() : fetch_into_cache(nonces, match_transaction);
+}
 
+Result<NonceSet> PaymentHistory::find_unpaid_nonces(NonceSet nonces) {
+  NonceSet uncached_nonces = nonces;
+  PROOFLEDGER_RETURN_IF_ERROR(cache_.scan_segments([](const Fingerprint&) { return false; },
+                                                   [&](const ScannedSegment& segment) {
+                                                     uncached_nonces -= segment.covered_nonces;
+                                                     nonces -= segment.paid_nonces;
+                                                     return Status();
+                                                   }));
+  PROOFLEDGER_RETURN_IF_ERROR(fetch_into_cache(uncached_nonces, [&](const FinalTransaction& consumer) {
+    if (!list_paid_transfers(consumer).empty()) nonces -= consumer.transaction.nonce;
+  }));
+  return nonces;
+}
+
+Status PaymentHistory::fetch_into_cache(const NonceSet& nonces,
+                                        const std::function<void(const FinalTransaction&)>& visit) {
+  if (nonces.empty()) return {};
+  const Result<CacheAnchor> anchor = anchors_.create_anchor();
+  PROOFLEDGER_RETURN_IF_ERROR(anchor);
+  cache_.set_anchor(*anchor);
   on_fetch_(nonces.size());
-  status = wallet_.scan_transactions(nonces, [&](const FinalTransaction& consumer) {
-    if (const std::optional<PaidTransfer> paid = match_transaction(consumer)) {
-      cache_.add_paid_nonce(paid->nonce, paid->transfer);
-    } else {
-      cache_.add_unpaid_nonces({consumer.transaction.nonce, get_last_nonce(consumer.transaction)});
-    }
+  Status status = wallet_.scan_transactions(nonces, [&](const FinalTransaction& consumer) {
+    visit(consumer);
+    const PaidTransfers transfers = list_paid_transfers(consumer);
+    for (const PaidTransfer& paid : transfers) cache_.add_paid_nonce(paid.nonce, paid.transfer);
+    if (transfers.empty()) cache_.add_unpaid_nonces({consumer.transaction.nonce, get_last_nonce(consumer.transaction)});
   });
   cache_.flush_buffer();
   return status;
@@ -74,6 +97,9 @@ Status PaymentHistory::search_table(RowTable& table, NonceSet nonces, Height fir
 
 void PaymentHistory::record_rows(const RowStore& rows, const NonceSet& nonces) {
   if (nonces.empty()) return;
+  const Result<CacheAnchor> anchor = anchors_.create_anchor();
+  if (!anchor) return;
+  cache_.set_anchor(*anchor);
   rows.visit_rows([&](const PayoutRow& row) {
     if (row.result.is_paid() && contains(nonces, row.result.nonce))
       cache_.add_paid_nonce(row.result.nonce, row.transfer);

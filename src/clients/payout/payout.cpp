@@ -1,42 +1,30 @@
 #include "payout/payout.hpp"
 
-#include <ranges>
 #include <thread>
 
 #include "ledger/amount.hpp"
-#include "net/host.hpp"
 #include "payout/log_cache.hpp"
-#include "payout/payout_name.hpp"
 #include "payout/repeat_check.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr HashDomain content_domain("proofledger payout content");
 constexpr unsigned step_count_max = 1000;
 constexpr Duration poll_interval = 50ms;
+/// An older comparison is extended before its entry is sent, whose expiry height derives from it.
+constexpr Duration comparison_age_max = 30s;
 
 enum class Progress : uint8_t { repeat, done };
 
-/// Files that differ only in a column such as "period" must not count as one.
-Hash hash_content(const PayoutFile& file) {
-  const uint64_t extra_digest = file.extra_columns.digest;
-  return extra_digest == 0 ? hash_values(content_domain, file.content_hash)
-                           : hash_values(content_domain, file.content_hash, extra_digest);
-}
-
-PayoutIdentity identify_file(const PayoutFile& file, const std::string& name) {
-  PayoutIdentity identity;
-  if (name.empty()) {
-    std::copy_n(hash_content(file).bytes.begin(), identity.key.bytes.size(), identity.key.bytes.begin());
-  } else {
-    identity.key = compute_name_key(name);
-  }
-  std::copy_n(file.sequence_hash.bytes.begin(), identity.sequence_digest.bytes.size(),
-              identity.sequence_digest.bytes.begin());
-  return identity;
-}
+struct BatchRequest {
+  /// No entry has accepted the file's unpaid rows.
+  bool has_new_rows = false;
+  /// Rows that have failed or were cancelled may be paid.
+  bool may_retry = false;
+  /// The file may differ from the payout's, and is accepted only if it has exactly the paid rows.
+  bool requires_paid_rows = false;
+};
 
 /// No row is paid twice, because of three rules:
 ///  1. A row is sent only with the nonce that a final log entry assigns to it.
@@ -50,11 +38,11 @@ class PayoutRun {
       : wallet_(wallet),
         file_(file),
         options_(options),
-        identity_(identify_file(file, normalize_payout_name(options.name))),
+        anchors_(wallet, options.anchor_client != nullptr ? *options.anchor_client : wallet.get_client()),
         cache_{options.cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id()},
         state_(state),
-        history_(wallet, options.cache_directory, options.on_history_fetch),
-        repeat_check_{wallet, history_, file, state.currency, log_, open_nonces_},
+        history_(wallet, anchors_, options.cache_directory, options.on_history_fetch),
+        repeat_check_{wallet, history_, file, state.currency, options, log_, open_nonces_, selection_},
         may_retry_failures_(options.retries_failed_rows),
         match_{file.row_count, file.total_amount} {}
 
@@ -74,116 +62,144 @@ class PayoutRun {
   /// The similar transfers may be those of a concurrent run of this file, whose entry the step had not read.
   bool is_refusal_stale(const Error& error) {
     const Nonce next_entry_nonce = log_.next_entry_nonce;
-    return error.code == "payout_similar" && read_log() && log_.next_entry_nonce != next_entry_nonce;
+    return is_repeat_refusal(error) && read_log() && log_.next_entry_nonce != next_entry_nonce;
   }
 
   Result<Progress> run_step() {
-    if (options_.name.empty() && log_.find_payout(identity_.key).empty()) adopt_identity();
-    // Entries of earlier versions have the hash of the name as it was typed.
-    const PayoutIdentity verbatim_identity = identify_file(file_, options_.name);
-    if (!options_.name.empty() && !log_.find_payout(verbatim_identity.key).empty()) identity_ = verbatim_identity;
-    const Payout payout = log_.find_payout(identity_.key);
-    if (payout.empty()) return start_file();
-    if (payout.back().file != identity_ || options_.skips_paid_rows)
-      return check_amendment(payout).and_then([&] { return replace_file(payout); });
-    if (options_.is_dry_run) return check_continuation(payout);
-    if (sent_entry_nonce_ != payout.back().entry_nonce) return send_last_batch(payout);
-    if (!open_nonces_.empty()) return wait_for_last_batch();
-    PROOFLEDGER_RETURN_IF_ERROR(check_continuation(payout));
-    return match_.unpaid_row_count == 0 ? Progress::done : append_batch(payout, identity_);
-  }
-
-  /// The same rows in the same order continue an interrupted batch, or retry the only payout that had them, whatever
-  /// its name and extra columns were.
-  void adopt_identity() {
-    auto batches = log_.batches | std::views::filter([&](const PayoutBatch& batch) {
-                     return batch.file.sequence_digest == identity_.sequence_digest;
-                   });
-    if (batches.empty()) return;
-    const PayoutBatch& latest = batches.back();
-    const bool is_unique = std::ranges::all_of(
-        batches, [&](const PayoutBatch& batch) { return batch.payout_nonce == latest.payout_nonce; });
-    const bool is_amended = log_.list_batches(latest.payout_nonce).back() != latest;
-    if (is_open(latest) || (is_unique && !is_amended && options_.retries_failed_rows)) identity_ = latest.file;
-  }
-
-  /// Matches the file of the last batch of `payout`, and checks its unpaid rows.
-  Result<Progress> check_continuation(const Payout& payout) {
-    PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout));
-    if (match_.unpaid_row_count != 0 && !options_.allows_repeats)
-      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_retried_rows(payout.back()));
-    return Progress::done;
-  }
-
-  /// Handles a file whose key is in no entry.
-  Result<Progress> start_file() {
-    if (!options_.is_amendment && !options_.retries_failed_rows) return replace_file({});
-    const std::string_view option = options_.is_amendment ? "--amend" : "--retry-failed";
-    if (!options_.name.empty()) {
-      return make_error("payout_not_found", "{}: wallet {} has no payout with the name \"{}\"", option,
-                        wallet_.get_id(), options_.name);
+    if (!open_nonces_.empty()) {
+      // A pending transaction may have taken an open nonce.
+      PROOFLEDGER_RETURN_IF_ERROR(wallet_.wait_for_executed_transactions());
+      PROOFLEDGER_RETURN_IF_ERROR(refresh_state());
+      PROOFLEDGER_RETURN_IF_ERROR(read_log());
     }
-    if (!options_.is_amendment) {
-      return make_error("payout_not_found",
-                        "--retry-failed: the rows of {} identify no payout of wallet {}; repeat its --name, or give "
-                        "--amend if the file was edited",
-                        file_.path.string(), wallet_.get_id());
+    Result<PayoutSelection> selection = select_payout(file_, options_, log_, open_nonces_, history_);
+    PROOFLEDGER_RETURN_IF_ERROR(selection);
+    selection_ = std::move(*selection);
+    const Payout& payout = selection_.payout;
+    if (payout.empty()) return start_batch({.has_new_rows = true});
+
+    const PayoutBatch& batch = payout.back();
+    if (batch.file.sequence_digest == compute_sequence_digest(file_.sequence_hash, batch.skipped_ranges))
+      return continue_batch(batch);
+    const bool may_retry = may_retry_failures_ || options_.is_amendment;
+    if (options_.name.empty() && batch.file.key == selection_.key) {
+      // The rows have another order, or the entry is one of version 0.2.0, which did not record its skipped rows.
+      PROOFLEDGER_RETURN_IF_ERROR(match_earlier_payments(batch));
+      return start_batch({.has_new_rows = match_.unpaid_row_count != batch.row_count, .may_retry = may_retry});
     }
-    return repeat_check_.find_amended_payout().and_then([&](const Payout& payout) { return replace_file(payout); });
+    return start_batch({.has_new_rows = true, .may_retry = may_retry, .requires_paid_rows = !options_.is_amendment});
   }
 
-  Status check_amendment(const Payout& payout) const {
-    const bool has_same_key = payout.back().file.key == identity_.key;
-    const bool is_only_reordered = has_same_key && options_.name.empty();
-    if (options_.is_amendment || options_.skips_paid_rows || is_only_reordered) return {};
-    return make_error("payout_changed",
-                      "{}; pay only the rows that are still unpaid with --amend, or all rows with a new --name",
-                      has_same_key ? fmt::format("the payout \"{}\" was started with other rows", options_.name)
-                                   : "another file has since amended the payout of this one");
-  }
+  /// Handles the file of `batch`, the last one of its payout.
+  Result<Progress> continue_batch(const PayoutBatch& batch) {
+    PROOFLEDGER_RETURN_IF_ERROR(match_earlier_payments(batch));
+    if (match_.unpaid_row_count != batch.row_count) {
+      return make_error("payout_log_invalid", "the entry at nonce {} has {} rows, but {} rows of the file are unpaid",
+                        batch.entry_nonce, batch.row_count, match_.unpaid_row_count);
+    }
+    matched_payments_.reset();
+    const Result<BatchResults> results = fetch_batch_results(wallet_, file_.rows, batch.first_row_nonce, open_nonces_);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    if (results->unpaid_row_count == 0) return Progress::done;
+    if (!is_open(batch)) {
+      if (may_retry_failures_ || (results->conflict_count != 0 && results->cancelled_row_count == 0))
+        return start_batch({.may_retry = true});
+      if (!options_.skips_paid_rows) return Progress::done;
+    }
 
-  /// Makes the file that of `payout`, which is empty for a new one.
-  Result<Progress> replace_file(const Payout& payout) {
-    const bool has_open_rows = !payout.empty() && is_open(payout.back());
-    if (!open_nonces_.empty() && !has_open_rows) return wait_for_last_batch();
-    const Result<NonceSet> skipped_nonces = check_new_file(payout);
-    PROOFLEDGER_RETURN_IF_ERROR(skipped_nonces);
+    Result<ComparisonSet> set = repeat_check_.prove_comparison_set(false, results->foreign_transfers);
+    PROOFLEDGER_RETURN_IF_ERROR(set);
+    if (is_open(batch) && !may_retry_failures_) {
+      set->selects_row = [&](const PayoutRow& row) {
+        return row.result.status == RowStatus::unknown ||
+               (row.result.status == RowStatus::conflict && results->cancelled_row_count == 0);
+      };
+    }
+    const Result<PaymentSet> skipped_payments = repeat_check_.find_skipped_payments(*set);
+    PROOFLEDGER_RETURN_IF_ERROR(skipped_payments);
+    if (!skipped_payments->is_empty()) return start_batch({.may_retry = may_retry_failures_});
+    if (!is_open(batch)) return Progress::done;
+    PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_rows(*set, {}));
     if (options_.is_dry_run) return Progress::done;
+    PROOFLEDGER_RETURN_IF_ERROR(check_payout_funds(wallet_.get_id(), state_, results->open_amount));
+    return send_batch(batch, open_nonces_, [] { return true; });
+  }
+
+  /// Checks the rows that the payout has not paid, and appends a batch for them. Cancels its open nonces first.
+  Result<Progress> start_batch(const BatchRequest& request) {
+    const Payout& payout = selection_.payout;
+    const bool has_open_rows = !payout.empty() && is_open(payout.back());
+    const PaymentSet own_payments = collect_payments(payout, open_nonces_);
+    PROOFLEDGER_RETURN_IF_ERROR(match_payments(own_payments));
+    const auto is_complete = [&] {
+      return !has_open_rows && match_.unpaid_row_count == 0 && match_.surplus_transfers.empty();
+    };
+    if (is_complete() && !options_.is_amendment) return Progress::done;
+    if (request.requires_paid_rows && !options_.skips_paid_rows) return refuse_changed_file();
+    if (!open_nonces_.empty() && !has_open_rows) return wait_for_last_batch();
+
+    const auto comparison_time = std::chrono::steady_clock::now();
+    const Result<ComparisonSet> set =
+        repeat_check_.prove_comparison_set(request.has_new_rows, match_.surplus_transfers);
+    PROOFLEDGER_RETURN_IF_ERROR(set);
+    const Result<PaymentSet> skipped_payments = repeat_check_.find_skipped_payments(*set);
+    PROOFLEDGER_RETURN_IF_ERROR(skipped_payments);
+    const PaymentSet counted_payments = own_payments + *skipped_payments;
+    PROOFLEDGER_RETURN_IF_ERROR(match_payments(counted_payments));
+    if (request.requires_paid_rows && !is_complete()) return refuse_changed_file();
+
+    if (match_.unpaid_row_count != 0) {
+      if (!payout.empty() && !options_.is_amendment) {
+        const uint64_t unpaid_nonce_count = count_unpaid_nonces(payout.back());
+        if (match_.unpaid_row_count > unpaid_nonce_count) {
+          return make_error("payout_changed", "this payout was started with --skip-paid; repeat that option");
+        }
+        if (const uint64_t failure_count = unpaid_nonce_count - open_nonces_.size();
+            failure_count != 0 && !request.may_retry) {
+          if (!has_open_rows && skipped_payments->is_empty()) return Progress::done;
+          return refuse_implicit_retry(failure_count);
+        }
+      }
+      if (request.has_new_rows) PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_changed_rows(match_));
+      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_rows(*set, counted_payments));
+    }
+    if (options_.is_dry_run) return Progress::done;
+    PROOFLEDGER_RETURN_IF_ERROR(check_payout_funds(wallet_.get_id(), state_, match_.unpaid_amount));
     if (has_open_rows) {
       // The cancelled rows are paid by the next batch.
       may_retry_failures_ = true;
       return wallet_.cancel_nonces(payout.back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
     }
-    // Sorting a finished file is no request to pay its failed or cancelled rows.
-    if (!payout.empty() && !options_.is_amendment && !options_.skips_paid_rows && !may_retry_failures_)
-      return Progress::done;
-    if (options_.skips_paid_rows && match_.unpaid_row_count == 0) return Progress::done;
-    if (skipped_nonces->empty()) return append_batch(payout, identity_);
-    // Another run may skip other rows, so it must not derive the nonces of this batch. It cancels the open ones.
-    PayoutIdentity identity = identity_;
-    get_native_random_source().fill_bytes(identity.sequence_digest.bytes);
-    return append_batch(payout, identity);
+    if (std::chrono::steady_clock::now() - comparison_time > comparison_age_max) {
+      const Result<bool> has_repeat = repeat_check_.has_concurrent_repeat();
+      if (has_repeat != false) return has_repeat.map([](bool) { return Progress::repeat; });
+    }
+    return append_batch(list_skipped_ranges(*skipped_payments));
   }
 
-  /// Matches a file that no entry covers, and checks its unpaid rows against all that the wallet has paid. Returns the
-  /// nonces outside `payout` that count as payments of its rows.
-  Result<NonceSet> check_new_file(const Payout& payout) {
-    PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout));
-    NonceSet skipped_nonces;
-    if (options_.skips_paid_rows) {
-      Result<NonceSet> equal_nonces = repeat_check_.find_equal_transfers(payout);
-      PROOFLEDGER_RETURN_IF_ERROR(equal_nonces);
-      skipped_nonces = std::move(*equal_nonces);
-      PROOFLEDGER_RETURN_IF_ERROR(match_batches(payout, skipped_nonces));
-    }
-    if (match_.unpaid_row_count == 0 || options_.allows_repeats) return skipped_nonces;
-    if (payout.empty() && !options_.name.empty() && !options_.skips_paid_rows)
-      return repeat_check_.check_new_name(options_.name).map([] { return NonceSet(); });
-    PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_new_rows(match_, payout, skipped_nonces));
-    if (options_.is_amendment || options_.skips_paid_rows)
-      PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_duplicated_rows(matched_nonces_.value()));
-    PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_replaced_rows(skipped_nonces));
-    return skipped_nonces;
+  uint64_t count_unpaid_nonces(const PayoutBatch& batch) const {
+    NonceSet nonces(make_nonce_interval(batch.get_row_nonces()));
+    file_.rows.visit_rows([&](const PayoutRow& row) {
+      if (row.result.is_paid()) nonces -= row.result.nonce;
+    });
+    return nonces.size();
+  }
+
+  Result<Progress> refuse_changed_file() const {
+    return make_error(
+        "payout_changed",
+        "the last file of this payout had other rows, or another order. Run that file or, if this one "
+        "replaces it, give --amend, which pays every row that the payout has not paid, cancelled ones too. "
+        "The payout's rows start at nonce {}",
+        selection_.payout.front().first_row_nonce);
+  }
+
+  static Result<Progress> refuse_implicit_retry(uint64_t failure_count) {
+    return make_error("rows_failed",
+                      "{} rows of this payout have failed or were cancelled, and another order or --skip-paid needs a "
+                      "new batch, which would pay them; nothing was sent. Add --retry-failed to pay them, or remove "
+                      "them and give --amend",
+                      failure_count);
   }
 
   /// Waits while another run finalizes the rows of the last batch of the log.
@@ -202,82 +218,109 @@ class PayoutRun {
     const PayoutBatch& batch = log_.batches.back();
     return make_error("payout_unfinished",
                       "an earlier payout from wallet {0} stopped with {1} of {2} rows open; finish it by repeating its "
-                      "command, replace its file by this one with --amend and its --name, if any, or abandon it with: "
-                      "proofledger wallet "
+                      "command. If this file belongs to that payout, give its --name, or else --payout-nonce {3}, and "
+                      "--amend after an edit. To abandon it, run: proofledger wallet "
                       "cancel-nonces --wallet {0} --first {3} --last {4}",
                       wallet_.get_id(), unused_count, batch.row_count, batch.first_row_nonce,
                       batch.get_row_nonces().last);
   }
 
-  /// Appends a batch for the unpaid rows of match_.
-  Result<Progress> append_batch(const Payout& payout, const PayoutIdentity& identity) {
-    PROOFLEDGER_RETURN_IF_ERROR(check_payout_funds(wallet_.get_id(), state_, match_.unpaid_amount));
+  /// Appends a batch for the unpaid rows of match_, once the log has an entry for each of `skipped_ranges`.
+  Result<Progress> append_batch(const std::vector<SkippedRange>& skipped_ranges) {
+    const PayoutIdentity identity{selection_.key, compute_sequence_digest(file_.sequence_hash, skipped_ranges)};
+    std::vector<SkippedRange> missing_ranges;
+    std::ranges::set_difference(skipped_ranges, log_.list_pending_ranges(identity.sequence_digest),
+                                std::back_inserter(missing_ranges));
+    if (!missing_ranges.empty()) return send_skip_entries(identity.sequence_digest, missing_ranges);
+
     const Nonce entry_nonce = log_.next_entry_nonce;
     const Result<Nonce> first_row_nonce =
         wallet_.prove_unused_nonces(log_.get_unassigned_row_nonces()).and_then([&](const NonceSet& unused) {
           return choose_first_row_nonce(unused, match_.unpaid_row_count);
         });
     PROOFLEDGER_RETURN_IF_ERROR(first_row_nonce);
-    const PayoutBatch batch{entry_nonce, payout.empty() ? entry_nonce : payout.front().payout_nonce, identity,
-                            *first_row_nonce, match_.unpaid_row_count};
+    const PayoutBatch batch{entry_nonce,
+                            selection_.payout.empty() ? entry_nonce : selection_.payout.front().payout_nonce,
+                            identity,
+                            *first_row_nonce,
+                            match_.unpaid_row_count,
+                            repeat_check_.get_checked_height()};
     return send_batch(batch, NonceSet(make_nonce_interval(batch.get_row_nonces())),
                       [&] { return record_batch(batch); });
   }
 
-  /// Returns false if another transaction took the entry's nonce.
+  Result<Progress> send_skip_entries(const SequenceDigest& sequence_digest, std::span<const SkippedRange> ranges) {
+    RowStore entries;
+    RowChunk chunk;
+    for (const SkippedRange& range : ranges) {
+      if (chunk.size() == RowStore::chunk_row_count) entries.append_chunk(std::exchange(chunk, {}));
+      chunk.push_back({.transfer = encode_skip_entry({sequence_digest, range})});
+    }
+    entries.append_chunk(chunk);
+    return send_rows(
+               wallet_, entries, log_.next_entry_nonce, [] { return true; }, [](uint64_t) {})
+        .map([](bool) { return Progress::repeat; });
+  }
+
+  /// Returns false if another transaction took the entry's nonce, or may have paid a row in the meantime.
   Result<bool> record_batch(const PayoutBatch& batch) {
-    const Result<SubmissionResult> result = encode_log_entry(batch).and_then(
-        [&](const Transfer& entry) { return wallet_.send_operation(entry, batch.entry_nonce); });
+    const Result<SubmissionResult> result = encode_log_entry(batch).and_then([&](const Transfer& entry) {
+      return wallet_.send_operation(entry, batch.entry_nonce, batch.checked_height + entry_validity_block_count);
+    });
     PROOFLEDGER_RETURN_IF_ERROR(result);
-    log_.add_transaction(result->transaction);
-    cache_.save_log(log_);
+    log_.add_transaction(result->transaction, result->get_height());
+    save_log();
     if (result->status != SubmissionStatus::finalized) return false;
     may_retry_failures_ = false;
-    return true;
+    return repeat_check_.has_concurrent_repeat().map(std::logical_not());
   }
 
-  Result<Progress> send_last_batch(const Payout& payout) {
-    const PayoutBatch& batch = payout.back();
-    PROOFLEDGER_RETURN_IF_ERROR(match_batches(std::span(payout).first(payout.size() - 1)));
-    if (match_.unpaid_row_count != batch.row_count) {
-      return make_error("payout_log_invalid", "the entry at nonce {} has {} rows, but {} rows of the file are unpaid",
-                        batch.entry_nonce, batch.row_count, match_.unpaid_row_count);
-    }
-    if (is_open(batch) && !options_.allows_repeats) PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_open_rows());
-    return send_batch(batch, open_nonces_, [] { return true; });
-  }
-
-  /// Sends the unpaid rows of match_. `new_nonces` are those that were unused before.
+  /// Sends the rows without a result. `new_nonces` are those that were unused before.
   Result<Progress> send_batch(const PayoutBatch& batch, const NonceSet& new_nonces, const EntryWaiter& wait_for_entry) {
-    const Result<bool> is_sent =
-        send_rows(wallet_, file_.rows, batch.first_row_nonce, wait_for_entry, options_.on_progress);
+    matched_payments_.reset();
+    Result<bool> is_sent = send_rows(wallet_, file_.rows, batch.first_row_nonce, wait_for_entry, options_.on_progress);
+    // Under a quota, rows time out while others become final. Only a timeout without progress ends the run.
+    for (uint64_t open_count = new_nonces.size(); !is_sent && is_sent.error().code == "timeout";) {
+      const uint64_t previous_count = std::exchange(open_count, 0);
+      file_.rows.visit_rows(
+          [&](const PayoutRow& row) { open_count += row.result.status == RowStatus::unknown ? 1 : 0; });
+      if (open_count == 0 || open_count == previous_count) break;
+      is_sent = send_rows(
+          wallet_, file_.rows, batch.first_row_nonce,
+          [&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); }, options_.on_progress);
+    }
     PROOFLEDGER_RETURN_IF_ERROR(is_sent);
     if (!*is_sent) return Progress::repeat;
     history_.record_rows(file_.rows, new_nonces);
-    matched_nonces_.reset();
-    sent_entry_nonce_ = batch.entry_nonce;
 
-    bool has_conflict = false;
-    bool has_cancellation = false;
+    // After a cancellation, a concurrent run may have paid the rows with a later batch.
+    bool has_lost_nonce = false;
     bool has_failure = false;
     file_.rows.visit_rows([&](const PayoutRow& row) {
-      has_conflict |= row.result.status == RowStatus::conflict;
-      has_cancellation |= row.result.status == RowStatus::cancelled;
+      has_lost_nonce |= row.result.status == RowStatus::conflict || row.result.status == RowStatus::cancelled;
       has_failure |= !row.result.is_paid();
     });
-    const bool needs_batch = (has_conflict && !has_cancellation) || (has_failure && may_retry_failures_);
-    return needs_batch ? Progress::repeat : Progress::done;
+    const bool needs_step = has_lost_nonce || (has_failure && (may_retry_failures_ || options_.skips_paid_rows));
+    return needs_step ? Progress::repeat : Progress::done;
   }
 
-  /// Sets match_ and the rows' results to what `batches` and `other_nonces` have paid.
-  Status match_batches(std::span<const PayoutBatch> batches, const NonceSet& other_nonces = {}) {
-    const NonceSet nonces = collect_row_nonces(batches) - open_nonces_ + other_nonces;
-    if (matched_nonces_ == nonces) return {};
-    Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, nonces);
+  /// Sets match_ and the rows' results to what `payments` have paid.
+  Status match_payments(const PaymentSet& payments) {
+    if (matched_payments_ == payments) return {};
+    Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, payments);
     PROOFLEDGER_RETURN_IF_ERROR(transfers);
     match_ = match_rows(file_.rows, std::move(*transfers));
-    matched_nonces_ = nonces;
+    matched_payments_ = payments;
     return {};
+  }
+
+  /// Leaves those rows unpaid that were unpaid when `batch`, the payout's last, was appended.
+  Status match_earlier_payments(const PayoutBatch& batch) {
+    return match_payments(collect_payments(selection_.payout, NonceSet(make_nonce_interval(batch.get_row_nonces()))));
+  }
+
+  void save_log() {
+    if (const Result<CacheAnchor> anchor = anchors_.create_anchor()) cache_.save_log(log_, *anchor);
   }
 
   bool is_open(const PayoutBatch& batch) const { return !open_nonces_.empty() && batch == log_.batches.back(); }
@@ -295,14 +338,17 @@ class PayoutRun {
 
   /// Reads the entries up to the first unused nonce, and sets open_nonces_.
   Status read_log() {
+    if (log_.next_entry_nonce == payout_log_nonces.first) {
+      PROOFLEDGER_RETURN_IF_ERROR(
+          cache_.load_log(anchors_.get_verifier()).map([&](PayoutLog log) { log_ = std::move(log); }));
+    }
     const Result<NonceSet> used = wallet_.prove_used_nonces(payout_log_nonces);
     PROOFLEDGER_RETURN_IF_ERROR(used);
-    if (log_.next_entry_nonce == payout_log_nonces.first) log_ = cache_.load_log(*used);
     if (const auto entries = used->find(log_.next_entry_nonce); entries != used->end()) {
-      PROOFLEDGER_RETURN_IF_ERROR(
-          wallet_.scan_transactions(NonceSet(NonceInterval(log_.next_entry_nonce, entries->upper())),
-                                    [&](const FinalTransaction& entry) { log_.add_transaction(entry.transaction); }));
-      cache_.save_log(log_);
+      PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(
+          NonceSet(NonceInterval(log_.next_entry_nonce, entries->upper())),
+          [&](const FinalTransaction& entry) { log_.add_transaction(entry.transaction, entry.height); }));
+      save_log();
     }
     return prove_open_nonces();
   }
@@ -310,20 +356,19 @@ class PayoutRun {
   Wallet& wallet_;
   PayoutFile& file_;
   const PayoutOptions& options_;
-  PayoutIdentity identity_;
+  AnchorSource anchors_;
   const LogCache cache_;
   FinalAccount state_;
   PayoutLog log_;
   /// The unused nonces of the last batch of log_. All other batches have none.
   NonceSet open_nonces_;
   PaymentHistory history_;
-  const RepeatCheck repeat_check_;
+  PayoutSelection selection_;
+  RepeatCheck repeat_check_;
   bool may_retry_failures_;
   RowMatch match_;
-  /// The nonces that match_ and the rows' results reflect. Unset after rows were sent.
-  std::optional<NonceSet> matched_nonces_ = NonceSet();
-  /// The last batch that this run has sent.
-  std::optional<Nonce> sent_entry_nonce_;
+  /// The payments that match_ and the rows' results reflect. Unset after rows were sent.
+  std::optional<PaymentSet> matched_payments_ = PaymentSet();
 };
 
 }  // namespace

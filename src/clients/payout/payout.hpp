@@ -8,6 +8,11 @@ namespace proofledger {
 struct PayoutOptions {
   /// The payout's idempotency key. If it is empty, the file's rows are.
   std::string name;
+  /// Selects an existing payout by the nonce of one of its rows, instead of by its key.
+  std::optional<Nonce> payout_nonce;
+  /// Either names the previous period's payout. It and all earlier payments were for other obligations.
+  std::string predecessor_name;
+  std::optional<Nonce> predecessor_nonce;
   /// Only marks the rows that are paid already, and sends nothing.
   bool is_dry_run = false;
   /// Pays the rows again that have failed or were cancelled.
@@ -18,8 +23,12 @@ struct PayoutOptions {
   bool skips_paid_rows = false;
   /// The unpaid rows are further payments, even if they resemble paid ones.
   bool allows_repeats = false;
+  /// No unpaid row of an amended file replaces a paid row that the file lacks.
+  bool allows_changed_rows = false;
   /// See LogCache and FingerprintCache.
   std::filesystem::path cache_directory;
+  /// Fetches the headers that the cache is verified by. Null selects the wallet's client.
+  Client* anchor_client = nullptr;
   /// Another payout that finalizes no row for this long counts as interrupted.
   Duration stall_timeout = 5s;
   RowProgressHandler on_progress = [](uint64_t) {};

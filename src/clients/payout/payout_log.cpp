@@ -1,10 +1,12 @@
 #include "payout/payout_log.hpp"
 
 #include <ranges>
+#include <set>
 
 namespace proofledger {
 namespace {
 
+constexpr HashDomain skip_domain("proofledger payout skips");
 /// There are at most 2^32 - 1 accounts, with ids from 0.
 constexpr AccountId log_recipient = UINT32_MAX;
 constexpr unsigned row_count_bit_count = 24;
@@ -17,6 +19,24 @@ struct EntryReference {
   /// entry_nonce minus payout_nonce.
   uint16_t payout_distance = 0;
 };
+
+struct SkipReference {
+  Nonce first_nonce = 0;
+  SequenceDigest sequence_digest;
+  uint16_t leg_index = 0;
+};
+
+std::optional<SkipEntry> decode_skip_entry(const Transaction& transaction) {
+  if (!is_log_entry(transaction.nonce, transaction.operation)) return std::nullopt;
+  const auto& transfer = std::get<Transfer>(transaction.operation);
+  const SkipReference reference = decode<SkipReference>(transfer.reference.bytes).value();
+  if (transfer.amount == 0 || transfer.amount > row_count_mask || reference.leg_index >= leg_count_max ||
+      reference.first_nonce > nonce_max - (transfer.amount - 1)) {
+    return std::nullopt;
+  }
+  return SkipEntry{reference.sequence_digest,
+                   {reference.leg_index, reference.first_nonce, static_cast<uint32_t>(transfer.amount)}};
+}
 
 bool contains_nonce(NonceRange range, Nonce nonce) {
   return range.first <= nonce && nonce <= range.last;
@@ -37,6 +57,11 @@ Result<Transfer> encode_log_entry(const PayoutBatch& batch) {
                   .reference = decode<ClientReference>(encode(reference)).value()};
 }
 
+Transfer encode_skip_entry(const SkipEntry& entry) {
+  const SkipReference reference{entry.range.first_nonce, entry.sequence_digest, entry.range.leg_index};
+  return {log_recipient, entry.range.nonce_count, decode<ClientReference>(encode(reference)).value()};
+}
+
 bool is_log_entry(Nonce nonce, const Operation& operation) {
   const auto* transfer = std::get_if<Transfer>(&operation);
   return transfer != nullptr && transfer->recipient == log_recipient && contains_nonce(payout_log_nonces, nonce);
@@ -46,17 +71,34 @@ std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction) {
   if (!is_log_entry(transaction.nonce, transaction.operation)) return std::nullopt;
   const auto* transfer = &std::get<Transfer>(transaction.operation);
   const EntryReference reference = decode<EntryReference>(transfer->reference.bytes).value();
-  const PayoutBatch batch{.entry_nonce = transaction.nonce,
-                          .payout_nonce = transaction.nonce - reference.payout_distance,
-                          .file = reference.file,
-                          .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
-                          .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask)};
+  const PayoutBatch batch{
+      .entry_nonce = transaction.nonce,
+      .payout_nonce = transaction.nonce - reference.payout_distance,
+      .file = reference.file,
+      .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
+      .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask),
+      .checked_height = std::max(transaction.expiry_height, entry_validity_block_count) - entry_validity_block_count};
   return encode_log_entry(batch) ? std::optional(batch) : std::nullopt;
 }
 
-void PayoutLog::add_transaction(const Transaction& transaction) {
-  if (const std::optional<PayoutBatch> batch = decode_log_entry(transaction)) batches.push_back(*batch);
+void PayoutLog::add_transaction(const Transaction& transaction, Height height) {
+  if (std::optional<PayoutBatch> batch = decode_log_entry(transaction)) {
+    batch->checked_height = std::min(batch->checked_height, height - 1);
+    batch->skipped_ranges = list_pending_ranges(batch->file.sequence_digest);
+    batches.push_back(std::move(*batch));
+    skip_entries.clear();
+  } else if (const std::optional<SkipEntry> entry = decode_skip_entry(transaction)) {
+    skip_entries.push_back(*entry);
+  }
   next_entry_nonce = get_last_nonce(transaction) + 1;
+}
+
+std::vector<SkippedRange> PayoutLog::list_pending_ranges(const SequenceDigest& sequence_digest) const {
+  std::set<SkippedRange> ranges;
+  for (const SkipEntry& entry : skip_entries) {
+    if (entry.sequence_digest == sequence_digest) ranges.insert(entry.range);
+  }
+  return {ranges.begin(), ranges.end()};
 }
 
 std::vector<PayoutBatch> PayoutLog::find_payout(const PayoutKey& key) const {
@@ -86,6 +128,34 @@ NonceSet collect_row_nonces(std::span<const PayoutBatch> batches) {
   NonceSet nonces;
   for (const PayoutBatch& batch : batches) nonces += make_nonce_interval(batch.get_row_nonces());
   return nonces;
+}
+
+PaymentSet collect_payments(std::span<const PayoutBatch> batches, const NonceSet& open_nonces) {
+  PaymentSet payments = PaymentSet::from_nonces(collect_row_nonces(batches) - open_nonces);
+  for (const PayoutBatch& batch : batches) {
+    for (const SkippedRange& range : batch.skipped_ranges)
+      payments.nonces_by_leg.at(range.leg_index) +=
+          NonceInterval(range.first_nonce, range.first_nonce + range.nonce_count);
+  }
+  return payments;
+}
+
+std::vector<SkippedRange> list_skipped_ranges(const PaymentSet& payments) {
+  std::vector<SkippedRange> ranges;
+  for (size_t leg_index = 0; leg_index < leg_count_max; ++leg_index) {
+    for (const NonceInterval& interval : payments.nonces_by_leg[leg_index]) {
+      for (Nonce nonce = interval.lower(); nonce < interval.upper(); nonce += ranges.back().nonce_count) {
+        ranges.push_back({static_cast<uint16_t>(leg_index), nonce,
+                          static_cast<uint32_t>(std::min(interval.upper() - nonce, row_count_mask))});
+      }
+    }
+  }
+  return ranges;
+}
+
+SequenceDigest compute_sequence_digest(const Hash& sequence_hash, const std::vector<SkippedRange>& skipped_ranges) {
+  return truncate_hash<SequenceDigest>(
+      skipped_ranges.empty() ? sequence_hash : hash_values(skip_domain, sequence_hash, skipped_ranges));
 }
 
 Result<Nonce> choose_first_row_nonce(const NonceSet& unused_nonces, uint32_t row_count) {

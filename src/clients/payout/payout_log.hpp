@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "wallet/nonce_set.hpp"
+#include "payout/payment_set.hpp"
 
 namespace proofledger {
 
@@ -17,8 +17,33 @@ inline constexpr NonceRange payout_row_nonces{payout_log_nonces.last + 2, payout
 
 /// Recognizes a file: the hash of the payout's name or, without a name, of its rows in any order.
 using PayoutKey = FixedBytes<8, struct PayoutKeyTag>;
-/// The hash of the rows in their order.
+/// The hash of the rows in their order, and of the batch's skipped ranges.
 using SequenceDigest = FixedBytes<6, struct SequenceDigestTag>;
+
+template <typename Prefix>
+Prefix truncate_hash(const Hash& hash) {
+  Prefix prefix;
+  std::copy_n(hash.bytes.begin(), prefix.bytes.size(), prefix.bytes.begin());
+  return prefix;
+}
+
+/// The expiry height of a batch's entry minus its checked_height. Earlier versions added it to the executed height.
+inline constexpr Height entry_validity_block_count = 12'001;
+
+/// Payments outside a payout's nonces that count for its rows: one leg of each of `nonce_count` consecutive nonces.
+struct SkippedRange {
+  uint16_t leg_index = 0;
+  Nonce first_nonce = 0;
+  uint32_t nonce_count = 0;
+
+  auto operator<=>(const SkippedRange&) const = default;
+};
+
+/// Takes effect only if the next batch of the log has `sequence_digest`, so a batch and its ranges commit atomically.
+struct SkipEntry {
+  SequenceDigest sequence_digest;
+  SkippedRange range;
+};
 
 struct PayoutIdentity {
   PayoutKey key;
@@ -35,6 +60,10 @@ struct PayoutBatch {
   PayoutIdentity file;
   Nonce first_row_nonce = 0;
   uint32_t row_count = 0;
+  /// The rows were compared with the wallet's transactions up to this height.
+  Height checked_height = 0;
+  /// Ascending.
+  std::vector<SkippedRange> skipped_ranges;
 
   /// Is empty, with `last` below `first`, if row_count is 0.
   NonceRange get_row_nonces() const { return {first_row_nonce, first_row_nonce + row_count - 1}; }
@@ -47,6 +76,8 @@ using Payout = std::vector<PayoutBatch>;
 /// Returns a transfer to an id that no account can have, so it moves no money. Fails with "payout_log_full" if a field
 /// is out of range.
 Result<Transfer> encode_log_entry(const PayoutBatch& batch);
+/// The same for a skip entry, which earlier versions ignore.
+Transfer encode_skip_entry(const SkipEntry& entry);
 /// Returns true for a transfer to that id with a nonce of the log. Its amount is not money.
 bool is_log_entry(Nonce nonce, const Operation& operation);
 /// Returns nothing for any other transaction.
@@ -57,9 +88,13 @@ struct PayoutLog {
   /// The first nonce that has not been read.
   Nonce next_entry_nonce = payout_log_nonces.first;
   std::vector<PayoutBatch> batches;
+  /// Those after the last batch.
+  std::vector<SkipEntry> skip_entries;
 
-  /// Takes the transaction that consumed next_entry_nonce.
-  void add_transaction(const Transaction& transaction);
+  /// Takes the transaction that consumed next_entry_nonce in the block at `height`.
+  void add_transaction(const Transaction& transaction, Height height);
+  /// Returns the skipped_ranges that a next batch with `sequence_digest` would have.
+  std::vector<SkippedRange> list_pending_ranges(const SequenceDigest& sequence_digest) const;
   /// Returns the batches of the payout that has the latest entry with `key`, or none.
   std::vector<PayoutBatch> find_payout(const PayoutKey& key) const;
   std::vector<PayoutBatch> list_batches(Nonce payout_nonce) const;
@@ -70,6 +105,10 @@ struct PayoutLog {
 };
 
 NonceSet collect_row_nonces(std::span<const PayoutBatch> batches);
+/// Returns the payments that `batches` count: those at their row nonces except `open_nonces`, and the skipped ones.
+PaymentSet collect_payments(std::span<const PayoutBatch> batches, const NonceSet& open_nonces = {});
+std::vector<SkippedRange> list_skipped_ranges(const PaymentSet& payments);
+SequenceDigest compute_sequence_digest(const Hash& sequence_hash, const std::vector<SkippedRange>& skipped_ranges);
 
 /// Returns the lowest of `row_count` consecutive nonces in `unused_nonces`, or fails with "payout_log_full".
 Result<Nonce> choose_first_row_nonce(const NonceSet& unused_nonces, uint32_t row_count);

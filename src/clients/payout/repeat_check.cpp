@@ -1,187 +1,225 @@
 #include "payout/repeat_check.hpp"
 
 #include <ranges>
+#include <set>
 
 #include "ledger/amount.hpp"
-#include "payout/payout_name.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
+namespace {
 
-Status RepeatCheck::check_new_rows(const RowMatch& match, const Payout& payout, const NonceSet& skipped_nonces) const {
-  if (!match.surplus_transfers.empty()) {
-    RowErrors errors(file_.path);
-    file_.rows.visit_rows([&](const PayoutRow& row) {
-      if (!row.result.is_paid())
-        errors.add_error(row.line_number, {"payout_row_changed", "may be the edit of a paid row"});
-    });
-    return errors.get_status("unpaid").map_error([&](Error error) {
-      error.message += fmt::format(
-          ". The file lacks {} of this payout's transfers, such as {}. Restore the paid rows, and add a row for any "
-          "further amount; or give --allow-repeats if all unpaid rows are further payments",
-          match.surplus_transfers.size(), describe_transfer(match.surplus_transfers.front()));
-      return error;
-    });
+constexpr size_t listed_transfer_count_max = 20;
+/// Each further payment that a refusal lists for a row costs one search.
+constexpr size_t further_match_count_max = 3;
+
+}  // namespace
+
+Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
+                                                        std::span<const PaidTransfer> surplus_transfers) {
+  PROOFLEDGER_RETURN_IF_ERROR(prove_separate_nonces());
+  const std::optional<PayoutBatch> boundary = has_new_rows ? selection_.predecessor : selection_.payout.back();
+  const auto order_nonce = has_new_rows ? &PayoutBatch::payout_nonce : &PayoutBatch::entry_nonce;
+  std::vector<PayoutBatch> batches;
+  std::vector<PayoutBatch> excluded_batches = selection_.payout;
+  std::ranges::partition_copy(
+      log_.batches, std::back_inserter(batches), std::back_inserter(excluded_batches),
+      [&](const PayoutBatch& batch) { return !boundary || batch.*order_nonce > (*boundary).*order_nonce; });
+  ComparisonSet set{.payout_payments = collect_payments(batches, open_nonces_) - collect_payments(excluded_batches),
+                    .separate_payments = PaymentSet::from_nonces(separate_nonces_) - collect_payments(log_.batches),
+                    .first_height = boundary ? boundary->checked_height + 1 : 0,
+                    .has_new_rows = has_new_rows};
+  for (const PaidTransfer& paid : surplus_transfers) set.separate_payments.add_payment(paid);
+  return set;
+}
+
+Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) const {
+  PaymentSet skipped_payments;
+  if (!options_.skips_paid_rows) return skipped_payments;
+  PROOFLEDGER_RETURN_IF_ERROR(check_new_name(set));
+  std::vector<uint64_t> skipped_lines;
+  PROOFLEDGER_RETURN_IF_ERROR(
+      history_.search_rows(file_.rows, {set.separate_payments, set.first_height, MatchRule::equal, set.selects_row},
+                           [&](uint64_t line_number, const PaidTransfer& paid) {
+                             skipped_lines.push_back(line_number);
+                             skipped_payments.add_payment(paid);
+                           }));
+  const HistorySearch search{set.payout_payments, 0, MatchRule::equal, [&](const PayoutRow& row) {
+                               return set.selects_row(row) &&
+                                      !std::ranges::binary_search(skipped_lines, row.line_number);
+                             }};
+  if (is_identified_by_rows(file_, options_)) {
+    PROOFLEDGER_RETURN_IF_ERROR(history_.search_rows(
+        file_.rows, search, [&](uint64_t, const PaidTransfer& paid) { skipped_payments.add_payment(paid); }));
+    return skipped_payments;
   }
-  return prove_searched_nonces(log_.batches).and_then([&](const NonceSet& nonces) {
-    return check_rows({.nonces = nonces - collect_row_nonces(payout) - skipped_nonces},
-                      payout.empty() && skipped_nonces.empty()
-                          ? "If the file is an edited version of one earlier file, give --amend. If ALL its rows are "
-                            "new payments, give a new --name"
-                          : "If they are further payments, add --allow-repeats");
+  return refuse_matches(
+             "payout_similar",
+             {{search,
+               "Other payouts made these payments, and --skip-paid does not count them for a file with a name "
+               "or extra columns, which may be that of another period. For each row that is paid, " +
+                   format_removal_advice() + " without --skip-paid"}})
+      .map([&] { return skipped_payments; });
+}
+
+Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
+  if (!selection_.payout.empty() || options_.name.empty()) return {};
+  return refuse_matches(
+      ErrorCode::from_name("payout_repeated"),
+      {{{.payments = set.payout_payments},
+        fmt::format("The name \"{}\" is new, but a payout{} made these payments. If it was for this file, repeat its "
+                    "exact name. If it was for an earlier period, give --after with the name of the latest such "
+                    "payout, or --after-nonce if that has none",
+                    options_.name, selection_.predecessor ? " after the given predecessor" : "")}});
+}
+
+Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const {
+  PROOFLEDGER_RETURN_IF_ERROR(check_new_name(set));
+  if (options_.allows_repeats) return {};
+  const std::string removal_advice = format_removal_advice();
+  std::vector<AdvisedSearch> searches{
+      {{set.separate_payments, set.first_height, MatchRule::similar, set.selects_row},
+       "No payout counts these payments. If each has paid its row and equals it in all fields, add --skip-paid. "
+       "Otherwise, for each row that is paid, " +
+           removal_advice}};
+  // check_new_name() has searched these for a new name.
+  if (!selection_.payout.empty() || options_.name.empty()) {
+    searches.push_back(
+        {{.payments = set.payout_payments, .selects_row = set.selects_row},
+         fmt::format("Other payouts made these payments. {}{}For each row that they have paid, {}",
+                     selection_.payout.empty() ? "If the file is an edited version of one of them, give --amend. " : "",
+                     set.has_new_rows
+                         ? "If they were for earlier periods, give --after with the name of the latest, or "
+                           "--after-nonce if that has none. "
+                         : "",
+                     removal_advice)});
+  }
+  if (set.has_new_rows) {
+    searches.push_back({{.payments = counted_payments, .rule = MatchRule::equal},
+                        "Each is a duplicate of a paid row of the file; remove it unless it is a further payment"});
+    searches.push_back({{.payments = collect_omitted_payments(counted_payments), .rule = MatchRule::related},
+                        "The file has other rows of the same payout, but lacks these payments, so the rows may be "
+                        "edits of them; if so, restore the paid rows"});
+  }
+  return refuse_matches("payout_similar", searches).map_error([](Error error) {
+    error.message += ".\nAdd --allow-repeats only if ALL these rows are further payments";
+    return error;
   });
 }
 
-Status RepeatCheck::check_new_name(const std::string& name) const {
-  std::map<PayoutKey, std::string> similar_names = list_similar_names(name);
-  NonceSet later_nonces;
-  for (const PayoutBatch& batch : std::views::reverse(log_.batches)) {
-    later_nonces += make_nonce_interval(batch.get_row_nonces());
-    const auto similar_name = similar_names.extract(batch.file.key);
-    if (similar_name.empty()) continue;
-    const NonceSet nonces = collect_row_nonces(log_.list_batches(batch.payout_nonce));
-    const Result<uint64_t> row_count = count_similar_rows(nonces);
-    PROOFLEDGER_RETURN_IF_ERROR(row_count);
-    if (*row_count == 0) continue;
-    // Rows that were paid again since then recur, as when "jun" follows "jan" to "may".
-    const Result<uint64_t> recurring_row_count = count_similar_rows(later_nonces - nonces);
-    PROOFLEDGER_RETURN_IF_ERROR(recurring_row_count);
-    if (*recurring_row_count >= *row_count) continue;
-    return check_rows({.nonces = nonces},
-                      fmt::format("--name \"{}\" may be a typing error for \"{}\", which made these payments. Repeat "
-                                  "that name, or add --allow-repeats if ALL rows are due again",
-                                  name, similar_name.mapped()));
+Status RepeatCheck::check_changed_rows(const RowMatch& match) const {
+  if (match.surplus_transfers.empty() || options_.allows_changed_rows) return {};
+  RowErrors errors(file_.path);
+  file_.rows.visit_rows([&](const PayoutRow& row) {
+    if (!row.result.is_paid())
+      errors.add_error(row.line_number, {"payout_row_changed", "may be the edit of a paid row"});
+  });
+  return errors.get_status("unpaid").map_error([&](Error error) {
+    error.message += fmt::format(". The file lacks {} of this payout's transfers:\n", match.surplus_transfers.size());
+    for (const PaidTransfer& paid : match.surplus_transfers | std::views::take(listed_transfer_count_max))
+      error.message += describe_transfer(paid) + "\n";
+    error.message +=
+        "Restore the paid rows, and add a row for any further amount. Add --allow-changed-rows only if no unpaid row "
+        "replaces one of these transfers";
+    return error;
+  });
+}
+
+Result<bool> RepeatCheck::has_concurrent_repeat() {
+  const NonceSet compared_nonces = separate_nonces_;
+  PROOFLEDGER_RETURN_IF_ERROR(prove_separate_nonces());
+  bool has_match = false;
+  if (!options_.allows_repeats) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        history_.search_rows(file_.rows, {.payments = PaymentSet::from_nonces(separate_nonces_ - compared_nonces)},
+                             [&](uint64_t, const PaidTransfer&) { has_match = true; }));
+  }
+  return has_match;
+}
+
+// The log shows which of its own nonces are used, so the size of the proofs does not depend on the earlier row count.
+Status RepeatCheck::prove_separate_nonces() {
+  PROOFLEDGER_RETURN_IF_ERROR(wallet_.wait_for_executed_transactions());
+  checked_height_ = wallet_.get_observed_height();
+  separate_nonces_ = NonceSet(NonceInterval(payout_log_nonces.first, log_.next_entry_nonce));
+  const NonceSet other_nonces =
+      NonceSet(make_nonce_interval({0, nonce_max})) - separate_nonces_ - collect_row_nonces(log_.batches);
+  for (const PayoutBatch& batch : log_.batches) separate_nonces_ -= batch.entry_nonce;
+  for (const NonceRange& range : list_nonce_ranges(other_nonces)) {
+    const Result<NonceSet> used = wallet_.prove_used_nonces(range);
+    PROOFLEDGER_RETURN_IF_ERROR(used);
+    separate_nonces_ += *used;
   }
   return {};
 }
 
-Status RepeatCheck::check_replaced_rows(const NonceSet& skipped_nonces) const {
+PaymentSet RepeatCheck::collect_omitted_payments(const PaymentSet& counted_payments) const {
+  const NonceSet counted_nonces = counted_payments.collect_nonces();
   NonceSet nonces;
   for (const PayoutBatch& batch : log_.batches) {
-    if (batch.row_count != 0 && intersects(skipped_nonces, make_nonce_interval(batch.get_row_nonces())))
+    if (batch.row_count != 0 && intersects(counted_nonces, make_nonce_interval(batch.get_row_nonces())))
       nonces += collect_row_nonces(log_.list_batches(batch.payout_nonce));
   }
-  return check_rows({.nonces = nonces - skipped_nonces, .rule = MatchRule::related},
-                    "The file has other rows of the same payout, but lacks these payments, so the rows may be edits "
-                    "of them. Restore the paid rows, or add --allow-repeats if the rows are further payments");
+  return PaymentSet::from_nonces(nonces - open_nonces_) - counted_payments;
 }
 
-Status RepeatCheck::check_duplicated_rows(const NonceSet& paid_nonces) const {
-  return check_rows(
-      {.nonces = paid_nonces, .rule = MatchRule::equal},
-      "Each is a duplicate of a paid row of the file. Remove it, or add --allow-repeats if it is a further payment");
-}
-
-Status RepeatCheck::check_retried_rows(const PayoutBatch& batch) const {
-  return check_rows_since(batch, {});
-}
-
-Status RepeatCheck::check_open_rows() const {
-  Nonce next_nonce = log_.batches.back().first_row_nonce;
-  const auto is_open = [&](const PayoutRow& row) {
-    if (row.result.is_paid()) return false;
-    return contains(open_nonces_, next_nonce++);
-  };
-  return check_rows_since(log_.batches.back(), {.selects_row = is_open});
-}
-
-Result<NonceSet> RepeatCheck::find_equal_transfers(const Payout& payout) const {
-  const Result<NonceSet> nonces = prove_searched_nonces(log_.batches);
-  PROOFLEDGER_RETURN_IF_ERROR(nonces);
-  NonceSet equal_nonces;
-  PROOFLEDGER_RETURN_IF_ERROR(
-      history_.search_rows(file_.rows, {.nonces = *nonces - collect_row_nonces(payout), .rule = MatchRule::equal},
-                           [&](uint64_t, const PaidTransfer& paid) { equal_nonces += paid.nonce; }));
-  return equal_nonces;
-}
-
-Result<Payout> RepeatCheck::find_amended_payout() const {
-  HistorySearch search{.nonces = collect_row_nonces(log_.batches) - open_nonces_,
-                       .rule = MatchRule::equal,
-                       .selects_row = [](const PayoutRow&) { return true; }};
-  const auto find_payout = [&] {
-    const PayoutBatch* batch = nullptr;
-    return history_
-        .search_rows(file_.rows, search,
-                     [&](uint64_t, const PaidTransfer& paid) { batch = log_.find_batch(paid.nonce); })
-        .map([&] { return batch == nullptr ? Payout{} : log_.list_batches(batch->payout_nonce); });
-  };
-  Result<Payout> payout = find_payout();
-  PROOFLEDGER_RETURN_IF_ERROR(payout);
-  if (!payout->empty()) {
-    search.nonces -= collect_row_nonces(*payout);
-    const Result<Payout> other_payout = find_payout();
-    PROOFLEDGER_RETURN_IF_ERROR(other_payout);
-    if (other_payout->empty()) return payout;
-    return make_error("payout_ambiguous",
-                      "--amend: several payouts of wallet {} have paid rows of {}; add the --name of the one that it "
-                      "replaces, or give --skip-paid instead, which pays only the rows that equal no earlier transfer",
-                      wallet_.get_id(), file_.path.string());
+Status RepeatCheck::refuse_matches(const ErrorCode& code, const std::vector<AdvisedSearch>& searches) const {
+  std::string message;
+  for (const auto& [search, advice] : searches) {
+    const Result<std::map<uint64_t, std::string>> descriptions = describe_matches(search);
+    PROOFLEDGER_RETURN_IF_ERROR(descriptions);
+    RowErrors errors(file_.path);
+    for (const auto& [line_number, description] : *descriptions) errors.add_error(line_number, {code, description});
+    if (const Status status = errors.get_status("possibly repeated"); !status)
+      message += fmt::format("{}{}. {}", message.empty() ? "" : ".\n", status.error().message, advice);
   }
-  if (!log_.batches.empty()) {
-    payout = log_.list_batches(log_.batches.back().payout_nonce);
-    const auto transfers = fetch_paid_transfers(wallet_, collect_row_nonces(*payout) - open_nonces_);
-    PROOFLEDGER_RETURN_IF_ERROR(transfers);
-    if (transfers->empty()) return payout;
-  }
-  return make_error(
-      "payout_not_found",
-      "--amend: no payout of wallet {} has paid a row of {} with the same recipient, amount and reference",
-      wallet_.get_id(), file_.path.string());
+  if (message.empty()) return {};
+  return make_error(code, "{}", message);
 }
 
-// The log shows which of its own nonces are used, so the size of the proofs does not depend on the earlier row count.
-Result<NonceSet> RepeatCheck::prove_searched_nonces(std::span<const PayoutBatch> batches) const {
-  PROOFLEDGER_RETURN_IF_ERROR(wallet_.wait_for_executed_transactions());
-  NonceSet other_nonces = NonceSet(make_nonce_interval({0, nonce_max})) - collect_row_nonces(log_.batches);
-  for (const PayoutBatch& batch : log_.batches) other_nonces -= batch.entry_nonce;
-  NonceSet nonces = collect_row_nonces(batches) - open_nonces_;
-  for (const NonceRange& range : list_nonce_ranges(other_nonces)) {
-    const Result<NonceSet> used = wallet_.prove_used_nonces(range);
-    PROOFLEDGER_RETURN_IF_ERROR(used);
-    nonces += *used;
-  }
-  return nonces;
-}
-
-Result<uint64_t> RepeatCheck::count_similar_rows(const NonceSet& nonces) const {
-  uint64_t row_count = 0;
+// An earlier period's payment must not hide the one that has paid the row.
+Result<std::map<uint64_t, std::string>> RepeatCheck::describe_matches(HistorySearch search) const {
+  std::map<uint64_t, std::string> descriptions;
+  std::set<uint64_t> listed_lines;
   PROOFLEDGER_RETURN_IF_ERROR(
-      history_.search_rows(file_.rows, {.nonces = nonces}, [&](uint64_t, const PaidTransfer&) { ++row_count; }));
-  return row_count;
-}
-
-Status RepeatCheck::check_rows_since(const PayoutBatch& batch, HistorySearch search) const {
-  Result<NonceSet> nonces = prove_searched_nonces({std::ranges::find(log_.batches, batch) + 1, log_.batches.end()});
-  PROOFLEDGER_RETURN_IF_ERROR(nonces);
-  const Result<std::vector<FinalTransaction>> entry = wallet_.fetch_transactions({&batch.entry_nonce, 1});
-  PROOFLEDGER_RETURN_IF_ERROR(entry);
-  search.nonces = std::move(*nonces);
-  search.first_height = entry->front().height;
-  return check_rows(std::move(search),
-                    "If they were paid with other references, remove them and give --amend. If they are further "
-                    "payments, add --allow-repeats");
-}
-
-Status RepeatCheck::check_rows(HistorySearch search, std::string_view advice) const {
-  const std::string_view skip_advice = search.rule == MatchRule::similar
-                                           ? "--skip-paid omits the rows that equal an earlier transfer in all fields. "
-                                           : "";
-  RowErrors errors(file_.path);
-  PROOFLEDGER_RETURN_IF_ERROR(
-      history_.search_rows(file_.rows, std::move(search), [&](uint64_t line_number, const PaidTransfer& paid) {
-        errors.add_error(line_number, {"payout_similar", "may repeat " + describe_transfer(paid)});
+      history_.search_rows(file_.rows, search, [&](uint64_t line_number, const PaidTransfer& paid) {
+        std::string& description = descriptions[line_number];
+        if (listed_lines.size() == listed_transfer_count_max) return;
+        description = "may repeat " + describe_transfer(paid);
+        listed_lines.insert(line_number);
+        search.payments.remove_payment(paid);
       }));
-  return errors.get_status("possibly repeated").map_error([&](Error error) {
-    error.message += fmt::format(". {}{}", skip_advice, advice);
-    return error;
-  });
+  for (size_t match_count = 0; match_count <= further_match_count_max && !listed_lines.empty(); ++match_count) {
+    search.selects_row = [lines = std::exchange(listed_lines, {})](const PayoutRow& row) {
+      return lines.contains(row.line_number);
+    };
+    PROOFLEDGER_RETURN_IF_ERROR(
+        history_.search_rows(file_.rows, search, [&](uint64_t line_number, const PaidTransfer& paid) {
+          descriptions[line_number] +=
+              ", or " + (match_count < further_match_count_max ? describe_transfer(paid) : "further payments");
+          listed_lines.insert(line_number);
+          search.payments.remove_payment(paid);
+        }));
+  }
+  return descriptions;
 }
 
 std::string RepeatCheck::describe_transfer(const PaidTransfer& paid) const {
   return fmt::format("the payment of {} to wallet {} with the reference \"{}\" (height {}, nonce {})",
                      format_amount(paid.transfer.amount, currency_.decimal_count), paid.transfer.recipient,
                      format_reference(paid.transfer.reference), paid.height, paid.nonce);
+}
+
+std::string RepeatCheck::format_removal_advice() const {
+  const NonceSet row_nonces = collect_row_nonces(selection_.payout);
+  std::string advice = "remove the row, and run the file";
+  if (!selection_.payout.empty()) advice += " with --amend";
+  if (options_.name.empty() && !row_nonces.empty()) advice += fmt::format(" --payout-nonce {}", first(row_nonces));
+  return advice;
+}
+
+bool is_repeat_refusal(const Error& error) {
+  return error.code == "payout_similar" || error.code == ErrorCode::from_name("payout_repeated");
 }
 
 }  // namespace proofledger

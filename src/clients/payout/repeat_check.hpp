@@ -1,57 +1,89 @@
 #pragma once
 
-// Decides which of a wallet's transfers the unpaid rows of a file are compared with, and explains a refusal. A check
-// fails with "payout_similar" if a row matches one of them by MatchRule::similar.
+// Decides which of a wallet's payments the unpaid rows of a file are compared with, and explains a refusal.
 
-#include "payout/payment_history.hpp"
-#include "payout/payout_file.hpp"
-#include "payout/payout_log.hpp"
+#include "payout/payout_selection.hpp"
 #include "payout/row_matching.hpp"
 
 namespace proofledger {
 
+/// The payments that may have paid a row although the payout does not count them. --skip-paid and the refusals use
+/// the same set.
+struct ComparisonSet {
+  /// The payments that other payouts count.
+  PaymentSet payout_payments;
+  /// The payments that no payout counts, from first_height on.
+  PaymentSet separate_payments;
+  Height first_height = 0;
+  RowSelector selects_row = is_row_unpaid;
+  /// False if an entry has accepted the same rows.
+  bool has_new_rows = true;
+};
+
 class RepeatCheck {
  public:
-  /// `open_nonces` are the unused nonces of the last batch of `log`. The caller keeps both up to date.
+  /// `open_nonces` are the unused nonces of the last batch of `log`. The caller keeps these two and `selection` up to
+  /// date.
   RepeatCheck(Wallet& wallet, PaymentHistory& history, const PayoutFile& file, const Currency& currency,
-              const PayoutLog& log, const NonceSet& open_nonces)
-      : wallet_(wallet), history_(history), file_(file), currency_(currency), log_(log), open_nonces_(open_nonces) {}
+              const PayoutOptions& options, const PayoutLog& log, const NonceSet& open_nonces,
+              const PayoutSelection& selection)
+      : wallet_(wallet),
+        history_(history),
+        file_(file),
+        currency_(currency),
+        options_(options),
+        log_(log),
+        open_nonces_(open_nonces),
+        selection_(selection) {}
 
-  /// Compares with all transfers apart from those of `payout` and `skipped_nonces`. Fails with "payout_row_changed" if
-  /// `match` has a surplus transfer, since any unpaid row may be its edited version.
-  Status check_new_rows(const RowMatch& match, const Payout& payout, const NonceSet& skipped_nonces) const;
-  /// A new name declares all rows due, so this compares only with the payouts whose name it may be a typing error of.
-  Status check_new_name(const std::string& name) const;
-  /// Compares by MatchRule::related with the transfers that the file lacks, of the payouts that have `skipped_nonces`.
-  Status check_replaced_rows(const NonceSet& skipped_nonces) const;
-  /// Fails for a further copy of a paid row, as in two concatenated versions of one file. `paid_nonces` paid the
-  /// others.
-  Status check_duplicated_rows(const NonceSet& paid_nonces) const;
-  /// The entry of `batch` has accepted these rows, so this compares only with the transfers after it.
-  Status check_retried_rows(const PayoutBatch& batch) const;
-  /// The same for the last batch of the log, whose rows are the unpaid ones, and only for those with an open nonce.
-  Status check_open_rows() const;
+  /// Returns the payments since the predecessor, if any, for new rows, and otherwise those since the payout's last
+  /// batch. `surplus_transfers` have nonces of the payout, and count for no row.
+  Result<ComparisonSet> prove_comparison_set(bool has_new_rows, std::span<const PaidTransfer> surplus_transfers);
+  /// Returns what --skip-paid counts: one equal payment for as many rows as possible. Empty without that option.
+  Result<PaymentSet> find_skipped_payments(const ComparisonSet& set) const;
+  /// Fails with "payout_repeated" if a new name repeats rows of another payout. Otherwise fails with one
+  /// "payout_similar" for all the rows that --allow-repeats would admit. `counted_payments` are those of the payout.
+  Status check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const;
+  /// Fails with "payout_row_changed" if `match` has a surplus transfer, since any unpaid row may be its edited version.
+  Status check_changed_rows(const RowMatch& match) const;
 
-  /// Returns the nonce of one equal transfer outside `payout` for as many unpaid rows as possible.
-  Result<NonceSet> find_equal_transfers(const Payout& payout) const;
-  /// Returns the only payout that has paid rows of the file, or else the last payout if it has paid nothing. Fails with
-  /// "payout_ambiguous" or "payout_not_found".
-  Result<Payout> find_amended_payout() const;
+  /// Returns whether an unpaid row may repeat a transaction that became final after the last comparison.
+  Result<bool> has_concurrent_repeat();
+  /// The last comparison covered all the wallet's transactions up to this height.
+  Height get_checked_height() const { return checked_height_; }
 
  private:
-  /// Returns the used nonces of `batches`, and those outside the log's entries and batches.
-  Result<NonceSet> prove_searched_nonces(std::span<const PayoutBatch> batches) const;
-  Result<uint64_t> count_similar_rows(const NonceSet& nonces) const;
-  Status check_rows_since(const PayoutBatch& batch, HistorySearch search) const;
-  Status check_rows(HistorySearch search, std::string_view advice) const;
+  struct AdvisedSearch {
+    HistorySearch search;
+    std::string advice;
+  };
+
+  /// Sets separate_nonces_ and checked_height_.
+  Status prove_separate_nonces();
+  /// Returns the payments of the other payouts that have made any of `counted_payments`, apart from those.
+  PaymentSet collect_omitted_payments(const PaymentSet& counted_payments) const;
+  Status check_new_name(const ComparisonSet& set) const;
+  /// Fails with `code` if any search has a match, and lists the matches of each search with its advice.
+  Status refuse_matches(const ErrorCode& code, const std::vector<AdvisedSearch>& searches) const;
+  /// Has the line number of every matching row, and a description for the first 20.
+  Result<std::map<uint64_t, std::string>> describe_matches(HistorySearch search) const;
   std::string describe_transfer(const PaidTransfer& paid) const;
+  std::string format_removal_advice() const;
 
   Wallet& wallet_;
   PaymentHistory& history_;
   const PayoutFile& file_;
   Currency currency_;
+  const PayoutOptions& options_;
   const PayoutLog& log_;
   const NonceSet& open_nonces_;
+  const PayoutSelection& selection_;
+  /// The used nonces outside the batches and their entries.
+  NonceSet separate_nonces_;
+  Height checked_height_ = 0;
 };
+
+/// Returns true for the errors of RepeatCheck::check_rows().
+bool is_repeat_refusal(const Error& error);
 
 }  // namespace proofledger

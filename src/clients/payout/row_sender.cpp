@@ -98,7 +98,7 @@ class RowSender {
     }
     // An earlier run may have paid the rows that this one has not reached.
     for (; next_chunk_index_ < rows_.get_chunk_count(); ++next_chunk_index_) {
-      rows_.write_chunk(next_chunk_index_, assign_nonces(rows_.read_chunk(next_chunk_index_)));
+      rows_.write_chunk(next_chunk_index_, assign_row_nonces(rows_.read_chunk(next_chunk_index_), next_nonce_));
     }
     return status;
   }
@@ -110,23 +110,16 @@ class RowSender {
     while (pending_chunks_.size() < window_size && next_chunk_index_ < rows_.get_chunk_count()) {
       const Result<Height> expiry_height = wallet_.choose_expiry_height();
       PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
-      start_chunk(assign_nonces(rows_.read_chunk(next_chunk_index_++)), *expiry_height);
+      start_chunk(assign_row_nonces(rows_.read_chunk(next_chunk_index_++), next_nonce_), *expiry_height);
     }
     return {};
-  }
-
-  RowChunk assign_nonces(RowChunk rows) {
-    for (PayoutRow& row : rows) {
-      if (!row.result.is_paid()) row.result = {.status = RowStatus::unknown, .nonce = next_nonce_++};
-    }
-    return rows;
   }
 
   void start_chunk(RowChunk rows, Height expiry_height) {
     const auto chunk = std::make_shared<PendingChunk>(PendingChunk{std::move(rows)});
     std::vector<std::vector<size_t>> tasks;
     for (size_t index = 0; index < chunk->rows.size(); ++index) {
-      if (chunk->rows[index].result.is_paid()) continue;
+      if (chunk->rows[index].result.status != RowStatus::unknown) continue;
       if (chunk->unanswered_count++ % signing_task_row_count == 0) tasks.emplace_back();
       tasks.back().push_back(index);
     }

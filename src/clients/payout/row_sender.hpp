@@ -11,7 +11,7 @@ using RowProgressHandler = std::function<void(uint64_t finished_row_count)>;
 /// Returns whether a final log entry assigns the nonces to the rows.
 using EntryWaiter = std::function<Result<bool>()>;
 
-/// Sends the rows that are not marked as paid, with consecutive nonces from `first_nonce`, and stores each result.
+/// Sends the `unknown` rows, and the `unpaid` ones with consecutive nonces from `first_nonce`, and stores each result.
 /// Sending a row again only fetches its receipt. After the first row without a receipt it sends no more, waits for
 /// the rows in flight, and returns the cause.
 ///

@@ -46,6 +46,14 @@ struct PayoutRow {
 
 using RowChunk = std::vector<PayoutRow>;
 
+/// Gives each `unpaid` row the status `unknown` and `next_nonce`, which it increments.
+inline RowChunk assign_row_nonces(RowChunk rows, Nonce& next_nonce) {
+  for (PayoutRow& row : rows) {
+    if (row.result.status == RowStatus::unpaid) row.result = {.status = RowStatus::unknown, .nonce = next_nonce++};
+  }
+  return rows;
+}
+
 /// The validated rows of a file, in an unlinked temporary file. Memory therefore does not grow with the row count, and
 /// what is paid is what was validated, even if the input changes meanwhile. Failures throw IoError.
 class RowStore {

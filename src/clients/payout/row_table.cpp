@@ -125,7 +125,7 @@ void RowTable::match_reference(uint64_t key, const PaidTransfer& paid) {
     const auto row_index = static_cast<uint32_t>(*link / key_count_);
     if (*link % key_count_ != reference_key_index || rows_[row_index].reference != paid.transfer.reference) continue;
     if (is_matched_[row_index] || is_match(rule_, rows_[row_index], paid.transfer) ||
-        !reference_matches_.try_emplace(row_index, paid).second) {
+        reference_matches_.try_emplace(row_index, paid).first->second.nonce != paid.nonce) {
       reference_matches_.erase(row_index);
       *link = next_entries_[*link];
     }

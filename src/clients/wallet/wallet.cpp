@@ -31,6 +31,12 @@ std::vector<NonceRange> plan_cancellations(const Account& account, const NonceSe
   return ranges;
 }
 
+/// Returns false if either account omits nonces.
+bool has_same_balance_and_nonces(const Account& left, const Account& right) {
+  return left.balance == right.balance && left.next_nonce == right.next_nonce &&
+         left.used_nonces == right.used_nonces && left.omitted_nonces.empty() && right.omitted_nonces.empty();
+}
+
 }  // namespace
 
 Error describe_missing_receipt(const SubmissionResult& result) {
@@ -121,15 +127,20 @@ Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {
 
 Status Wallet::wait_for_executed_transactions() {
   Height executed_height = UINT64_MAX;
+  Height median_height = UINT64_MAX;
   return retry_until_timeout("the finality of the pending transactions", [&]() -> Result<bool> {
-    // A later, lower claim replaces that of a producer whose tail was dropped, or that lies.
+    // The lowest expiry height is one above the median of the producers' executed heights.
+    const Result<Height> next_height = client_.choose_expiry_height({});
+    PROOFLEDGER_RETURN_IF_ERROR(next_height);
+    median_height = std::min(median_height, *next_height - 1);
     const Result<AccountsAnswer> answer = client_.fetch_accounts({account_id_});
     PROOFLEDGER_RETURN_IF_ERROR(answer);
+    if (answer->executed_height < median_height) return false;
+    // A later, lower claim replaces that of a producer whose tail was dropped, or that lies.
     executed_height = std::min(executed_height, answer->executed_height);
     return prove_account().map([&](const FinalAccount& state) {
       const std::optional<Account>& account = answer->accounts.front();
-      return state.height >= executed_height || !account ||
-             (account->balance == state.account.balance && account->next_nonce == state.account.next_nonce);
+      return state.height >= executed_height || (account && has_same_balance_and_nonces(*account, state.account));
     });
   });
 }
@@ -213,10 +224,12 @@ Transaction Wallet::sign_operation(const Operation& operation, Nonce nonce, Heig
   return transaction;
 }
 
-Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonce nonce) {
-  Result<SubmissionResult> result = choose_expiry_height().and_then([&](Height expiry_height) {
-    return sign_and_submit(client_, key_.value(), {account_id_, nonce, expiry_height, operation});
-  });
+Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonce nonce,
+                                                std::optional<Height> expiry_height) {
+  Result<SubmissionResult> result =
+      (expiry_height ? *expiry_height : choose_expiry_height()).and_then([&](Height height) {
+        return sign_and_submit(client_, key_.value(), {account_id_, nonce, height, operation});
+      });
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (!result->proof) return tl::unexpected(describe_missing_receipt(*result));
   observe_final_height(result->get_height());

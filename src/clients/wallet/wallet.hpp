@@ -40,9 +40,10 @@ class Wallet {
   /// Return the used and the unused nonces within `bounds`, at or above every height that this object has seen.
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);
-  /// Returns once later proofs include the transactions of the account that a producer claims to have executed.
+  /// Returns once later proofs include the transactions of the account that the producers claim to have executed.
   Status wait_for_executed_transactions();
   void observe_final_height(Height height) { observed_height_ = std::max(observed_height_, height); }
+  Height get_observed_height() const { return observed_height_; }
   /// Fails with "wrong_key" unless the wallet's key is that of `account`.
   Status check_key(const Account& account) const;
 
@@ -58,7 +59,8 @@ class Wallet {
   /// Sets the sender and signs. A list of hundreds costs a fraction of signing each alone.
   void sign_batch(std::span<Transaction> transactions) const;
   /// Returns a result with the status `finalized` or `conflict`. After an error, the operation may still execute.
-  Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce);
+  Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce,
+                                          std::optional<Height> expiry_height = {});
   /// Sends `operation` with an unused nonce, and moves to another only on a verified receipt of another transaction.
   /// An equal key rotation or governance change of another call counts as this one, since it has the same effect.
   Result<SubmissionResult> send_new_operation(const Operation& operation);

@@ -1,4 +1,5 @@
 #include "cli/commands.hpp"
+#include "cli/integer_option.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
@@ -98,7 +99,8 @@ CommandOutput report_payout(const PayoutCommandOptions& options, const WalletSes
   }
   if (totals.previously_paid_row_count == file.row_count) {
     print_progress(
-        "this file was already paid, and nothing was paid now; to pay it again on purpose, give a new --name");
+        "this file was already paid, and nothing was paid now; the next period needs a new --name, and --after with "
+        "that of this payout");
   }
   return status ? CommandOutput{.json = std::move(summary)} : make_failure(std::move(summary), status.error());
 }
@@ -120,6 +122,13 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
       print_progress(fmt::format("reading the receipts of {} earlier nonces, which the cache lacks", nonce_count));
   };
   payout_options.stall_timeout += 20 * Duration(session->client->get_chain().genesis.proof_profile.merged_child_cpu_us);
+  // The cache has only verified receipts, but its anchors may precede --checkpoint, whose client rejects their headers.
+  WalletOptions unpinned_options = options.wallet;
+  unpinned_options.connection.checkpoint.clear();
+  const Result<WalletConnection> anchor_connection =
+      options.wallet.connection.checkpoint.empty() ? WalletConnection{} : connect_wallets(unpinned_options);
+  PROOFLEDGER_RETURN_IF_ERROR(anchor_connection);
+  payout_options.anchor_client = anchor_connection->client.get();
   std::optional<ProgressBar> progress_bar;
   payout_options.on_progress = [&](uint64_t finished_row_count) {
     if (!progress_bar) progress_bar.emplace(file->row_count);
@@ -130,6 +139,24 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   if (!status && !progress_bar) return make_failure(std::move(summary), status.error());
   progress_bar.reset();
   return report_payout(options, *session, *file, std::move(summary), status);
+}
+
+void add_identity_options(CLI::App& command, PayoutOptions& options) {
+  const auto add_name = [&](const std::string& option, std::string& name, const std::string& description) {
+    return command.add_option(option, name, description)
+        ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; })
+        ->type_name("TEXT");
+  };
+  const auto add_nonce = [&](const std::string& option, std::optional<Nonce>& nonce, const std::string& description) {
+    return command.add_option(option, nonce, description)->transform(make_decimal_range(0, nonce_max))->type_name("N");
+  };
+  CLI::Option* name = add_name("--name", options.name, "Identifies the payout instead of its rows");
+  CLI::Option* predecessor_name = add_name("--after", options.predecessor_name,
+                                           "The name of the previous period's payout, whose rows are due again");
+  add_nonce("--payout-nonce", options.payout_nonce, "Identifies an existing payout by the nonce of one of its rows")
+      ->excludes(name);
+  add_nonce("--after-nonce", options.predecessor_nonce, "Like --after, with the nonce of one of that payout's rows")
+      ->excludes(predecessor_name);
 }
 
 }  // namespace
@@ -149,11 +176,7 @@ void add_payout_command(CommandLine& command_line) {
   command.add_flag("--dry-run", options->payout.is_dry_run,
                    "Check the file and the funds, print the totals, and send nothing");
   command.add_option("--results", options->results_file, "Write each row's outcome to this file")->type_name("CSV");
-  command
-      .add_option("--name", options->payout.name,
-                  "Identifies the payout instead of its rows: a new name pays the same rows again")
-      ->check([](const std::string& name) { return name.empty() ? "must not be empty" : ""; })
-      ->type_name("TEXT");
+  add_identity_options(command, options->payout);
   command.add_flag("--retry-failed", options->payout.retries_failed_rows, "Pay the rows that failed in an earlier run");
   command.add_flag("--amend", options->payout.is_amendment,
                    "The file is an edited version of an earlier payout's: pay only the rows that are still unpaid");
@@ -161,6 +184,8 @@ void add_payout_command(CommandLine& command_line) {
                    "Count a row as paid if an earlier transfer of the wallet has its recipient, amount and reference");
   command.add_flag("--allow-repeats", options->payout.allows_repeats,
                    "The unpaid rows that resemble earlier transfers are further payments");
+  command.add_flag("--allow-changed-rows", options->payout.allows_changed_rows,
+                   "No unpaid row of the amended file replaces a paid row that it lacks");
   command
       .add_option("--column", options->column_assignments,
                   "The header name of the recipient, amount, reference or currency")

@@ -21,8 +21,10 @@ boost::json::object summarize_transaction(const Transaction& transaction) {
 
 boost::json::object summarize_receipt(const Receipt& receipt) {
   const OutcomeRecord& record = receipt.proof.records.front();
+  // The outcome of a cancellation would read as that of the payment whose nonce it took.
+  const bool is_cancelled = std::holds_alternative<CancelNonces>(receipt.transaction.operation);
   boost::json::object summary{{"status", get_submission_status_name(SubmissionStatus::finalized)},
-                              {"outcome", get_outcome_name(record.outcome)},
+                              {"outcome", is_cancelled ? "cancelled" : get_outcome_name(record.outcome)},
                               {"height", receipt.proof.finality.headers.front().height}};
   const boost::json::object transaction = summarize_transaction(receipt.transaction);
   summary.insert(transaction.begin(), transaction.end());

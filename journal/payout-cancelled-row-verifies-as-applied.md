@@ -1,0 +1,14 @@
+# A cancelled row verified as `applied`
+
+**Found by.** A model tester of the paying commands, on version 0.2.0.
+
+**Symptom.** `wallet status` and `receipt verify` printed `outcome: applied` for the nonce of a row that was cancelled and never
+paid.
+
+**Cause.** That was the outcome of the cancellation.
+
+**Fix.** Both print `cancelled`, as the results file does. The receipt and the HTTP API keep the ledger's outcome.
+
+**Test.** `test_receipt_of_a_cancelled_row_says_so`.
+
+**Cost.** A new value in the output of two commands.

@@ -1,0 +1,17 @@
+# The repeat check did not see `transfer --legs`
+
+**Found by.** A model tester of the paying commands, on version 0.2.0.
+
+**Symptom.** An invoice was paid as a leg beside a fee, and then again by a payout, with or without `--skip-paid`.
+
+**Cause.** Only plain transfers counted as payments.
+
+**Fix.** A payment is a nonce and a leg index. `--skip-paid` records the one leg, so the fee does not look like a row that the
+file lacks, and can still match another file.
+
+Still open: a leg that the wallet only cosigned has another wallet's nonce, so no proof of this wallet's nonces leads to it.
+
+**Test.** `test_legs_are_compared_and_skipped_one_by_one`, `test_leg_under_the_nonce_of_another_wallet_is_compared` and
+`FingerprintCacheTest.LegsOfOneNonceShareASegment`.
+
+**Cost.** The cache has a new format, and is rebuilt once.

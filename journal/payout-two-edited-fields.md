@@ -1,0 +1,15 @@
+# An unnamed file with two edited fields in every row is paid again
+
+**Found by.** A model reader of the manual, which listed it as a limit. A cluster test reproduced it on version 0.2.0.
+
+**Symptom.** After `1,1.00,INV-1`, the unnamed file `1,1.01,INV-1b` is paid in full. This bug is open.
+
+**Cause.** The corrected invoice and the supplier's next invoice give the same file, the same command and the same ledger. The
+first must be refused and the second paid, and no function of that input does both.
+
+**Fix.** None exists. Refusing every known recipient would refuse ordinary new invoices, and still pay a row whose recipient and
+reference were edited. With `--amend` or the payout's name the input differs, and the edit is refused.
+
+**Test.** `test_unnamed_file_with_two_edited_fields_in_every_row_is_refused`, an expected failure.
+
+**Cost.** None.

@@ -1,0 +1,197 @@
+"""Which payout a file belongs to, and which payments count for its rows."""
+
+import signal
+
+from harness import DEFAULT_BALANCE, wait_until, write_csv
+from known_failure import expect_known_failure
+from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, read_csv
+
+SALARIES = [(1, 100, "salary"), (2, 200, "salary"), (3, 300, "salary")]
+INVOICES = [(1, 100, "INV-1"), (2, 200, "INV-2"), (3, 300, "INV-3")]
+
+
+class PayoutIdentityTest(PayoutTestCase):
+    def write_period(self, rows, period):
+        return write_csv(self.get_path(f"{period}-{self.sender}.csv"), ["recipient", "amount", "reference", "period"],
+                         [(recipient, format_amount(amount), reference, period)
+                          for recipient, amount, reference in rows])
+
+    def transfer_legs(self, legs, reference):
+        file = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], legs)
+        self.cluster.run_command("transfer", legs=file, reference=reference)
+
+    def wait_until_pending(self, nonce):
+        wait_until(f"nonce {nonce} is pending", lambda: self.get_nonce_status(nonce) == "pending")
+
+    def test_skip_paid_counts_no_payment_of_an_earlier_period(self):
+        file = self.write_rows(SALARIES)
+        self.run_payout(file, name="january")
+        self.register_file(file, name="february", after="january")
+        self.cluster.transfer(self.sender, 1, "1.00", reference="salary")
+        self.assert_error(self.run_payout(file, 1, name="february"), "payout_similar", "1 possibly repeated row")
+        self.assertEqual(self.run_payout(file, name="february", skip_paid=True)["previously_paid_row_count"], 1)
+        self.run_payout(file, name="march", after="february", skip_paid=True)
+        self.assert_error(self.run_payout(self.write_period(SALARIES, "april"), 1, skip_paid=True, allow_repeats=True),
+                          "payout_similar")
+        self.assert_paid_exactly(3 * SALARIES)
+
+    def test_transfer_with_the_nonce_of_its_row_is_not_repeated(self):
+        rows = [(1, 100, ""), (2, 200, "")]
+        self.register_file(self.write_rows(rows))
+        self.cluster.transfer(self.sender, 1, "1.00", nonce=ROW_FIRST_NONCE)
+        self.assert_error(self.run_payout(self.write_rows(rows), 1), "payout_similar", "line 2")
+        self.assert_paid_exactly(rows[:1])
+        self.run_payout(self.write_rows(rows[1:]), amend=True, payout_nonce=ROW_FIRST_NONCE, allow_changed_rows=True)
+        self.assert_paid_exactly(rows)
+
+    def test_legs_are_compared_and_skipped_one_by_one(self):
+        self.transfer_legs([(self.sender, 9, "0.05"), (self.sender, 1, "1.00")], "INV-1")
+        file = self.write_rows(INVOICES)
+        for _ in "empty cache", "filled cache":
+            self.assert_error(self.run_payout(file, 1), "payout_similar", "line 2")
+        self.run_payout(file, skip_paid=True)
+        fee_rows = [(9, 5, "INV-1")]
+        self.assert_error(self.run_payout(self.write_rows(fee_rows), 1), "payout_similar", "No payout counts")
+        self.assert_paid_exactly(INVOICES + fee_rows)
+
+    def test_leg_under_the_nonce_of_another_wallet_is_compared(self):
+        self.transfer_legs([(9, self.sender, "0.05"), (self.sender, 1, "1.00")], "INV-1")
+        process = self.start_payout(self.write_rows(INVOICES)).process
+        process.communicate()
+        received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]
+        with expect_known_failure("payout repeats a leg that the wallet only cosigned"):
+            self.assertEqual(received_amount, 100)
+
+    def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
+        self.run_payout(self.write_rows(INVOICES))
+        edited_rows = [(recipient, amount + 1, reference + "b") for recipient, amount, reference in INVOICES]
+        self.assert_error(self.run_payout(self.write_rows(edited_rows), 1, amend=True), "payout_not_found")
+        self.start_payout(self.write_rows(edited_rows)).process.communicate()
+        received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]
+        with expect_known_failure("an unnamed file with two edited fields in every row counts as new payments"):
+            self.assertEqual(received_amount, 100)
+
+    def test_amendment_never_selects_a_payout_without_evidence(self):
+        rows = [(1, 100, ""), (2, 200, "")]
+        self.run_payout(self.write_rows(rows))
+        self.register_file(self.write_rows(rows + [(3, 300, "")]), allow_repeats=True)
+        self.assert_error(self.run_payout(self.write_rows([(1, 101, ""), (2, 202, "")]), 1, amend=True),
+                          "payout_not_found")
+        next_rows = rows + [(4, 400, "")]
+        next_file = self.write_rows(next_rows)
+        self.assert_error(self.run_payout(next_file, 1, amend=True), "payout_ambiguous")
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE + 2, last=ROW_FIRST_NONCE + 4)
+        self.assert_error(self.run_payout(next_file, 1, amend=True), "payout_ambiguous")
+        self.run_payout(next_file, amend=True, payout_nonce=ROW_FIRST_NONCE + 2, after_nonce=ROW_FIRST_NONCE)
+        self.assert_error(self.run_payout(next_file, 1, amend=True, payout_nonce=ROW_FIRST_NONCE), "payout_ambiguous")
+        self.assert_paid_exactly(rows + next_rows)
+
+    def test_next_period_does_not_finish_an_interrupted_one(self):
+        first_file, second_file = self.write_period(SALARIES, "week-1"), self.write_period(SALARIES, "week-2")
+        self.register_file(first_file)
+        self.assert_error(self.run_payout(second_file, 1, allow_repeats=True), "payout_unfinished")
+        self.run_payout(first_file)
+        self.run_payout(second_file, after_nonce=ROW_FIRST_NONCE)
+        self.assert_paid_exactly(2 * SALARIES)
+
+    def test_edit_of_a_pending_row_is_refused(self):
+        self.run_payout(self.write_rows(SALARIES), name="january")
+        options = {"name": "february", "after": "january"}
+        self.register_file(self.write_rows(SALARIES), **options)
+        edited_file = self.write_rows([(1, 105, "salary")] + SALARIES[1:], "edited")
+        with self.pause_finality():
+            command = self.start_payout(self.write_rows(SALARIES), **options)
+            self.wait_until_pending(ROW_FIRST_NONCE + 5)
+            amendment = self.start_payout(edited_file, amend=True, allow_repeats=True, **options)
+        command.wait_for_json()
+        self.assert_error(amendment.wait_for_json(1), "payout_row_changed", "1.00 to wallet 1")
+        self.assert_paid_exactly(2 * SALARIES)
+
+    def test_skipped_rows_stay_paid_without_the_option_and_the_cache(self):
+        self.cluster.transfer(self.sender, 1, "1.00", reference="INV-1", nonce=7)
+        file = self.write_rows(INVOICES)
+        self.run_payout(file, name="invoices", skip_paid=True)
+        options = {"name": "invoices", "cache_directory": self.get_path(f"cache-{self.sender}")}
+        self.assertTrue(self.run_payout(file, results=self.results_file, **options)["is_already_paid"])
+        self.assertEqual(read_csv(self.results_file)[0]["nonce"], "7")
+        rows = INVOICES + [(2, 200, "INV-4")]
+        self.run_payout(self.write_rows(rows), amend=True, allow_repeats=True, **options)
+        self.assert_paid_exactly(rows)
+
+    def test_payout_that_skipped_every_row_can_be_a_predecessor(self):
+        self.cluster.transfer(self.sender, 1, "1.00", reference="salary", nonce=7)
+        file = self.write_rows(SALARIES[:1])
+        self.assertTrue(self.run_payout(file, skip_paid=True)["is_already_paid"])
+        self.assert_error(self.run_payout(file, 1, name="february", skip_paid=True), "payout_repeated", "nonce 7")
+        self.run_payout(file, name="february", after_nonce=7)
+        self.assert_paid_exactly(2 * SALARIES[:1])
+
+    def test_cancelled_row_stays_unpaid_when_an_interrupted_file_is_sorted_or_skipped(self):
+        file = self.write_rows(INVOICES)
+        self.register_file(file)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE)
+        self.assert_error(self.run_payout(self.write_rows(INVOICES[::-1], "sorted"), 1), "rows_failed")
+        self.cluster.transfer(self.sender, 2, "2.00", reference="INV-2")
+        self.assert_error(self.run_payout(file, 1, skip_paid=True), "rows_failed", "--retry-failed")
+        self.assert_paid_exactly(INVOICES[1:2])
+
+    def test_receipt_of_a_cancelled_row_says_so(self):
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE)
+        receipt_file = self.get_path("cancelled.json")
+        self.assertEqual(self.run_wallet_command("status", nonce=ROW_FIRST_NONCE, receipt=receipt_file)["outcome"],
+                         "cancelled")
+        self.assertEqual(self.cluster.verify_receipt(receipt_file)["outcome"], "cancelled")
+
+    def test_pending_credit_does_not_hide_a_pending_transfer(self):
+        file = self.write_rows(INVOICES)
+        with self.pause_finality():
+            commands = [self.cluster.start_command("transfer", "--from", sender, to=recipient, amount="1.00",
+                                                   reference="INV-1", nonce=1001)
+                        for sender, recipient in ((1, self.sender), (self.sender, 1))]
+            self.wait_until_pending(1001)
+            wait_until("the credit is pending", lambda: self.cluster.run_command(
+                "wallet", "status", wallet=1, nonce=1001)["status"] == "pending")
+            self.run_payout(file, 1, timeout=2)
+            self.assertEqual(self.get_nonce_status(LOG_FIRST_NONCE), "unknown")
+        for command in commands:
+            command.wait_for_json()
+        self.assert_error(self.run_payout(file, 1), "payout_similar", "nonce 1001")
+        self.assert_paid_exactly([])
+
+    def suspend_after_entry(self, file, **options):
+        with self.pause_finality():
+            command = self.start_payout(file, **options)
+            self.wait_until_pending(LOG_FIRST_NONCE)
+            command.process.send_signal(signal.SIGSTOP)
+        return command
+
+    def test_transfer_between_the_entry_and_the_rows_is_seen(self):
+        file = self.write_rows(INVOICES)
+        command = self.suspend_after_entry(file)
+        self.cluster.transfer(self.sender, 1, "1.00", reference="INV-1")
+        command.process.send_signal(signal.SIGCONT)
+        self.assert_error(command.wait_for_json(1), "payout_similar", "line 2")
+        self.run_payout(file, skip_paid=True)
+        self.assert_paid_exactly(INVOICES)
+
+    def test_concurrent_runs_with_skip_paid_both_succeed(self):
+        file = self.write_rows(INVOICES)
+        command = self.suspend_after_entry(file, skip_paid=True, results=self.results_file)
+        self.cluster.transfer(self.sender, 1, "1.00", reference="INV-1")
+        self.run_payout(file, skip_paid=True)
+        command.process.send_signal(signal.SIGCONT)
+        command.wait_for_json()
+        self.assertEqual(self.list_outcomes(), 3 * ["applied"])
+        self.assert_paid_exactly(INVOICES)
+
+    def test_continued_payout_checks_the_funds(self):
+        file = self.write_rows(INVOICES)
+        self.register_file(file)
+        self.cluster.transfer(self.sender, 9, format_amount(DEFAULT_BALANCE - 500))
+        self.assert_error(self.run_payout(file, 1), "insufficient_funds", "6.00")
+        self.assert_paid_exactly([(9, DEFAULT_BALANCE - 500, "")])
+
+    def test_paid_named_file_is_recognized_in_another_order(self):
+        self.run_payout(self.write_rows(INVOICES), name="invoices")
+        self.assertTrue(self.run_payout(self.write_rows(INVOICES[::-1]), name="invoices")["is_already_paid"])
+        self.assert_paid_exactly(INVOICES)
