@@ -1,5 +1,7 @@
 # The SDK's idempotency store
 
+Version 0.2.1 changed the import and the fencing; see [the wallet's invariants](sdk-wallet-invariants.md).
+
 ## Problem
 
 The ledger deduplicates by `(sender, nonce)`, and callers by their own key. Something must bind the two before the first byte is

@@ -89,7 +89,7 @@ export class Client {
     const statuses: TransactionStatus[] = [];
     while (statuses.length < rows.length) {
       const page = rows.slice(statuses.length, statuses.length + statusRowCountMax);
-      statuses.push(...(await this.#session.runQuery((producer) => this.#session.fetchStatuses(producer, page))));
+      statuses.push(...(await this.#session.fetchStatuses(page)));
     }
     return statuses;
   }

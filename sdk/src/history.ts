@@ -1,8 +1,10 @@
 // Account statements and the stream of final outcomes.
 
+import { isDeepStrictEqual } from "node:util";
+
 import { VerificationError } from "./errors.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "./format/fields.js";
-import { encodeOperation } from "./format/ledger.js";
+import { listStatementAccounts } from "./format/statement-accounts.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
 import type { Session } from "./session.js";
 import type { Producer } from "./transport/producer.js";
@@ -55,6 +57,22 @@ const streamFields: FieldTypes<StreamOptions> = {
 
 type Position = Pick<OutcomeEntry, "height" | "index">;
 
+interface StreamQuery {
+  account: number | undefined;
+  verify: boolean;
+  follow: boolean;
+}
+
+interface StreamPage {
+  producer: Producer;
+  outcomes: StreamedOutcome[];
+  nextPosition: Position;
+  isCaughtUp: boolean;
+}
+
+/** A `time_ms` without bounds is accurate to about a minute. */
+const timeAccuracyMs = 60_000;
+
 export async function* readStatement(session: Session, account: AccountName, range: StatementRange) {
   validateFields("option_invalid", "range", range, rangeFields);
   const path = `/v1/accounts/${parseAccountName(account)}/statement`;
@@ -70,55 +88,119 @@ export async function* readStatement(session: Session, account: AccountName, ran
   let cursor: string | undefined;
   do {
     const request = { path, query: { ...query, cursor }, response: statementPage, timeoutMs };
-    const page: StatementPage = await session.runQuery((producer) => producer.sendRequest(request));
+    const page: StatementPage = await session.runQuery(async (producer) => {
+      const response = await producer.sendRequest(request);
+      checkStatementOrder(producer, response, request.query.cursor);
+      // A producer could return empty pages without end.
+      if (response.entries.length === 0) session.pool.reportFailure(producer);
+      return response;
+    });
     yield page;
     cursor = page.next_cursor;
   } while (cursor !== undefined);
+}
+
+/** A statement's cursor is HEIGHT-INDEX-LAST_HEIGHT. */
+function checkStatementOrder(producer: Producer, page: StatementPage, cursor = "0-0-0"): void {
+  const parsePosition = (text: string) => parseCursor(text.replace(/-\d+$/, ""));
+  const start = parsePosition(cursor);
+  const end = page.next_cursor === undefined ? { height: Infinity, index: 0 } : parsePosition(page.next_cursor);
+  const entries = page.entries.map(({ entry }) => entry);
+  addCursors(producer, entries, start, end);
+  checkCursorAdvance(producer, start, end);
 }
 
 export async function* streamOutcomes(session: Session, options: StreamOptions): AsyncGenerator<StreamedOutcome> {
   validateFields("option_invalid", "options", options, streamFields);
   const { follow = true, verify = true, signal } = options;
   const account = options.account === undefined ? undefined : parseAccountName(options.account);
+  let position = parseCursor(options.cursor ?? "1-0");
+  // Nothing proves that the range up to a `next_cursor` is empty, so one producer's cursor applies only to that producer.
+  const claimedPositions = new Map<Producer, Position>();
+  const queryProducer = async (producer: Producer) => {
+    const start = getLaterPosition(position, claimedPositions.get(producer));
+    const page = await fetchStreamPage(session, producer, start, { account, verify, follow });
+    claimedPositions.set(producer, page.nextPosition);
+    // A producer that has stopped finalizing also returns empty pages.
+    if (page.outcomes.length === 0) session.pool.reportFailure(producer);
+    return page;
+  };
+  let caughtUpProducer: Producer | undefined;
+  while (signal?.aborted !== true) {
+    const page = await (caughtUpProducer === undefined
+      ? session.runQuery(queryProducer)
+      : session.pool.runSecondQuery(caughtUpProducer, queryProducer));
+    if (page === undefined) return;
+    if (verify) await verifyTimes(session, page, account);
+    const confirmedPosition = [...claimedPositions.values()].sort(comparePositions).at(-2);
+    const lastCursor = page.outcomes.at(-1)?.cursor;
+    position = getLaterPosition(lastCursor === undefined ? position : parseCursor(lastCursor), confirmedPosition);
+    yield* page.outcomes;
+    if (follow || !page.isCaughtUp) continue;
+    if (caughtUpProducer !== undefined) return;
+    caughtUpProducer = page.producer;
+  }
+}
+
+async function fetchStreamPage(
+  session: Session,
+  producer: Producer,
+  start: Position,
+  { account, verify, follow }: StreamQuery,
+  limit = verify ? 1000 : 10_000,
+): Promise<StreamPage> {
   const timeoutMs = session.timeouts.attemptTimeoutMs;
   const query = {
     account,
     receipts: String(verify),
-    limit: verify ? 1000 : 10_000,
+    limit,
     timeout_ms: follow ? Math.floor(timeoutMs / 2) : 0,
+    cursor: formatCursor(start),
   };
-  let position = parseCursor(options.cursor ?? "1-0");
-  while (signal?.aborted !== true) {
-    const page = await session.runQuery(async (producer) => {
-      const cursor = formatCursor(position);
-      const request = { path: "/v1/outcomes", query: { ...query, cursor }, response: outcomePage, timeoutMs };
-      const response = await producer.sendRequest(request);
-      const nextPosition = parseCursor(response.next_cursor);
-      const outcomes = addCursors(producer, response.outcomes, position, nextPosition);
-      if (verify) {
-        const receipts = await session.verifyOutcomes(
-          producer,
-          outcomes,
-          response.receipts ?? { results: [], proofs: [] },
-        );
-        addReceipts(producer, outcomes, receipts, account);
-      }
-      const isCaughtUp = nextPosition.height > response.finalized_height;
-      // A producer that has stopped finalizing also returns empty pages.
-      if (follow && outcomes.length === 0) session.pool.reportFailure(producer);
-      return { outcomes, nextPosition, isCaughtUp };
-    });
-    yield* page.outcomes;
-    if (!follow && page.isCaughtUp) return;
-    position = page.nextPosition;
+  const response = await producer.sendRequest({ path: "/v1/outcomes", query, response: outcomePage, timeoutMs });
+  const nextPosition = parseCursor(response.next_cursor);
+  const outcomes = addCursors(producer, response.outcomes, start, nextPosition);
+  const isCaughtUp = nextPosition.height > response.finalized_height;
+  if (!isCaughtUp) checkCursorAdvance(producer, start, nextPosition);
+  if (verify) {
+    const receipts = await session.verifyOutcomes(producer, outcomes, response.receipts ?? { results: [], proofs: [] });
+    addReceipts(producer, outcomes, receipts, account);
   }
+  return { producer, outcomes, nextPosition, isCaughtUp };
+}
+
+/**
+ * Producers derive `time_ms` from many headers, so it can differ from the verified timestamp. Such a time stands only if
+ * a second producer reports it too. Otherwise the timestamp replaces it, with bounds that include the claim.
+ */
+async function verifyTimes(session: Session, { producer, outcomes }: StreamPage, account?: number): Promise<void> {
+  const getTimestamp = ({ receipt }: StreamedOutcome) => Number(receipt?.proof.finality.headers[0]?.timestamp_ms);
+  const unverified = outcomes.filter((outcome) => outcome.time_ms !== getTimestamp(outcome));
+  const [start] = unverified;
+  if (start === undefined) return;
+  const secondPage = await session.pool.runSecondQuery(producer, (other) =>
+    fetchStreamPage(session, other, start, { account, verify: false, follow: false }, outcomes.length),
+  );
+  const secondTimes = new Map(secondPage?.outcomes.map(({ height, time_ms }) => [height, time_ms]));
+  for (const outcome of unverified.filter(({ height, time_ms }) => secondTimes.get(height) !== time_ms)) {
+    const claimedMs = outcome.time_ms;
+    outcome.time_ms = getTimestamp(outcome);
+    if (outcome.earliest_time_ms === undefined && Math.abs(claimedMs - outcome.time_ms) <= timeAccuracyMs) continue;
+    outcome.earliest_time_ms = Math.min(outcome.earliest_time_ms ?? claimedMs, outcome.time_ms);
+    outcome.latest_time_ms = Math.max(outcome.latest_time_ms ?? claimedMs, outcome.time_ms);
+  }
+}
+
+function checkCursorAdvance(producer: Producer, start: Position, end: Position): void {
+  if (comparePositions(start, end) < 0) return;
+  throw new VerificationError("response_invalid", `${producer.url} did not advance from cursor ${formatCursor(start)}`);
 }
 
 /** Checks that the entries ascend from `start` to below `end`, so that none is repeated. */
 function addCursors(producer: Producer, entries: OutcomeEntry[], start: Position, end: Position): StreamedOutcome[] {
   let position = start;
   const advanceTo = (next: Position) => {
-    if ((next.height - position.height || next.index - position.index) < 0) {
+    if (comparePositions(next, position) < 0) {
       throw new VerificationError(
         "response_invalid",
         `${producer.url} moved back from cursor ${formatCursor(position)}`,
@@ -158,14 +240,20 @@ function matchesOutcome(entry: OutcomeEntry, outcome: FinalOutcome): boolean {
     entry.opened_account === outcome.openedAccount &&
     entry.nonce === outcome.transaction.nonce &&
     entry.transaction_hash === outcome.receipt.proof.records[0]?.transaction_hash &&
-    encodeOperation(entry.operation) === encodeOperation(outcome.transaction.operation)
+    isDeepStrictEqual(entry.operation, outcome.transaction.operation)
   );
 }
 
 function involvesAccount({ transaction, outcome, openedAccount }: FinalOutcome, account?: number): boolean {
-  const { sender, operation } = transaction;
-  const isCredit = operation.kind === "transfer" && operation.recipient === account && outcome === "applied";
-  return account === undefined || sender === account || openedAccount === account || isCredit;
+  return account === undefined || listStatementAccounts(transaction, outcome, openedAccount).includes(account);
+}
+
+function comparePositions(left: Position, right: Position): number {
+  return left.height - right.height || left.index - right.index;
+}
+
+function getLaterPosition(position: Position, other = position): Position {
+  return comparePositions(position, other) < 0 ? other : position;
 }
 
 function parseCursor(cursor: string): Position {

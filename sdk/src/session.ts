@@ -4,7 +4,13 @@ import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
-import { accountReport, batchResponse, type BatchResponse, handoverPage } from "./transport/responses.js";
+import {
+  accountReport,
+  type AccountReport,
+  batchResponse,
+  type BatchResponse,
+  handoverPage,
+} from "./transport/responses.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
 import {
   type FinalAccount,
@@ -16,7 +22,7 @@ import {
 } from "./verification/proofs.js";
 import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
-/** Only `final` is verified. The others are one producer's claim, and never show non-payment. */
+/** Only `final` is verified. The others are the producers' claims, and never show non-payment. */
 export type TransactionStatus = FinalOutcome | { status: "unknown" | "pending" };
 
 export interface AccountState extends FinalAccount {
@@ -34,7 +40,8 @@ export interface Timeouts {
   attemptTimeoutMs: number;
 }
 
-export const statusRowCountMax = 2048;
+/** A producer charges a query quota for each 1,024 rows. */
+export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
@@ -56,21 +63,49 @@ export class Session {
   fetchAccount(accountId: number, firstNonce?: bigint): Promise<AccountState> {
     const heightMin = this.verifiedHeight;
     return this.runQuery(async (producer) => {
-      const report = await this.fetchAccountReport(producer, accountId, firstNonce);
-      const { currency } = report.account_proof.proof.account;
-      if (findDecimalCount(this.chain, currency) === undefined) await this.#fetchRegistry(producer, 0);
-      const account = await verifyAccountProof(this.chain, report.account_proof, this.#createHandoverSource(producer));
-      if (account.accountId !== accountId || account.height < heightMin) {
-        const expected = `account ${accountId} at height ${heightMin} or above`;
-        throw new VerificationError("proof_invalid", `${producer.url} did not prove ${expected}`);
-      }
+      const report = await this.#fetchAccountReport(producer, accountId, firstNonce);
+      const account = await this.#verifyAccountReport(producer, report, accountId, heightMin);
       if (firstNonce !== undefined && account.omittedNonces.some((range) => containsNonce(range, firstNonce))) {
         throw new VerificationError("proof_invalid", `${producer.url} omitted the requested nonce ${firstNonce}`);
       }
-      this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
-      const decimalCount = getDecimalCount(this.chain, account.currency);
-      return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
+      return account;
     });
+  }
+
+  /**
+   * Returns the later of two producers' proofs, since an old proof hides used nonces. `pendingStates` are their
+   * unverified claims.
+   */
+  async fetchRecentAccount(
+    accountId: number,
+  ): Promise<{ account: AccountState; pendingStates: AccountReport["pending"][] }> {
+    const queryProducer = async (producer: Producer, heightMin: number) => {
+      const report = await this.#fetchAccountReport(producer, accountId);
+      return { producer, report, account: await this.#verifyAccountReport(producer, report, accountId, heightMin) };
+    };
+    const { verifiedHeight } = this;
+    const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
+    const second = (await this.pool.runSecondQuery(first.producer, (producer) => queryProducer(producer, 0))) ?? first;
+    const { account } = second.account.height > first.account.height ? second : first;
+    return { account, pendingStates: [first.report.pending, second.report.pending] };
+  }
+
+  async #verifyAccountReport(
+    producer: Producer,
+    report: AccountReport,
+    accountId: number,
+    heightMin: number,
+  ): Promise<AccountState> {
+    const { currency } = report.account_proof.proof.account;
+    if (findDecimalCount(this.chain, currency) === undefined) await this.#fetchRegistry(producer, 0);
+    const account = await verifyAccountProof(this.chain, report.account_proof, this.#createHandoverSource(producer));
+    if (account.accountId !== accountId || account.height < heightMin) {
+      const expected = `account ${accountId} at height ${heightMin} or above`;
+      throw new VerificationError("proof_invalid", `${producer.url} did not prove ${expected}`);
+    }
+    this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
+    const decimalCount = getDecimalCount(this.chain, account.currency);
+    return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
   }
 
   fetchRegistry(): Promise<FinalRegistry> {
@@ -93,7 +128,7 @@ export class Session {
   }
 
   /** Returns one producer's unverified claim. */
-  fetchAccountReport(producer: Producer, accountId: number, firstNonce?: bigint) {
+  #fetchAccountReport(producer: Producer, accountId: number, firstNonce?: bigint) {
     return producer.sendRequest({
       path: `/v1/accounts/${accountId}`,
       query: { first_nonce: firstNonce?.toString() },
@@ -103,13 +138,37 @@ export class Session {
   }
 
   async fetchStatus(sender: number, nonce: bigint): Promise<TransactionStatus> {
-    const [status] = await this.runQuery((producer) =>
-      this.fetchStatuses(producer, [{ sender, nonce: String(nonce) }]),
-    );
+    const [status] = await this.fetchStatuses([{ sender, nonce: String(nonce) }]);
     return status as TransactionStatus;
   }
 
-  async fetchStatuses(producer: Producer, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
+  /** Asks a second producer for the rows that the first has no receipt for. */
+  async fetchStatuses(keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
+    const { producer, statuses } = await this.runQuery(async (producer) => ({
+      producer,
+      statuses: await this.#queryStatuses(producer, keys),
+    }));
+    const openKeys = keys.filter((_, index) => statuses[index]?.status !== "final");
+    if (openKeys.length === 0) return statuses;
+    const secondStatuses = await this.pool.runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
+    return statuses.map((status) => {
+      const second = status.status === "final" ? undefined : secondStatuses?.shift();
+      return second === undefined || second.status === "unknown" ? status : second;
+    });
+  }
+
+  /** Returns the outcomes of nonces that are known to be used. A producer that lacks one of them has failed. */
+  async fetchOutcomes(sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
+    if (nonces.length === 0) return [];
+    const keys = nonces.map((nonce) => ({ sender, nonce: String(nonce) }));
+    return this.runQuery(async (producer) => {
+      const statuses = await this.#queryStatuses(producer, keys);
+      if (statuses.every((status) => status.status === "final")) return statuses;
+      throw new VerificationError("response_invalid", `${producer.url} has no receipt for a used nonce of ${sender}`);
+    });
+  }
+
+  async #queryStatuses(producer: Producer, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
     const rows = keys.map(({ sender, nonce }) => ({ sender, nonce }));
     const response = await producer.sendRequest({
       path: "/v1/transactions/status",

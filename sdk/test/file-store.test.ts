@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 
 import { FileStore } from "../src/index.js";
-import { createTemporaryDirectory } from "./support/cluster.js";
+import { createTemporaryDirectory, runProgram } from "./support/cluster.js";
 import { WorkerGroup } from "./support/workers.js";
 
 function createStoreDirectory(context: TestContext) {
@@ -71,4 +71,46 @@ test("processes that are killed while they write agree on one nonce for each key
   await workers.runKilledWorkers(4, [1, 7, 23, 60]);
   const nonces = [...workers.nonces.values()].map(Number).sort((left, right) => left - right);
   assert.deepEqual(nonces, [...Array(keyCount).keys()]);
+});
+
+/** Returns the arguments of a Node process that runs `script` with `store` open on `directory`. */
+function createScriptArguments(directory: string, script: string): string[] {
+  const prologue = `import { FileStore } from "${new URL("../src/index.js", import.meta.url).href}";
+    const store = new FileStore(process.argv[1]);`;
+  return ["--input-type=module", "--eval", prologue + script, directory];
+}
+
+test("a process that exits during a reservation terminates, and releases the store", async (context) => {
+  const directory = createStoreDirectory(context);
+  // The wait lets a writer thread, if there is one, take the write lock.
+  const script = `store.reserveNonces("wallet", [{ idempotencyKey: "a", operation: "00" }], 0n);
+    setImmediate(() => { Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200); process.exit(0); });`;
+  await runProgram(process.execPath, createScriptArguments(directory, script), {
+    timeout: 60_000,
+    killSignal: "SIGKILL",
+  });
+  const reservations = await new FileStore(directory).reserveNonces(
+    "wallet",
+    [{ idempotencyKey: "a", operation: "00" }],
+    0n,
+  );
+  assert.deepEqual(reservations, [{ operation: "00", nonce: 0n }]);
+});
+
+test("a commit that cannot be written rejects only its own promise, and later ones succeed", async (context) => {
+  const script = `const reserve = (operation) => store.reserveNonces("wallet", [{ idempotencyKey: "a", operation }], 0n);
+    await reserve("00".repeat(1 << 20)).catch(() => console.log("rejected"));
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    console.log((await reserve("01"))[0].operation);`;
+  const command = [process.execPath, ...createScriptArguments(createStoreDirectory(context), script)];
+  assert.equal(
+    (await runProgram("sh", ["-c", 'ulimit -f 512 && exec "$@"', "sh", ...command])).stdout,
+    "rejected\n01\n",
+  );
+});
+
+test("more readers than LMDB's default of 126 share a store", async (context) => {
+  const directory = createStoreDirectory(context);
+  const stores = Array.from({ length: 200 }, () => new FileStore(directory));
+  assert.deepEqual(await Promise.all(stores.map((store) => store.getNextNonce("wallet"))), Array(200).fill(0n));
 });

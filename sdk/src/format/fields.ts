@@ -31,5 +31,20 @@ export function validateFields(
   }
 }
 
+/** Validates a request and returns a copy of its fields and bytes, which the caller cannot change during an `await`. */
+export function copyRequest<Request extends object>(
+  name: string,
+  request: Request,
+  fieldTypes: FieldTypes<Request>,
+): Request {
+  validateFields("request_invalid", name, request, fieldTypes);
+  const copy: Record<string, unknown> = {};
+  for (const fieldName of Object.keys(fieldTypes)) {
+    const field: unknown = Reflect.get(request, fieldName);
+    copy[fieldName] = field instanceof Uint8Array ? Uint8Array.from(field) : field;
+  }
+  return copy as Request;
+}
+
 /** For a field whose own parser checks the type, with a specific error code. */
 export const parsedSeparately: readonly FieldType[] = [];

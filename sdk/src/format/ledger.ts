@@ -58,11 +58,18 @@ const transactionFields = { ...signedFields, signature: defineFixedBytes(64) };
 export const transactionCodec = defineStructure(transactionFields);
 export type Transaction = ValueOf<typeof transactionCodec>;
 
-/** In a transaction's hash, the fields of these kinds are replaced by their hash in this domain. */
-const abbreviationDomains: Partial<Record<Operation["kind"], string>> = {
+/** In a transaction's hash, the fields of a kind that has a domain are replaced by their hash in it. */
+const abbreviationDomains: Record<Operation["kind"], string | undefined> = {
+  transfer: undefined,
+  open_account: undefined,
+  rotate_key: undefined,
+  cancel_nonces: undefined,
   change_membership: "membership change",
+  salt_accounts: undefined,
   atomic_transfer: "operation",
+  issue: undefined,
   redeem: "operation",
+  set_frozen: undefined,
   change_registry: "operation",
 };
 const abbreviatedTransactionCodec = defineStructure({

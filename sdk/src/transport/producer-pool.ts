@@ -4,10 +4,15 @@ import { LedgerError, toError } from "../errors.js";
 import { type ConnectionOptions, Producer } from "./producer.js";
 import { RetryState } from "./retry.js";
 
+/** A producer that takes longer for a second query does not get the next one. */
+const secondLatencyMaxMs = 1000;
+
 /** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
   readonly #producers: Producer[];
   #currentIndex: number;
+  /** Where `runSecondQuery` starts. It stays at a producer that answers. */
+  #secondIndex: number;
   #isClosed = false;
 
   constructor(urls: readonly string[], options: ConnectionOptions) {
@@ -15,16 +20,19 @@ export class ProducerPool {
       throw new LedgerError("option_invalid", "urls is not a list of URLs");
     this.#producers = [...new Set<string>(urls)].map((url) => new Producer(url, options));
     this.#currentIndex = randomInt(this.#producers.length);
+    this.#secondIndex = randomInt(this.#producers.length);
   }
 
   getProducer(): Producer {
-    if (this.#isClosed) throw new LedgerError("client_closed", "the client is closed");
+    this.#checkOpen();
     return this.#producers[this.#currentIndex] as Producer;
   }
 
   reportFailure(producer: Producer): void {
-    if (producer !== this.#producers[this.#currentIndex]) return;
-    this.#currentIndex = (this.#currentIndex + 1) % this.#producers.length;
+    const index = this.#producers.indexOf(producer);
+    const nextIndex = (index + 1) % this.#producers.length;
+    if (this.#currentIndex === index) this.#currentIndex = nextIndex;
+    if (this.#secondIndex === index) this.#secondIndex = nextIndex;
   }
 
   /**
@@ -56,6 +64,35 @@ export class ProducerPool {
         await retryState.waitAfterFailure(producer, toError(error));
       }
     }
+  }
+
+  /**
+   * Checks an answer of `firstProducer` that has no proof, such as the absence of a transaction. Tries each other
+   * producer once, and returns undefined if none satisfies `query`.
+   */
+  async runSecondQuery<Value>(
+    firstProducer: Producer,
+    query: (producer: Producer) => Promise<Value>,
+  ): Promise<Value | undefined> {
+    const producers = [...this.#producers.slice(this.#secondIndex), ...this.#producers.slice(0, this.#secondIndex)];
+    for (const producer of producers.filter((candidate) => candidate !== firstProducer)) {
+      this.#checkOpen();
+      this.#secondIndex = this.#producers.indexOf(producer);
+      try {
+        const startTimeMs = performance.now();
+        const value = await query(producer);
+        if (performance.now() - startTimeMs > secondLatencyMaxMs) this.reportFailure(producer);
+        return value;
+      } catch {
+        this.reportFailure(producer);
+      }
+    }
+    this.#checkOpen();
+    return undefined;
+  }
+
+  #checkOpen(): void {
+    if (this.#isClosed) throw new LedgerError("client_closed", "the client is closed");
   }
 
   close(): void {

@@ -36,6 +36,9 @@ export class RefusalError extends LedgerError {
 }
 
 const responseSizeMax = 128 << 20;
+/** A parsed JSON value takes up to 20 times its size in the heap, so the size alone is no bound on memory. */
+const responseValueCountMax = 1 << 22;
+const [comma, openingBrace, openingBracket] = Buffer.from(",{[");
 /** Below the 30 s after which a producer closes an idle connection. */
 const idleTimeoutMs = 20_000;
 
@@ -102,6 +105,10 @@ export class Producer {
     const timer = setTimeout(() => request.destroy(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
     try {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+        // After a protocol upgrade, Node closes the request without emitting "response" or "error".
+        request.on("close", () => {
+          reject(new Error("the connection closed without a response"));
+        });
         request.on("response", resolve).on("error", reject).end(JSON.stringify(body));
       });
       return { statusCode: response.statusCode ?? 0, content: await readContent(response) };
@@ -114,9 +121,15 @@ export class Producer {
 async function readContent(response: AsyncIterable<Buffer>): Promise<string> {
   const chunks: Buffer[] = [];
   let size = 0;
+  let valueCount = 0;
   for await (const chunk of response) {
     size += chunk.length;
     if (size > responseSizeMax) throw new Error(`the response exceeds ${responseSizeMax} bytes`);
+    for (let offset = 0; offset < chunk.length; offset++) {
+      const byte = chunk[offset];
+      if (byte === comma || byte === openingBrace || byte === openingBracket) valueCount++;
+    }
+    if (valueCount > responseValueCountMax) throw new Error(`the response exceeds ${responseValueCountMax} values`);
     chunks.push(chunk);
   }
   return Buffer.concat(chunks).toString();

@@ -50,6 +50,7 @@ export const accountReport = defineResponse({
   }),
   account_proof: accountProofCodec,
 });
+export type AccountReport = ValueOf<typeof accountReport>;
 
 export const batchResponse = defineResponse({
   results: defineListParser(

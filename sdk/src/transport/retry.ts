@@ -8,10 +8,17 @@ const delayMaxMs = 1000;
 /** A later block can change these answers, so producers call them retryable, but waiting does not bring that block. */
 const stateRefusalCodes = new Set(["wrong_key", "unknown_sender", "unknown_account"]);
 
+/** Returns whether `error` says that a receipt is pruned, or precedes the client's checkpoint. */
+export function isHistoryUnavailable(error: unknown): error is LedgerError {
+  return error instanceof LedgerError && (error.code === "pruned" || error.code === "before_checkpoint");
+}
+
 /** Decides whether and when an operation is attempted again. */
 export class RetryState {
   readonly #deadlineMs: number;
-  readonly #refusingProducers = new Set<Producer>();
+  /** By error code. */
+  readonly #refusingProducers = new Map<string, Set<Producer>>();
+  readonly #historyErrors = new Map<Producer, LedgerError>();
   #failureCount = 0;
   #lastError: Error | undefined;
 
@@ -24,18 +31,32 @@ export class RetryState {
 
   /**
    * Waits with exponential backoff, or throws if the timeout has passed. One producer may lie, so a refusal that is not
-   * retryable is thrown once two have refused. Only all of them can tell that data is pruned everywhere.
+   * retryable is thrown once two have given its code. Only all of them can tell that data is pruned everywhere, so with fewer
+   * that is thrown at the timeout.
    */
   async waitAfterFailure(producer: Producer, error: Error): Promise<void> {
-    this.#lastError = error;
     const refusal = error instanceof RefusalError ? error : undefined;
-    if (refusal !== undefined && (!refusal.isRetryable || stateRefusalCodes.has(refusal.code))) {
-      this.#refusingProducers.add(producer);
-      const refusalCountMin = refusal.code === "pruned" ? this.producerCount : Math.min(2, this.producerCount);
-      if (this.#refusingProducers.size >= refusalCountMin) throw refusal;
+    if (isHistoryUnavailable(error)) {
+      if (this.#historyErrors.set(producer, error).size === this.producerCount) throw error;
+    } else if (refusal !== undefined) {
+      const { code, isRetryable } = refusal;
+      const isPermanent = !isRetryable || stateRefusalCodes.has(code);
+      const key = isPermanent ? `permanent/${code}` : code;
+      this.#refusingProducers.set(key, (this.#refusingProducers.get(key) ?? new Set<Producer>()).add(producer));
+      if (isPermanent && this.isRefusalConfirmed(key)) throw refusal;
     }
+    await this.waitBeforeRetry(error, refusal?.retryAfterMs);
+  }
+
+  /** Returns whether two producers, or the only one, have refused with `code`. */
+  isRefusalConfirmed(code: string): boolean {
+    return (this.#refusingProducers.get(code)?.size ?? 0) >= Math.min(2, this.producerCount);
+  }
+
+  async waitBeforeRetry(error: Error, retryAfterMs = 0): Promise<void> {
+    this.#lastError = error;
     const backoffMs = Math.min(delayMinMs * 2 ** this.#failureCount++, delayMaxMs) * (0.5 + Math.random() / 2);
-    await sleep(Math.max(backoffMs, Math.min(refusal?.retryAfterMs ?? 0, delayMaxMs)));
+    await sleep(Math.max(backoffMs, Math.min(retryAfterMs, delayMaxMs)));
     this.checkDeadline();
   }
 
@@ -44,6 +65,8 @@ export class RetryState {
   }
 
   createTimeoutError(): LedgerError {
+    const [, secondHistoryError] = this.#historyErrors.values();
+    if (secondHistoryError !== undefined) return secondHistoryError;
     const detail = this.#lastError === undefined ? "" : `; the last failure was: ${this.#lastError.message}`;
     return new LedgerError("timeout", `no verified answer within ${this.timeoutMs} ms${detail}`, {
       cause: this.#lastError,

@@ -10,6 +10,11 @@ import type { Account, NonceRange } from "../format/ledger.js";
 const labelSize = 10;
 const pageSize = 64;
 const depthMax = 56;
+/** Twice the nodes of a tree with 65,536 leaves, at which the ledger refuses growth. */
+const nodeCountMax = 1 << 18;
+/** A proof reveals 1,024 used ranges, which end in at most two pages each, and the rest of the outermost pages. */
+const pageCountMax = 4096;
+const rangeCountMax = 4096;
 const fullKind = 0;
 const pageKind = 1;
 
@@ -28,7 +33,11 @@ interface Range {
 function appendRange(ranges: Range[], first: bigint, last: bigint): void {
   const previous = ranges.at(-1);
   if (previous?.last === first - 1n) previous.last = last;
-  else ranges.push({ first, last });
+  else checkCount(ranges.push({ first, last }), rangeCountMax, "ranges");
+}
+
+function checkCount(count: number, countMax: number, unit: string): void {
+  if (count > countMax) throw new VerificationError("proof_invalid", `nonce_tree has over ${countMax} ${unit}`);
 }
 
 function formatRanges(ranges: Range[]): NonceRange[] {
@@ -39,6 +48,8 @@ function readNonceTree(hex: string): NonceTreeContent {
   let remaining = Buffer.from(hex, "hex");
   const used: Range[] = [];
   const omitted: Range[] = [];
+  let nodeCount = 0;
+  let pageCount = 0;
 
   function takeBytes(size: number): Buffer {
     if (remaining.length < size) throw new VerificationError("proof_invalid", "nonce_tree is truncated");
@@ -50,6 +61,7 @@ function readNonceTree(hex: string): NonceTreeContent {
   /** Returns the node's label and digest. */
   function readNode(depth: number): Buffer {
     if (depth > depthMax) throw new VerificationError("proof_invalid", `nonce_tree is over ${depthMax} nodes deep`);
+    checkCount(++nodeCount, nodeCountMax, "nodes");
     const label = takeBytes(labelSize);
     const first = label.readBigUInt64LE(2);
     const last = first + (1n << BigInt(label.readUInt8(1))) - 1n;
@@ -69,6 +81,7 @@ function readNonceTree(hex: string): NonceTreeContent {
   }
 
   function readPage(first: bigint): Buffer {
+    checkCount(++pageCount, pageCountMax, "pages");
     const page = takeBytes(pageSize);
     for (let offset = 0; offset < 8 * pageSize; offset++) {
       const nonce = first + BigInt(offset);

@@ -1,7 +1,7 @@
 // The requests for atomic transfers, supply and freezing, and their validation.
 
 import { LedgerError } from "../errors.js";
-import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { Signer } from "../signer.js";
 import type { Intent } from "./intent.js";
@@ -62,41 +62,43 @@ const freezeFields: FieldTypes<FreezeRequest> = { ...referenceFields, account: p
 const supplyFields: FieldTypes<SupplyRequest> = { ...freezeFields, ...amountFields, cosigners: parsedSeparately };
 
 export async function createAtomicTransfer(
-  request: AtomicTransferRequest,
+  callerRequest: AtomicTransferRequest,
   sender: number,
   findCurrency: CurrencyFinder,
 ): Promise<Intent> {
-  validateFields("request_invalid", "request", request, transferFields);
+  const request = copyRequest("request", callerRequest, transferFields);
   validateIdempotencyKey(request.idempotencyKey);
   if (!Array.isArray(request.legs) || request.legs.length === 0 || request.legs.length > legCountMax) {
     throw new LedgerError("request_invalid", `legs is not an array of 1 to ${legCountMax} legs`);
   }
+  const requestedLegs = Array.from(request.legs, (callerLeg: Leg, index) => {
+    const leg = copyRequest(`legs[${index}]`, callerLeg, legFields);
+    return { leg, parties: { sender: parseAccountName(leg.sender), recipient: parseAccountName(leg.recipient) } };
+  });
+  const debitedIds = requestedLegs.map(({ parties }) => parties.sender);
+  const cosigners = selectCosigners(request.cosigners, debitedIds, sender);
   const legs = await Promise.all(
-    Array.from(request.legs, async (leg: Leg, index) => {
-      validateFields("request_invalid", `legs[${index}]`, leg, legFields);
-      const parties = { sender: parseAccountName(leg.sender), recipient: parseAccountName(leg.recipient) };
-      return { ...parties, amount: await convertAmount(leg, Object.values(parties), findCurrency) };
-    }),
+    requestedLegs.map(async ({ leg, parties }) => ({
+      ...parties,
+      amount: await convertAmount(leg, Object.values(parties), findCurrency),
+    })),
   );
   return {
     ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
-    cosigners: selectCosigners(
-      request.cosigners,
-      legs.map((leg) => leg.sender),
-      sender,
-    ),
+    cosigners,
   };
 }
 
 export async function createSupplyChange(
   kind: "issue" | "redeem",
-  request: SupplyRequest,
+  callerRequest: SupplyRequest,
   sender: number,
   findCurrency: CurrencyFinder,
 ): Promise<Intent> {
-  validateFields("request_invalid", "request", request, supplyFields);
+  const request = copyRequest("request", callerRequest, supplyFields);
   validateIdempotencyKey(request.idempotencyKey);
   const accountId = parseAccountName(request.account);
+  const cosigners = kind === "redeem" ? selectCosigners(request.cosigners, [accountId], sender) : undefined;
   const amount = await convertAmount(request, [accountId], findCurrency);
   if (kind === "issue")
     return createReferencedIntent(request, (reference) => ({ kind, recipient: accountId, amount, reference }));
@@ -108,7 +110,7 @@ export async function createSupplyChange(
       reference,
       cosignatures: [],
     })),
-    cosigners: selectCosigners(request.cosigners, [accountId], sender),
+    cosigners,
   };
 }
 

@@ -8,9 +8,11 @@ import { createArgumentError } from "../format/text.js";
 import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
 
 const formatVersion = "1";
+/** Each open `FileStore` takes one of LMDB's reader slots, which have 64 bytes each in the lock file. */
+const readerCountMax = 4000;
 
 /**
- * A store in a directory on a local disk, which any number of processes on one machine may share. It is an LMDB
+ * A store in a directory on a local disk, which up to 4,000 processes on one machine may share. It is an LMDB
  * database: a commit is synced, and a process that dies inside a transaction releases the write lock.
  */
 export class FileStore implements PaymentStore {
@@ -26,7 +28,13 @@ export class FileStore implements PaymentStore {
     const path = resolve(directory);
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
-    this.#database = open({ path, noSubdir: false, encoding: "string", overlappingSync: false });
+    this.#database = open({
+      path,
+      noSubdir: false,
+      encoding: "string",
+      overlappingSync: false,
+      maxReaders: readerCountMax,
+    });
     const dataPath = join(path, "data.mdb");
     // The directory may have existed, with any mode.
     chmodSync(dataPath, 0o600);
@@ -39,8 +47,17 @@ export class FileStore implements PaymentStore {
   }
 
   reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]> {
-    // Unlike transaction(), childTransaction() rolls back the callback's writes if it throws.
-    return this.#database.childTransaction(() => {
+    return new Promise((resolve) => {
+      resolve(this.#commitReservations(walletId, requests, nonceMin));
+    });
+  }
+
+  /**
+   * An asynchronous transaction holds the write lock on another thread while it waits for this one, so `process.exit`
+   * would deadlock with the lock held. Its failure also rejects promises that no caller can handle.
+   */
+  #commitReservations(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Reservation[] {
+    return this.#database.transactionSync(() => {
       const storedNextNonce = BigInt(this.#database.get(walletId) ?? 0);
       let nextNonce = storedNextNonce > nonceMin ? storedNextNonce : nonceMin;
       const reservations = requests.map(({ idempotencyKey, operation, consumedNonce }) => {

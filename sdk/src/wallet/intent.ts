@@ -34,6 +34,11 @@ export function matchesStoredOperation(stored: string, operation: Operation, key
   return stored === encodeOperation(operation) || stored === encodeTaggedOperation(operation, keyTag);
 }
 
-export function isReservedTransaction(stored: string, { operation, expiry_height }: Transaction): boolean {
-  return matchesStoredOperation(stored, operation, Number(BigInt(expiry_height) % BigInt(keyTagModulus)));
+export function getKeyTag({ expiry_height }: Transaction): number {
+  return Number(BigInt(expiry_height) % BigInt(keyTagModulus));
+}
+
+/** UTF-8 encodes every unpaired surrogate as U+FFFD, so several such keys have one default reference. */
+export function hasAmbiguousHash(idempotencyKey: string): boolean {
+  return /[\p{Cs}\ufffd]/u.test(idempotencyKey);
 }

@@ -1,12 +1,12 @@
 // What callers ask of a wallet, and its validation.
 
 import { LedgerError } from "../errors.js";
-import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
+import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { hashBytes } from "../format/hash.js";
 import type { Operation } from "../format/ledger.js";
 import { encodeReference } from "../format/reference.js";
 import { type AccountName, amountMax, createArgumentError, parseAccountName, parseAmount } from "../format/text.js";
-import { deriveKeyTag, type Intent } from "./intent.js";
+import { deriveKeyTag, hasAmbiguousHash, type Intent } from "./intent.js";
 
 export interface IdempotentRequest {
   /** Names the operation for ever, within its wallet. 1 to 255 characters. */
@@ -44,7 +44,7 @@ export interface OpenAccountRequest extends RepeatableRequest {
   currency: string;
 }
 
-export interface RotateKeyRequest extends IdempotentRequest {
+export interface RotateKeyRequest extends RepeatableRequest {
   newKey: Uint8Array;
 }
 
@@ -68,7 +68,11 @@ const openingFields: FieldTypes<OpenAccountRequest> = {
   currency: parsedSeparately,
   allowDuplicate: ["boolean"],
 };
-const rotationFields: FieldTypes<RotateKeyRequest> = { idempotencyKey: parsedSeparately, newKey: parsedSeparately };
+const rotationFields: FieldTypes<RotateKeyRequest> = {
+  idempotencyKey: parsedSeparately,
+  newKey: parsedSeparately,
+  allowDuplicate: ["boolean"],
+};
 
 export function validateIdempotencyKey(key: string): void {
   if (typeof key !== "string" || !/^.{1,255}$/s.test(key)) {
@@ -82,14 +86,15 @@ export function deriveReference(idempotencyKey: string): string {
   return hashBytes("idempotency key", Buffer.from(idempotencyKey)).slice(0, 32);
 }
 
-/** Checks all that does not depend on the wallet's currency, and so needs no producer. */
-export function validatePaymentFields(request: PaymentRequest): void {
-  validateFields("request_invalid", "request", request, paymentFields);
-  validateIdempotencyKey(request.idempotencyKey);
+/** Also checks the field names and the key, which needs no producer. */
+export function copyPaymentRequest(request: PaymentRequest): PaymentRequest {
+  const copy = copyRequest("request", request, paymentFields);
+  validateIdempotencyKey(copy.idempotencyKey);
+  return copy;
 }
 
 export function createTransfer(request: PaymentRequest, { code, decimalCount }: WalletCurrency): Intent {
-  validatePaymentFields(request);
+  validateFields("request_invalid", "request", request, paymentFields);
   const { currency = code } = request;
   if (currency !== code) {
     throw createArgumentError("currency_invalid", "currency", currency, `${code}, the currency of the wallet`);
@@ -104,8 +109,9 @@ export function createReferencedIntent(
   createOperation: (reference: string) => Operation,
 ): Intent {
   const { idempotencyKey, reference } = request;
-  if (reference === undefined) return { idempotencyKey, operation: createOperation(deriveReference(idempotencyKey)) };
-  return createTaggedIntent(request, createOperation(encodeReference(reference)));
+  if (reference !== undefined) return createTaggedIntent(request, createOperation(encodeReference(reference)));
+  const operation = createOperation(deriveReference(idempotencyKey));
+  return hasAmbiguousHash(idempotencyKey) ? createTaggedIntent(request, operation) : { idempotencyKey, operation };
 }
 
 export function createOpening(request: OpenAccountRequest): Intent {
@@ -121,12 +127,9 @@ export function createOpening(request: OpenAccountRequest): Intent {
   });
 }
 
-/** Equal rotations have one effect, so it needs no tag. */
 export function createRotation(request: RotateKeyRequest): Intent {
   validateFields("request_invalid", "request", request, rotationFields);
-  const { idempotencyKey, newKey } = request;
-  validateIdempotencyKey(idempotencyKey);
-  return { idempotencyKey, operation: { kind: "rotate_key", new_key: encodePublicKey("newKey", newKey) } };
+  return createTaggedIntent(request, { kind: "rotate_key", new_key: encodePublicKey("newKey", request.newKey) });
 }
 
 function createTaggedIntent({ idempotencyKey, allowDuplicate }: RepeatableRequest, operation: Operation): Intent {

@@ -18,8 +18,8 @@ export interface ReservationRequest {
  */
 export interface PaymentStore {
   /**
-   * The same for all workers, and different in a copy of the data, such as a database's system identifier. Without it,
-   * a copy and its original count as one store, and can both pay a key if they are in use at once.
+   * A value that changes when the data is restored or fails over under running workers, such as a database's timeline
+   * id. It is read before each write. Without it, a worker detects only the loss of records that it has seen itself.
    */
   readonly instanceId?: string;
 
@@ -39,8 +39,8 @@ export interface PaymentStore {
   findReservations(walletId: string, idempotencyKeys: readonly string[]): Promise<(Reservation | undefined)[]>;
 
   /**
-   * Returns the nonce that a new key would get with a `nonceMin` of 0. A used nonce from there on is a payment that the
-   * store lacks. Without this method, the wallet keeps that number in a reservation, which takes a second commit.
+   * Returns the nonce that a new key would get with a `nonceMin` of 0. Without this method, the wallet keeps that number
+   * in a reservation, which takes another commit.
    */
   getNextNonce?(walletId: string): Promise<bigint>;
 }

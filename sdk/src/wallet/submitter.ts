@@ -20,19 +20,19 @@ import { encodePublicKey } from "./requests.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;
-/** A full nonce tree has more ranges. With fewer, a `nonce_ranges_full` refusal is transient or false. */
-const gapClosingRangeCountMin = 512;
 /** So few used ranges have too few leaves for the ledger to refuse a wide cancellation. */
 const smallTreeRangeCountMax = 8;
 
 /** Without `expiryHeight`, a transaction is valid for at least `validityBlockCount` blocks. */
-type TransactionContent = Pick<Intent, "operation" | "keyTag" | "cosigners"> & { expiryHeight?: bigint };
+type TransactionContent = Pick<Intent, "operation" | "keyTag" | "cosigners"> & {
+  expiryHeight?: bigint;
+  /** Completes before each signed version of the transaction is sent. */
+  recordTransaction?: (transaction: Transaction) => Promise<unknown>;
+};
 
 export function createCancellation(lastNonce: bigint): TransactionContent {
   return { operation: { kind: "cancel_nonces", last_nonce: String(lastNonce) } };
 }
-
-type SigningRequest = UnsignedTransaction & Pick<Intent, "cosigners">;
 
 interface Attempt {
   producer: Producer;
@@ -48,7 +48,7 @@ export class Submitter {
 
   readonly #signingBatcher = new Batcher(
     { batchSizeMax: 64, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
-    (transactions: SigningRequest[]) => this.#signBatch(transactions),
+    (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
   );
   /** Each batch costs a pairing or two, so few slots make batches grow when verification falls behind. */
   readonly #submissionBatcher = new Batcher(
@@ -96,7 +96,7 @@ export class Submitter {
       if (!(result instanceof Error)) return result;
       await retryState.waitAfterFailure(producer, result);
       const code = result instanceof LedgerError ? result.code : undefined;
-      if (code === "nonce_ranges_full") await this.#closeGapsOnce();
+      if (code === "nonce_ranges_full" && retryState.isRefusalConfirmed(code)) await this.#closeGapsOnce(nonce);
       if (code === "expired") {
         await this.refreshAccount(account);
         transaction = await this.#signTransaction(transaction.nonce, content);
@@ -104,24 +104,37 @@ export class Submitter {
     }
   }
 
-  /** Returns once the verified account of `getAccount` has used every nonce of `range`. */
-  async cancelUnusedNonces(range: UsedRange): Promise<void> {
+  /**
+   * Returns true if the signer is deterministic and gives the final `transaction` another signature, as it does for one
+   * of the `proofledger` command, whose signatures are randomized. Nothing is sent.
+   */
+  async hasForeignSignature({ signature, ...transaction }: Transaction): Promise<boolean> {
+    if (transaction.public_key !== this.#publicKey) return false;
+    const expected = (await this.#addSignature(transaction)).signature;
+    return signature !== expected && (await this.#addSignature(transaction)).signature === expected;
+  }
+
+  /** Cancels what `selectGaps` returns for the unused nonces of `range`, until it returns none for a verified account. */
+  async cancelUnusedNonces(range: UsedRange, selectGaps: (gaps: UsedRange[]) => Promise<UsedRange[]>): Promise<void> {
     const { session } = this;
     const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
     for (;;) {
       await this.refreshAccount(this.#account);
       const account = await this.getAccount();
-      const gaps = subtractRanges(range, await fetchUsedRanges(session, account, range.first, range.last + 1n));
+      const usedRanges = await fetchUsedRanges(session, account, range.first, range.last + 1n);
+      const gaps = await selectGaps(subtractRanges([range], usedRanges));
       if (gaps.length === 0) return;
       retryState.checkDeadline();
-      const parts = account.usedNonces.length > smallTreeRangeCountMax ? gaps.flatMap(splitWideRange) : gaps;
+      const isTreeLarge =
+        account.usedNonces.length > smallTreeRangeCountMax || retryState.isRefusalConfirmed("nonce_ranges_full");
+      const parts = isTreeLarge ? gaps.flatMap(splitWideRange) : gaps;
       const attempts = await Promise.all(parts.map(({ first, last }) => this.#submitCancellation(first, last)));
       const { producer, result } = attempts.find(({ result }) => result instanceof Error) ?? (attempts[0] as Attempt);
       if (!(result instanceof Error)) continue;
       const code = result instanceof LedgerError ? result.code : undefined;
       // With `invalid_fields`, a transaction in flight took one of the nonces, so the next attempt has other gaps.
       await retryState.waitAfterFailure(producer, code === "invalid_fields" ? new Error(result.message) : result);
-      if (code === "nonce_ranges_full") await this.#closeGapsOnce();
+      if (code === "nonce_ranges_full" && retryState.isRefusalConfirmed(code)) await this.#closeGapsOnce(range.last);
     }
   }
 
@@ -130,44 +143,70 @@ export class Submitter {
     return this.#submissionBatcher.processItem(cancellation);
   }
 
-  #closeGapsOnce(): Promise<void> {
-    this.#gapClosing ??= this.#closeGaps().finally(() => (this.#gapClosing = undefined));
+  #closeGapsOnce(refusedNonce: bigint): Promise<void> {
+    this.#gapClosing ??= this.#closeGaps(refusedNonce).finally(() => (this.#gapClosing = undefined));
     return this.#gapClosing;
   }
 
   /**
    * Cancels the nonces that dead workers reserved and never sent. Cancelling that of a slow worker is harmless: the
-   * receipt proves that its payment can never execute with that nonce, so it reserves another.
+   * receipt proves that its payment can never execute with that nonce, so it reserves another. Gaps above
+   * `refusedNonce` may be another sender's, so they are cancelled only if there is none below it.
    */
-  async #closeGaps(): Promise<void> {
+  async #closeGaps(refusedNonce: bigint): Promise<void> {
     const earlier = await this.session.fetchAccount(this.accountId);
-    if (earlier.usedNonces.length < gapClosingRangeCountMin) return;
     await sleep(this.session.timeouts.attemptTimeoutMs / 2);
     const gaps = listUnchangedGaps(earlier, await this.session.fetchAccount(this.accountId));
-    await Promise.all(gaps.map(({ first, last }) => this.#submitCancellation(BigInt(first), BigInt(last))));
+    const lowerGaps = gaps.filter(({ last }) => BigInt(last) < refusedNonce);
+    const selected = lowerGaps.length > 0 ? lowerGaps : gaps;
+    await Promise.all(selected.map(({ first, last }) => this.#submitCancellation(BigInt(first), BigInt(last))));
   }
 
   async #signTransaction(nonce: string, content: TransactionContent): Promise<Transaction> {
     const { operation, keyTag } = content;
     let expiryHeight = this.session.verifiedHeight + validityBlockCount;
     if (keyTag !== undefined) expiryHeight += (keyTag + keyTagModulus - (expiryHeight % keyTagModulus)) % keyTagModulus;
-    const result = await this.#signingBatcher.processItem({
+    let fields: UnsignedTransaction = {
       sender: this.accountId,
       nonce,
       expiry_height: String(content.expiryHeight ?? expiryHeight),
       operation,
       public_key: this.#publicKey,
-      cosigners: content.cosigners,
-    });
+    };
+    if (content.cosigners !== undefined) fields = await this.#collectCosignatures(fields, content.cosigners);
+    const transaction = await this.#addSignature(fields);
+    await content.recordTransaction?.(transaction);
+    return transaction;
+  }
+
+  /** Runs outside the signing batcher, so that a silent cosigner delays only its own transaction. */
+  async #collectCosignatures(
+    transaction: UnsignedTransaction,
+    cosigners: [number, Signer][],
+  ): Promise<UnsignedTransaction> {
+    const { timeoutMs } = this.session.timeouts;
+    const createError = () => new Error(`it did not return within ${timeoutMs} ms`);
+    try {
+      return await limitTime(
+        addCosignatures(this.session.chain.chainId, transaction, cosigners),
+        timeoutMs,
+        createError,
+      );
+    } catch (cause) {
+      throw new LedgerError("signer_failed", `a cosigner's signer.sign failed: ${toError(cause).message}`, { cause });
+    }
+  }
+
+  async #addSignature(transaction: UnsignedTransaction): Promise<Transaction> {
+    const result = await this.#signingBatcher.processItem(transaction);
     if (result instanceof Error) throw result;
     return result;
   }
 
-  #signBatch(transactions: SigningRequest[]): Promise<(Transaction | Error)[]> {
+  #signBatch(transactions: UnsignedTransaction[]): Promise<(Transaction | Error)[]> {
     const { chainId } = this.session.chain;
-    const results = transactions.map(async ({ cosigners, ...fields }) => {
+    const results = transactions.map(async (transaction) => {
       try {
-        const transaction = cosigners === undefined ? fields : await addCosignatures(chainId, fields, cosigners);
         return {
           ...transaction,
           signature: await signMessage(this.signer, getSigningMessage(chainId, transaction), transaction),

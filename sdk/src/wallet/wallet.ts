@@ -1,10 +1,10 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { encodeOperation, type Transaction } from "../format/ledger.js";
-import { type AccountName, parseAccountName } from "../format/text.js";
-import type { AccountState, Session, TransactionStatus } from "../session.js";
+import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
+import { type AccountState, type Session, statusRowCountMax, type TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
-import { limitTime, type RetryState } from "../transport/retry.js";
+import { isHistoryUnavailable, limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import {
@@ -17,11 +17,13 @@ import {
   type SupplyRequest,
 } from "./currency-requests.js";
 import { CurrencyCache } from "./currency-cache.js";
-import { ExternalHistory, type ExternalTransaction } from "./external-history.js";
-import { encodeTaggedOperation, type Intent, isReservedTransaction, matchesStoredOperation } from "./intent.js";
-import { ensureNextNonce } from "./next-nonce-store.js";
-import { getMaximum } from "./nonce-gaps.js";
+import { ExternalHistory, type WalletDependencies } from "./external-history.js";
+import { type ExternalTransaction, findByReference } from "./external-index.js";
+import { getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
+import { NonceAllocator, type ReservationAttempt, type ReservationResult } from "./nonce-allocator.js";
+import { findRange, skippedNonceEndMax } from "./nonce-gaps.js";
 import {
+  copyPaymentRequest,
   createOpening,
   createRotation,
   createTransfer,
@@ -31,12 +33,13 @@ import {
   type PaymentRequest,
   type RotateKeyRequest,
   validateIdempotencyKey,
-  validatePaymentFields,
   type WalletCurrency,
 } from "./requests.js";
-import type { PaymentStore, Reservation, StoreWithNextNonce } from "./store.js";
+import { hasLegacyClaim, hasSignedTransactions, insertSignedTransactions } from "./store-records.js";
+import { runWithView, StaleViewError, type StoreView } from "./store-view.js";
+import type { PaymentStore, Reservation } from "./store.js";
 import { createCancellation, Submitter } from "./submitter.js";
-import { WindowOwner } from "./window-owner.js";
+import { WindowOwner, windowSize } from "./window-owner.js";
 
 export interface WalletOptions {
   account: AccountName;
@@ -44,8 +47,9 @@ export interface WalletOptions {
   /** The same for every worker of this account, and for ever. */
   store: PaymentStore;
   /**
-   * Payments with lower nonces that the store lacks are not read from the ledger, so their keys would pay again. For a
-   * wallet whose earlier history is long or pruned, and was not paid with these keys. The default is 0.
+   * The lowest nonce that the wallet pays with. Payments with lower nonces that the store lacks are not read from the
+   * ledger, so their keys would pay again. For a wallet whose earlier history is long or pruned, and was not paid with
+   * these keys. The default is 0.
    */
   firstNonce?: bigint;
 }
@@ -63,14 +67,10 @@ export interface UnresolvedRow {
   error: LedgerError;
 }
 
-interface ReservationAttempt {
-  intent: Intent;
-  /** The key's previous nonce, and the verified outcome of the other transaction that consumed it. */
-  conflict?: { nonce: bigint; outcome: FinalOutcome };
+interface SignedTransaction {
+  view: StoreView;
+  transaction: Transaction;
 }
-
-/** Nothing is reserved for an intent that an external transaction matches. */
-type ReservationResult = (Reservation & { isOwned: boolean }) | { external: ExternalTransaction };
 
 /** Bounds the memory of a batch beyond its requests and results. */
 const activeRowCountMax = 16_384;
@@ -82,35 +82,42 @@ const activeRowCountMax = 16_384;
 export class Wallet {
   readonly accountId: number;
   readonly #session: Session;
-  readonly #store: StoreWithNextNonce;
+  readonly #dependencies: WalletDependencies;
   readonly #currencies: CurrencyCache;
-  readonly #walletId: string;
   readonly #submitter: Submitter;
   readonly #externalHistory: ExternalHistory;
   readonly #windowOwner: WindowOwner;
+  readonly #allocator: NonceAllocator;
   readonly #reservationBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
-    (attempts: ReservationAttempt[]) => this.#reserveNonces(attempts),
+    (attempts: ReservationAttempt[]) => this.#allocator.reserveNonces(attempts),
+  );
+  readonly #outcomeBatcher = new Batcher(
+    { batchSizeMax: statusRowCountMax, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
+    (nonces: bigint[]) => this.#session.fetchOutcomes(this.accountId, nonces),
+  );
+  readonly #recordingBatcher = new Batcher(
+    { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    recordTransactions,
   );
 
   /** Use `Client.createWallet`. */
   constructor(session: Session, options: WalletOptions) {
     validateWalletOptions(options);
-    const { account, signer, store: indexStore, firstNonce = 0n } = options;
-    const store = ensureNextNonce(indexStore);
+    const { account, signer, store, firstNonce = 0n } = options;
     const accountId = (this.accountId = parseAccountName(account));
-    const walletId = (this.#walletId = `${session.chain.chainId}/${accountId}`);
+    const walletId = `${session.chain.chainId}/${accountId}`;
     const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
-    this.#store = store;
     this.#currencies = new CurrencyCache(session);
-    const dependencies = { session, submitter, store, indexStore, accountId, walletId, firstNonce };
+    const dependencies = (this.#dependencies = { session, submitter, store, accountId, walletId, firstNonce });
     this.#externalHistory = new ExternalHistory(dependencies);
-    this.#windowOwner = new WindowOwner(dependencies, this.#externalHistory);
+    this.#windowOwner = new WindowOwner(dependencies);
+    this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner);
   }
 
-  async pay(request: PaymentRequest): Promise<FinalOutcome> {
-    validatePaymentFields(request);
+  async pay(payment: PaymentRequest): Promise<FinalOutcome> {
+    const request = copyPaymentRequest(payment);
     // An earlier call with this key may have paid.
     const currency = await this.#getCurrency().catch((error: unknown) => {
       throw new UnresolvedError(request.idempotencyKey, toError(error));
@@ -185,29 +192,59 @@ export class Wallet {
   /** Sends no transaction. Returns undefined if neither the store nor a default reference on the ledger has the key. */
   async getStatus(idempotencyKey: string): Promise<TransactionStatus | undefined> {
     validateIdempotencyKey(idempotencyKey);
-    await this.#externalHistory.synchronizeStore();
-    const status = await this.#fetchReservedStatus(await this.#findReservation(idempotencyKey));
-    if (status?.status === "final") return status;
-    const external = await this.#externalHistory.findTransfer(deriveReference(idempotencyKey));
-    return external === undefined ? status : this.#session.fetchStatus(this.accountId, external.nonce);
+    const { timeoutMs } = this.#session.timeouts;
+    const retryState = this.#session.pool.createRetryState(timeoutMs);
+    return limitTime(
+      runWithView(this.#dependencies, retryState, (view) => this.#findStatus(view, idempotencyKey)),
+      timeoutMs,
+      () => this.#externalHistory.createImportError() ?? retryState.createTimeoutError(),
+    );
   }
 
-  async #findReservation(idempotencyKey: string): Promise<Reservation | undefined> {
-    return (await this.#store.findReservations(this.#walletId, [idempotencyKey]))[0];
+  async #findStatus(view: StoreView, idempotencyKey: string): Promise<TransactionStatus | undefined> {
+    const usedRanges = await this.#externalHistory.synchronizeStore(view, { skipsOwnWindow: true });
+    const [reservation] = await view.findReservations(view.walletId, [idempotencyKey]);
+    let status: TransactionStatus | undefined;
+    if (reservation !== undefined) {
+      status = await (findRange(usedRanges, reservation.nonce) === undefined
+        ? this.#session.fetchStatus(this.accountId, reservation.nonce)
+        : this.#fetchOutcome(reservation.nonce));
+      if (status.status === "final") {
+        if (await this.#isOwnTransaction(view, idempotencyKey, reservation, status.transaction)) return status;
+        status = { status: "unknown" };
+      }
+    }
+    const external = await findByReference(view, deriveReference(idempotencyKey));
+    if (external === undefined) return status;
+    if (hasAmbiguousHash(idempotencyKey)) throw this.#createDuplicateError(idempotencyKey, external);
+    return this.#fetchOutcome(external.nonce);
   }
 
-  async #fetchReservedStatus(reservation?: Reservation): Promise<TransactionStatus | undefined> {
-    if (reservation === undefined) return undefined;
-    const status = await this.#session.fetchStatus(this.accountId, reservation.nonce);
-    if (status.status !== "final" || (await this.#isOwnTransaction(reservation, status.transaction))) return status;
-    await this.#externalHistory.addOutcomes([status]);
-    return { status: "unknown" };
+  /** One pruned receipt fails the query of its whole batch, so each nonce is then queried alone. */
+  async #fetchOutcome(usedNonce: bigint): Promise<FinalOutcome> {
+    try {
+      return await this.#outcomeBatcher.processItem(usedNonce);
+    } catch (error) {
+      if (!isHistoryUnavailable(error)) throw error;
+      return (await this.#session.fetchOutcomes(this.accountId, [usedNonce]))[0] as FinalOutcome;
+    }
   }
 
-  /** Another store's key can have the same tag, but this store signs tagged requests only in windows that it claimed. */
-  async #isOwnTransaction({ operation, nonce }: Reservation, transaction: Transaction, isOwned = false) {
-    if (!isReservedTransaction(operation, transaction)) return false;
-    return isOwned || operation === encodeOperation(transaction.operation) || this.#windowOwner.hasClaimedNonce(nonce);
+  /** Another sender can use the reserved nonce for an equal operation, even with an equal key tag. */
+  async #isOwnTransaction(
+    view: StoreView,
+    idempotencyKey: string,
+    reservation: Reservation,
+    transaction: Transaction,
+  ): Promise<boolean> {
+    const { operation } = transaction;
+    if (!matchesStoredOperation(reservation.operation, operation, getKeyTag(transaction))) return false;
+    const isUntagged = reservation.operation === encodeOperation(operation);
+    if (isUntagged && "reference" in operation && operation.reference === deriveReference(idempotencyKey)) return true;
+    if ((await hasSignedTransactions(view, [transaction]))[0]) return true;
+    // Versions 0.1.0 and 0.2.0 did not record what they signed. The latter signed tagged requests only in its windows.
+    if (isUntagged) return !(await this.#submitter.hasForeignSignature(transaction));
+    return hasLegacyClaim(view, reservation.nonce / windowSize);
   }
 
   async #getCurrency(): Promise<WalletCurrency> {
@@ -223,28 +260,26 @@ export class Wallet {
 
   /** Its failures are unresolved, because an earlier call with the key may have executed. */
   #createCurrencyFinder(request: IdempotentRequest): CurrencyFinder {
+    const { idempotencyKey } = { ...request };
     return (accountIds, code) =>
       this.#currencies.findCurrency(accountIds, code).catch((error: unknown) => {
-        throw new UnresolvedError(request.idempotencyKey, toError(error));
+        throw new UnresolvedError(idempotencyKey, toError(error));
       });
   }
 
   async #validateBatch(requests: readonly PaymentRequest[]): Promise<Intent[]> {
     if (!Array.isArray(requests)) throw new LedgerError("request_invalid", "requests is not an array");
+    const copies = mapRequests(requests, copyPaymentRequest);
     const currency = await this.#getCurrency();
     const keys = new Set<string>();
-    const intents = Array.from(requests, (request: PaymentRequest, index) => {
-      try {
-        const intent = createTransfer(request, currency);
-        const { idempotencyKey } = intent;
-        if (keys.has(idempotencyKey)) throw new LedgerError("idempotency_key_invalid", "idempotencyKey is repeated");
-        keys.add(idempotencyKey);
-        return intent;
-      } catch (error) {
-        throw error instanceof LedgerError ? new LedgerError(error.code, `request ${index}: ${error.message}`) : error;
-      }
+    const intents = mapRequests(copies, (request) => {
+      const { idempotencyKey } = request;
+      if (keys.has(idempotencyKey)) throw new LedgerError("idempotency_key_invalid", "idempotencyKey is repeated");
+      keys.add(idempotencyKey);
+      return createTransfer(request, currency);
     });
-    const reservations = await this.#store.findReservations(this.#walletId, [...keys]);
+    const { store, walletId } = this.#dependencies;
+    const reservations = await store.findReservations(walletId, [...keys]);
     for (const [index, { idempotencyKey, operation, keyTag }] of intents.entries()) {
       const stored = reservations[index]?.operation;
       if (stored !== undefined && !matchesStoredOperation(stored, operation, keyTag))
@@ -273,75 +308,94 @@ export class Wallet {
 
   /** Returns an error if the request is refused, and throws one if its outcome is unknown. */
   async #findOutcome(intent: Intent, retryState: RetryState): Promise<FinalOutcome | LedgerError> {
-    const attempt: ReservationAttempt = { intent };
+    const attempt: ReservationAttempt = { intent, lostNonceCount: 0 };
     for (;;) {
-      const account = this.#submitter.getAccount();
-      await account;
       const result = await this.#reservationBatcher.processItem(attempt);
-      if ("external" in result) return this.#resolveExternalMatch(intent, result.external, retryState);
-      const { operation, nonce, isOwned } = result;
-      if (!matchesStoredOperation(operation, intent.operation, intent.keyTag)) {
+      const { reservation, external } = result;
+      if (reservation && !matchesStoredOperation(reservation.operation, intent.operation, intent.keyTag)) {
         return createConflictError(intent.idempotencyKey);
       }
-      // Outside the store's windows, a cancellation returns the key's earlier receipt or frees the key for a new nonce.
-      const content = isOwned ? intent : createCancellation(nonce);
-      const outcome = await this.#submitter.consumeNonce(nonce, content, retryState);
-      if (await this.#isOwnTransaction(result, outcome.transaction, isOwned)) return outcome;
-      // Only this verified receipt of another transaction makes a second nonce safe.
-      attempt.conflict = { nonce, outcome };
-      await this.#submitter.refreshAccount(account);
+      try {
+        const outcome = await this.#consumeReservation(attempt, result, retryState);
+        if (outcome !== undefined) return outcome;
+        if (external !== undefined) return await this.#resolveExternalMatch(intent, external);
+      } catch (error) {
+        if (!(error instanceof StaleViewError)) throw error;
+      }
       retryState.checkDeadline();
     }
   }
 
-  async #reserveNonces(attempts: ReservationAttempt[]): Promise<ReservationResult[]> {
-    await this.#externalHistory.addOutcomes(attempts.flatMap(({ conflict }) => conflict?.outcome ?? []));
-    for (;;) {
-      const owned = this.#windowOwner.getOwnedRange();
-      const nonceMin = await this.#externalHistory.synchronizeStore(owned.last);
-      const matches = await this.#externalHistory.findTransactions(attempts.map(({ intent }) => intent));
-      const requests = attempts
-        .filter((_, index) => matches[index] === undefined)
-        .map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
-          idempotencyKey,
-          operation: encodeTaggedOperation(operation, keyTag),
-          consumedNonce: conflict?.nonce,
-        }));
-      // Acquiring a window may index more transactions, so the matches are then read again.
-      if (requests.length > 0 && nonceMin > owned.last) {
-        await this.#windowOwner.acquireWindow(getMaximum(nonceMin, await this.#store.getNextNonce(this.#walletId)));
-        continue;
-      }
-      const reservations = await this.#store.reserveNonces(this.#walletId, requests, nonceMin);
-      const highestNonce = reservations.map(({ nonce }) => nonce).reduce(getMaximum, -1n);
-      if (highestNonce <= owned.last) {
-        const results = reservations
-          .map(({ operation, nonce }) => ({ operation, nonce, isOwned: nonce >= owned.first }))
-          .values();
-        return matches.map((external) => (external ? { external } : (results.next().value as ReservationResult)));
-      }
-      await this.#windowOwner.acquireWindow(highestNonce);
+  /** Returns the key's outcome, or undefined once it has no nonce that can still execute. */
+  async #consumeReservation(
+    attempt: ReservationAttempt,
+    { view, reservation, isSignable }: ReservationResult,
+    retryState: RetryState,
+  ): Promise<FinalOutcome | undefined> {
+    if (reservation === undefined || reservation.nonce === attempt.conflict?.nonce) return undefined;
+    const { intent } = attempt;
+    const { nonce } = reservation;
+    let signature: string | undefined;
+    const recordTransaction = (transaction: Transaction) => {
+      ({ signature } = transaction);
+      return this.#recordingBatcher.processItem({ view, transaction });
+    };
+    const request = intent.keyTag === undefined ? intent : { ...intent, recordTransaction };
+    // A cancellation returns the key's earlier receipt, or frees the key for a new nonce.
+    const outcome = await this.#submitter.consumeNonce(
+      nonce,
+      isSignable ? request : createCancellation(nonce),
+      retryState,
+    );
+    const { transaction } = outcome;
+    if (
+      transaction.signature === signature ||
+      (await this.#isOwnTransaction(view, intent.idempotencyKey, reservation, transaction))
+    ) {
+      view.progress.addRange({ first: nonce, last: nonce });
+      return outcome;
     }
+    // Only this verified receipt of another transaction makes a second nonce safe.
+    attempt.conflict = { nonce, outcome };
+    if (transaction.operation.kind !== "cancel_nonces") attempt.lostNonceCount++;
+    return undefined;
   }
 
-  async #resolveExternalMatch(intent: Intent, external: ExternalTransaction, retryState: RetryState) {
+  async #resolveExternalMatch(intent: Intent, external: ExternalTransaction): Promise<FinalOutcome | LedgerError> {
     const { idempotencyKey, operation, keyTag } = intent;
-    const reservation = await this.#findReservation(idempotencyKey);
-    if (!matchesStoredOperation((reservation ?? external).operation, operation, keyTag)) {
-      return createConflictError(idempotencyKey);
-    }
-    const status = await this.#fetchReservedStatus(reservation);
-    if (status?.status === "final") return status;
-    if (keyTag === undefined) {
-      if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
-      return this.#submitter.consumeNonce(external.nonce, intent, retryState);
-    }
+    if (keyTag !== undefined) return this.#createDuplicateError(idempotencyKey, external);
+    if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
+    return this.#fetchOutcome(external.nonce);
+  }
+
+  #createDuplicateError(idempotencyKey: string, { nonce }: ExternalTransaction): LedgerError {
     return new LedgerError(
       "possible_duplicate",
-      `nonce ${external.nonce} of account ${this.accountId} has the same fields as ${JSON.stringify(idempotencyKey)}, ` +
-        `and was applied without this store. If both are intended, call again with this key and allowDuplicate: true`,
+      `nonce ${nonce} of account ${this.accountId} may be the request ${JSON.stringify(idempotencyKey)}, sent without ` +
+        `this store. Check its outcome. Only if both are intended, call again with this key and allowDuplicate: true`,
     );
   }
+}
+
+async function recordTransactions(items: SignedTransaction[]): Promise<SignedTransaction[]> {
+  for (const view of new Set(items.map((item) => item.view))) {
+    await insertSignedTransactions(
+      view,
+      items.flatMap((item) => (item.view === view ? item.transaction : [])),
+    );
+  }
+  return items;
+}
+
+/** Adds the index of the request to the message of an error. */
+function mapRequests<Value>(requests: readonly PaymentRequest[], convert: (request: PaymentRequest) => Value): Value[] {
+  return Array.from(requests, (request, index) => {
+    try {
+      return convert(request);
+    } catch (error) {
+      throw error instanceof LedgerError ? new LedgerError(error.code, `request ${index}: ${error.message}`) : error;
+    }
+  });
 }
 
 function createConflictError(idempotencyKey: string): LedgerError {
@@ -351,7 +405,10 @@ function createConflictError(idempotencyKey: string): LedgerError {
 
 function validateWalletOptions(options: Partial<WalletOptions>): void {
   validateFields("option_invalid", "options", options, walletFields);
-  const { signer, store } = options;
+  const { signer, store, firstNonce = 0n } = options;
+  if (firstNonce < 0n || firstNonce > skippedNonceEndMax) {
+    throw createArgumentError("option_invalid", "firstNonce", firstNonce, `a bigint from 0 to ${skippedNonceEndMax}`);
+  }
   if (typeof signer?.sign !== "function") throw new LedgerError("option_invalid", "options.signer is not a Signer");
   if (typeof store?.reserveNonces !== "function" || typeof store.findReservations !== "function") {
     throw new LedgerError("option_invalid", "options.store is not a PaymentStore");

@@ -1,87 +1,108 @@
-// Keeps two stores of one wallet from paying one key twice; see journal/sdk-idempotency-store.md.
+// Keeps two stores of one wallet from paying one key twice; see journal/sdk-wallet-invariants.md.
 //
-// Nonces are divided into windows, and a store signs a request only in a window that it has claimed on the ledger.
-// Before it claims one, it fences each lower window of another store: it cancels the unused nonces and indexes the
-// used ones. So of two stores with one key, that with the higher window finds the other's payment, or has prevented it.
+// Nonces are divided into windows, and a store assigns nonces only in a window that it has claimed on the ledger since
+// the process started. Before it signs a request, it fences each lower window: it cancels the unused nonces that it has
+// not assigned, and imports the used ones. So of two stores with one key, that with the higher window has the other's
+// reservation, finds its payment, or has prevented it.
 
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { LedgerError, VerificationError } from "../errors.js";
-import { hashBytes } from "../format/hash.js";
+import { LedgerError } from "../errors.js";
 import { getLastNonce, type Transaction } from "../format/ledger.js";
-import type { Producer } from "../transport/producer.js";
-import type { ExternalHistory, WalletDependencies } from "./external-history.js";
-import { fetchUsedRanges, getMaximum, getMinimum, nonceLimit, type UsedRange } from "./nonce-gaps.js";
-import { StoredCounter } from "./stored-counter.js";
+import { isHistoryUnavailable, type RetryState } from "../transport/retry.js";
+import type { WalletDependencies } from "./external-history.js";
+import {
+  fetchUsedRanges,
+  findRange,
+  getMaximum,
+  nonceLimit,
+  skippedNonceEndMax,
+  splitWideRange,
+  subtractRanges,
+  type UsedRange,
+} from "./nonce-gaps.js";
+import { findRecords, insertRecords, listAssignedRanges } from "./store-records.js";
+import type { StoreView } from "./store-view.js";
 import { createCancellation } from "./submitter.js";
 
 export const windowSize = 2n ** 16n;
+const windowCount = nonceLimit / windowSize;
 /**
  * Nonce `firstClaimNonce + i` stands for window i. A claim cancels these from the lowest unused one to that of its
- * window, so each window has at most one owner, and a skipped one has none. Its expiry height is the store's id.
+ * window, so each window has at most one owner, and a skipped one has none. Its expiry height is a random id.
  */
 export const firstClaimNonce = 0x7a5dn << 48n;
-const claimNonceEnd = firstClaimNonce + nonceLimit / windowSize;
-const storeIdMin = 2n ** 62n;
-const noStoreId = 0n;
+export const claimNonces: UsedRange = { first: firstClaimNonce, last: firstClaimNonce + windowCount - 1n };
+/** A cancellation with a lower expiry height skips its last window too. */
+const claimIdMin = 2n ** 62n;
 const backoffMinMs = 250;
 const backoffMaxMs = 4000;
 
-/** Each window below `endWindow` is skipped, fenced or this store's. `storeId` claimed all from `firstWindow` on. */
-interface ClaimState {
-  storeId: bigint;
-  firstWindow: bigint;
-  endWindow: bigint;
-}
-
 interface Claim {
-  storeId: bigint;
+  id: bigint;
   window: bigint;
 }
 
 export class WindowOwner {
-  readonly #recordsId: string;
-  readonly #endWindow: StoredCounter;
-  #storeId: bigint | undefined;
-  #state: ClaimState = { storeId: noStoreId, firstWindow: 0n, endWindow: 0n };
   #lostClaimCount = 0;
 
-  constructor(
-    private readonly dependencies: WalletDependencies,
-    private readonly externalHistory: ExternalHistory,
-  ) {
-    this.#recordsId = `${dependencies.walletId}/claims`;
-    this.#endWindow = new StoredCounter(dependencies.indexStore, `${dependencies.walletId}/window`);
-  }
+  constructor(private readonly dependencies: WalletDependencies) {}
 
-  /**
-   * Returns the nonces that may carry a request which the index of external transactions lacks after this call. An
-   * outdated range is safe, because another store cancels it before it pays.
-   */
-  getOwnedRange(): UsedRange {
-    const { storeId, firstWindow, endWindow } = this.#state;
-    return storeId === this.#storeId ? getWindowRange(firstWindow, endWindow) : getWindowRange(0n, 0n);
-  }
-
-  /** Returns once the owned range ends at or above `nonce`. It begins above `nonce` if another store had that window. */
-  async acquireWindow(nonce: bigint): Promise<void> {
-    const storeId = (this.#storeId ??= await this.#loadStoreId());
+  /** Returns a window of the store that has unused nonces from `nonceMin` on. */
+  async acquireWindow(
+    view: StoreView,
+    nonceMin: bigint,
+    usedRanges: UsedRange[],
+    retryState: RetryState,
+  ): Promise<UsedRange> {
     try {
-      for (;;) {
-        this.#state = await this.#readState();
-        if (nonce <= this.getOwnedRange().last) return;
-        await this.#processNextClaim(this.#state, { storeId, window: nonce / windowSize });
+      for (let claim: Claim | undefined; ;) {
+        const { ownedWindow = -1n } = view;
+        const selectWindow = (windowMin: bigint) =>
+          findAllocationStart(usedRanges, getMaximum(nonceMin, windowMin * windowSize)) / windowSize;
+        if (selectWindow(ownedWindow) === ownedWindow) return getWindowRange(ownedWindow);
+        retryState.checkDeadline();
+
+        const endWindow = (findRange(usedRanges, firstClaimNonce)?.last ?? firstClaimNonce - 1n) + 1n - firstClaimNonce;
+        const window = selectWindow(endWindow);
+        this.#checkWindow(endWindow, window);
+        const isLastClaimKnown = endWindow - 1n <= getMaximum(ownedWindow, claim?.window ?? -1n);
+        if (view.firstClaimSequence !== undefined && !isLastClaimKnown) {
+          claim = await this.#fetchClaim(endWindow - 1n);
+          if (claim !== undefined && (await adoptClaim(view, claim)) === "adopted") continue;
+        }
+        claim = await this.#submitClaim(view, endWindow, window, retryState);
+        const result = await adoptClaim(view, claim);
+        if (result === "foreign") {
+          // The winner gets time to pay before it is fenced.
+          await sleep(Math.min(backoffMinMs * 2 ** this.#lostClaimCount++, backoffMaxMs) * (1 + Math.random()));
+        }
+        if (result !== "adopted" || claim.window !== window) usedRanges = await this.#fetchUsedRanges(nonceMin);
       }
     } finally {
       this.#lostClaimCount = 0;
     }
   }
 
-  /** Returns whether this store, or the one that it was copied from, has claimed the window of `nonce`. */
-  async hasClaimedNonce(nonce: bigint): Promise<boolean> {
-    const state = await this.#findState(nonce / windowSize + 1n);
-    return state !== undefined && state.storeId !== noStoreId;
+  /** Returns once each nonce of the claimed windows from `firstWindow` to below `endWindow` is used or assigned. */
+  async fenceWindows(view: StoreView, firstWindow: bigint, endWindow: bigint): Promise<void> {
+    const usedRanges = await this.#fetchUsedRanges(firstWindow * windowSize);
+    for (let window = firstWindow; window < endWindow;) {
+      const [gap] = subtractRanges([getWindowRange(window, endWindow)], usedRanges);
+      if (gap === undefined) return;
+      window = gap.first / windowSize;
+      const claim = await this.#fetchClaim(window);
+      // Without the receipt, any of the remaining windows may have an owner.
+      const range = claim === undefined ? getWindowRange(window, endWindow) : getWindowRange(claim.window);
+      if (claim === undefined || (claim.id >= claimIdMin && claim.window < endWindow)) {
+        const lastWindow = getWindowRange(range.last / windowSize);
+        await this.dependencies.submitter.cancelUnusedNonces(range, async (gaps) =>
+          subtractRanges(gaps, await listAssignedRanges(view, lastWindow, gaps)),
+        );
+      }
+      window = range.last / windowSize + 1n;
+    }
   }
 
   /** Returns the explanation of a timeout, if another store's claims are the cause. */
@@ -91,115 +112,77 @@ export class WindowOwner {
     return new LedgerError("store_contended", message);
   }
 
-  async #processNextClaim(state: ClaimState, requested: Claim): Promise<void> {
-    const { submitter, store, walletId } = this.dependencies;
-    const wasOwner = state.storeId === requested.storeId;
-    if (!wasOwner && state.storeId !== noStoreId) {
-      // This store is a copy. It has the original's reservations below its next nonce, and imports the rest.
-      await submitter.cancelUnusedNonces(getWindowRange(state.endWindow - 1n));
-      await this.externalHistory.synchronizeStore();
-    }
-    const { storeId, window } = await this.#resolveNextClaim(state.endWindow, requested);
-    const range = getWindowRange(window);
-    const isOwner = storeId === requested.storeId;
-    if (isOwner) {
-      await store.reserveNonces(walletId, [], range.first);
-    } else {
-      await submitter.cancelUnusedNonces(range);
-      await this.externalHistory.importRange(range);
-    }
-    await this.#writeState(state, {
-      storeId: isOwner ? storeId : noStoreId,
-      // No store fences a skipped window, so the owned range must not include one.
-      firstWindow: wasOwner && window === state.endWindow ? state.firstWindow : window,
-      endWindow: window + 1n,
-    });
-  }
-
-  /** Returns the first claim from `endWindow` on. If there is none, it submits `requested`, which may lose a race. */
-  async #resolveNextClaim(endWindow: bigint, requested: Claim): Promise<Claim> {
-    const { session, submitter, firstNonce } = this.dependencies;
-    const start = firstClaimNonce + endWindow;
-    const [used] = await fetchUsedRanges(session, await submitter.getAccount(), start, claimNonceEnd);
-    const unusedNonce = used?.first === start ? used.last + 1n : start;
-    const nonce = getMinimum(getMaximum(start, firstClaimNonce + firstNonce / windowSize), unusedNonce);
-    if (nonce < unusedNonce) return this.#fetchClaim(nonce);
-
-    const lastNonce = getMaximum(nonce, firstClaimNonce + requested.window);
-    const { transaction } = await submitter.consumeNonce(
-      nonce,
-      { ...createCancellation(lastNonce), expiryHeight: requested.storeId },
-      session.pool.createRetryState(session.timeouts.timeoutMs),
+  /** A claim cannot be undone, so one that would leave too few windows is not sent. */
+  #checkWindow(endWindow: bigint, window: bigint): void {
+    if (window < windowCount && (window === endWindow || window * windowSize <= skippedNonceEndMax)) return;
+    throw new LedgerError(
+      "nonces_exhausted",
+      `account ${this.dependencies.accountId} cannot claim the window at nonce ${window * windowSize}: the store's next ` +
+        `nonce is too high, or the account has cancelled the nonces below ${nonceLimit} or from ${firstClaimNonce}`,
     );
-    const claim = decodeClaim(transaction);
-    if (claim.storeId !== requested.storeId) {
-      // The winner gets time to pay before it is fenced.
-      await sleep(Math.min(backoffMinMs * 2 ** this.#lostClaimCount++, backoffMaxMs) * (1 + Math.random()));
-    }
-    return claim;
   }
 
-  /** A claim whose receipt is too old counts as another store's, since fencing a window is always safe. */
-  async #fetchClaim(nonce: bigint): Promise<Claim> {
+  async #fetchUsedRanges(firstNonce: bigint): Promise<UsedRange[]> {
     const { session, accountId } = this.dependencies;
-    const handleMissingReceipt = (code: string) => (error: unknown) => {
-      if (!(error instanceof LedgerError && error.code === code)) throw error;
-      return { storeId: noStoreId, window: nonce - firstClaimNonce };
-    };
-    const queryProducer = async (producer: Producer) => {
-      const [status] = await session.fetchStatuses(producer, [{ sender: accountId, nonce: String(nonce) }]);
-      if (status?.status === "final") return decodeClaim(status.transaction);
-      throw new VerificationError("response_invalid", `${producer.url} has no receipt for the used nonce ${nonce}`);
-    };
-    return session
-      .runQuery((producer) => queryProducer(producer).catch(handleMissingReceipt("before_checkpoint")))
-      .catch(handleMissingReceipt("pruned"));
+    return fetchUsedRanges(session, await session.fetchAccount(accountId), firstNonce);
   }
 
-  async #loadStoreId(): Promise<bigint> {
-    const seed = await this.#insertRecord("seed", randomBytes(16).toString("hex"));
-    const hash = hashBytes("store id", Buffer.from(seed + (this.dependencies.indexStore.instanceId ?? "")));
-    return storeIdMin + (BigInt(`0x${hash}`) % storeIdMin);
+  /**
+   * Returns the claim that consumes the nonce of `endWindow`, which may be another's. A large nonce tree refuses a wide
+   * cancellation, so a distant `window` takes several calls, of which all but the last only skip windows.
+   */
+  async #submitClaim(view: StoreView, endWindow: bigint, window: bigint, retryState: RetryState): Promise<Claim> {
+    const range = { first: firstClaimNonce + endWindow, last: firstClaimNonce + window };
+    const { first, last } = splitWideRange(range)[0] as UsedRange;
+    const content = createCancellation(last);
+    if (last === range.last) {
+      content.expiryHeight = claimIdMin + (randomBytes(8).readBigUInt64LE() % claimIdMin);
+      const [record] = await insertRecords(view, [[`claim/${content.expiryHeight}`]]);
+      view.firstClaimSequence ??= record?.nonce;
+    }
+    return decodeClaim((await this.dependencies.submitter.consumeNonce(first, content, retryState)).transaction);
   }
 
-  async #readState(): Promise<ClaimState> {
-    const endWindow = await this.#endWindow.readValue();
-    if (endWindow === 0n) return { storeId: noStoreId, firstWindow: 0n, endWindow };
-    const state = await this.#findState(endWindow);
-    if (state === undefined) throw new LedgerError("store_invalid", `${this.#recordsId} lacks the key ${endWindow}`);
-    return state;
-  }
-
-  async #findState(endWindow: bigint): Promise<ClaimState | undefined> {
-    const [record] = await this.dependencies.indexStore.findReservations(this.#recordsId, [String(endWindow)]);
-    if (record === undefined) return undefined;
-    const value = BigInt(`0x${record.operation}`);
-    return { storeId: value >> 64n, firstWindow: BigInt.asUintN(64, value), endWindow };
-  }
-
-  async #writeState(previous: ClaimState, { storeId, firstWindow, endWindow }: ClaimState): Promise<void> {
-    await this.#insertRecord(String(endWindow), ((storeId << 64n) | firstWindow).toString(16).padStart(32, "0"));
-    await this.#endWindow.raiseValue(previous.endWindow, endWindow);
-  }
-
-  /** Returns the stored value, which is that of the first worker that inserted `key`. */
-  async #insertRecord(key: string, value: string): Promise<string> {
-    const request = { idempotencyKey: key, operation: value };
-    const [record] = await this.dependencies.indexStore.reserveNonces(this.#recordsId, [request], 0n);
-    if (record === undefined) throw new LedgerError("store_invalid", "store.reserveNonces returned no reservation");
-    return record.operation;
+  /** Returns the claim that owns or skips `window`, or undefined if its receipt is too old. */
+  async #fetchClaim(window: bigint): Promise<Claim | undefined> {
+    const { session, accountId } = this.dependencies;
+    try {
+      const [outcome] = await session.fetchOutcomes(accountId, [firstClaimNonce + window]);
+      return outcome && decodeClaim(outcome.transaction);
+    } catch (error) {
+      if (isHistoryUnavailable(error)) return undefined;
+      throw error;
+    }
   }
 }
 
-function getWindowRange(firstWindow: bigint, endWindow = firstWindow + 1n): UsedRange {
+export function getWindowRange(firstWindow: bigint, endWindow = firstWindow + 1n): UsedRange {
   return { first: firstWindow * windowSize, last: endWindow * windowSize - 1n };
 }
 
-function decodeClaim(transaction: Transaction): Claim {
-  const lastNonce = BigInt(getLastNonce(transaction));
-  if (lastNonce >= claimNonceEnd) {
-    const message = `account ${transaction.sender} has cancelled the nonces from ${firstClaimNonce}, which stores need`;
-    throw new LedgerError("nonces_exhausted", message);
+/** Returns the lowest nonce from `nonceMin` on that is above all used nonces of its own window. */
+export function findAllocationStart(usedRanges: readonly UsedRange[], nonceMin: bigint): bigint {
+  let nonce = nonceMin;
+  for (const { first, last } of usedRanges) {
+    if (first / windowSize > nonce / windowSize) break;
+    nonce = getMaximum(nonce, last + 1n);
   }
-  return { storeId: BigInt(transaction.expiry_height), window: lastNonce - firstClaimNonce };
+  return nonce;
+}
+
+/**
+ * Takes the window of a claim whose id a worker stored during the life of `view`. An earlier id proves nothing: the store
+ * may be a copy or a backup, whose original has assigned more nonces of that window.
+ */
+async function adoptClaim(view: StoreView, { id, window }: Claim): Promise<"adopted" | "ignored" | "foreign"> {
+  if (id < claimIdMin) return "ignored";
+  const [record] = await findRecords(view, [`claim/${id}`]);
+  if (record === undefined) return "foreign";
+  if (view.firstClaimSequence === undefined || record.nonce < view.firstClaimSequence) return "ignored";
+  view.ownedWindow = getMaximum(view.ownedWindow ?? window, window);
+  return "adopted";
+}
+
+function decodeClaim(transaction: Transaction): Claim {
+  return { id: BigInt(transaction.expiry_height), window: BigInt(getLastNonce(transaction)) - firstClaimNonce };
 }

@@ -3,8 +3,7 @@ import { mkdtempSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { getSigningMessage, type UnsignedTransaction } from "../../src/format/ledger.js";
-import { FileStore, readDevelopmentKey, type Signer, Verifier } from "../../src/index.js";
+import { FileStore, readDevelopmentKey, type Signer } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { WorkerGroup } from "../support/workers.js";
 
@@ -17,34 +16,13 @@ void describe("crashes", () => {
   const rangeCount = 65_536 / 4;
 
   /** Cancels ranges that each leave a gap and take 4 leaves, so that the last one fills the tree. */
-  async function fillNonceTree(sender: number, signer: Signer): Promise<void> {
-    const chainId = new Verifier({ genesis: cluster.readFile("genesis.json") }).chainId;
-    const transactions = await Promise.all(
-      Array.from({ length: rangeCount }, async (_, index) => {
-        const transaction: UnsignedTransaction = {
-          sender,
-          nonce: String(BigInt(index) * rangeSize + 1n),
-          expiry_height: "1000000",
-          operation: { kind: "cancel_nonces", last_nonce: String(BigInt(index + 1) * rangeSize - 2n) },
-          public_key: Buffer.from(signer.publicKey).toString("hex"),
-        };
-        const signature = await signer.sign(getSigningMessage(chainId, transaction), transaction);
-        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
-      }),
-    );
-    for (let offset = 0; offset < transactions.length; offset += 4096) {
-      await waitUntil(async () => {
-        const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/batch?wait=final`, {
-          method: "POST",
-          headers: { "content-type": "application/json" },
-          body: JSON.stringify({ transactions: transactions.slice(offset, offset + 4096) }),
-        });
-        const body = await response.text();
-        assert.notEqual(Math.floor(response.status / 100), 4, body);
-        const { results } = JSON.parse(body) as { results?: { status: string }[] };
-        return results?.every(({ status }) => status === "final") ?? false;
-      });
-    }
+  async function fillNonceTree(sender: number): Promise<void> {
+    const rows = Array.from({ length: rangeCount }, (_, index) => ({
+      nonce: BigInt(index) * rangeSize + 1n,
+      operation: { kind: "cancel_nonces" as const, last_nonce: String(BigInt(index + 1) * rangeSize - 2n) },
+    }));
+    while (rows.length > 0)
+      assert.ok(!(await cluster.sendTransactions(sender, rows.splice(0, 4096))).includes("conflict"));
   }
 
   test("workers pay each key once while they and the producers are killed", async () => {
@@ -122,7 +100,7 @@ void describe("crashes", () => {
         return key.sign(message, transaction);
       },
     };
-    await fillNonceTree(10, key);
+    await fillNonceTree(10);
     const payments = createPayments(2200, 11).map((payment, index) => ({ ...payment, recipient: 12 - (index % 2) }));
     const client = cluster.createClient();
     // A new store makes one request for each cancellation from firstNonce on.

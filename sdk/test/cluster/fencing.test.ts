@@ -4,15 +4,12 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { encodeOperation } from "../../src/format/ledger.js";
-import { FileStore, readDevelopmentKey, type Signer, type Wallet, type WalletOptions } from "../../src/index.js";
+import { FileStore, readDevelopmentKey, type Signer, type WalletOptions } from "../../src/index.js";
 import { deriveKeyTag } from "../../src/wallet/intent.js";
 import { createTransfer } from "../../src/wallet/requests.js";
 import { windowSize } from "../../src/wallet/window-owner.js";
-import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
-
-function listNonces(rows: Awaited<ReturnType<Wallet["payBatch"]>>): bigint[] {
-  return rows.map((row) => (row.status === "final" ? BigInt(row.transaction.nonce) : assert.fail(row.error)));
-}
+import { Cluster, createPayments } from "../support/cluster.js";
+import { assertPaidTotal, createHookedSigner, listNonces } from "../support/wallets.js";
 
 function findKeysWithEqualTag(): [string, string] {
   const keysByTag = new Map<number, string>();
@@ -22,12 +19,6 @@ function findKeysWithEqualTag(): [string, string] {
     if (earlierKey !== undefined) return [earlierKey, key];
     keysByTag.set(deriveKeyTag(key), key);
   }
-}
-
-/** A payment of its own makes the wallet's balance at least as recent as every earlier payment. */
-async function assertPaidTotal(wallet: Wallet, expectedMinorUnits: bigint): Promise<void> {
-  await wallet.pay({ idempotencyKey: "barrier", recipient: wallet.accountId, minorUnits: 1n });
-  assert.equal(openingBalance - (await wallet.getAccount()).balanceMinorUnits, expectedMinorUnits);
 }
 
 // Each test has its own accounts.
@@ -43,21 +34,10 @@ void describe("several stores of one wallet", { concurrency: true }, () => {
   const runTransfer = (account: number, ...options: string[]) =>
     cluster.runCommand("transfer", "--from", String(account), "--to", "1", "--amount", "0.01", ...options);
 
-  async function createHookedSigner(account: number, beforeTransfer: (nonce: bigint) => unknown): Promise<Signer> {
-    const key = await readDevelopmentKey(cluster.walletSeedPath, account);
-    return {
-      publicKey: key.publicKey,
-      async sign(message, transaction) {
-        if (transaction.operation.kind === "transfer") await beforeTransfer(BigInt(transaction.nonce));
-        return key.sign(message, transaction);
-      },
-    };
-  }
-
   /** Runs `action` after the wallet has reserved its nonces, and before it sends a transfer. */
   function createDelayedSigner(account: number, action: () => Promise<unknown>): Promise<Signer> {
     let completion: Promise<unknown> | undefined;
-    return createHookedSigner(account, () => (completion ??= action()));
+    return createHookedSigner(cluster, account, () => (completion ??= action()));
   }
 
   test("two new stores that race one batch in opposite order pay each key once", async () => {
@@ -80,7 +60,7 @@ void describe("several stores of one wallet", { concurrency: true }, () => {
   test("an interrupted store resumes after another has paid some of its keys", async () => {
     const payments = createPayments(20, 1);
     const store = createStore();
-    const signer = await createHookedSigner(30, (nonce) => nonce < 5n || assert.fail("crash"));
+    const signer = await createHookedSigner(cluster, 30, (nonce) => nonce < 5n || assert.fail("crash"));
     await (await createWallet(30, { store, signer })).payBatch(payments);
     const otherNonces = listNonces(await (await createWallet(30)).payBatch(payments.slice(15)));
     const resumed = await createWallet(30, { store });

@@ -3,7 +3,6 @@ import { mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { encodeOperation } from "../../src/format/ledger.js";
 import {
   encodeReference,
   FileStore,
@@ -150,29 +149,6 @@ void describe("a wallet that has paid without its store", { concurrency: true },
       }),
     );
     assert.deepEqual(results.sort(), ["applied", ...Array<string>(workerCount - 1).fill("possible_duplicate")]);
-  });
-
-  test("a reservation of version 0.1.0, which has no key tag, returns its receipt", async () => {
-    await cluster.runCommand("transfer", "--from", "50", "--to", "51", "--amount", "1", "--nonce", "0");
-    const client = cluster.createClient();
-    await waitUntil(async () => (await client.getAccount(50)).nextNonce > 0n);
-    const status = await client.getStatus({ sender: 50, nonce: 0n });
-    assert.ok(status.status === "final" && status.transaction.operation.kind === "transfer");
-    const { operation } = status.transaction;
-    const store = createStore();
-    await store.reserveNonces(
-      `${client.chainId}/50`,
-      [{ idempotencyKey: "a", operation: encodeOperation(operation) }],
-      0n,
-    );
-    const wallet = await createWallet(50, { store });
-    const repeat = await wallet.pay({
-      idempotencyKey: "a",
-      recipient: 51,
-      amount: "1",
-      reference: operation.reference,
-    });
-    assert.deepEqual(repeat.transaction, status.transaction);
   });
 
   test("references have the same bytes as those of the payout command", async () => {

@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -10,6 +11,8 @@ import {
   Client,
   type ClientOptions,
   FileStore,
+  getSigningMessage,
+  type Operation,
   readDevelopmentKey,
   type Wallet,
   type WalletOptions,
@@ -67,9 +70,9 @@ export class Cluster {
     return JSON.parse(stdout) as Record<string, unknown>;
   }
 
-  async issueToken(accounts: string): Promise<string> {
+  async issueToken(accounts: string, ...options: string[]): Promise<string> {
     const name = `accounts-${accounts}.token`;
-    await this.runCommand("token", "issue", "--accounts", accounts, "--output", join(this.directory, name));
+    await this.runCommand("token", "issue", "--accounts", accounts, "--output", join(this.directory, name), ...options);
     return this.readFile(name).trim();
   }
 
@@ -102,6 +105,50 @@ export class Cluster {
   ): Promise<Wallet> {
     const signer = await readDevelopmentKey(this.walletSeedPath, account);
     return client.createWallet({ account, signer, store: this.store, ...options });
+  }
+
+  /** Sends as a program without a store does. Returns each final status, which is "conflict" for a used nonce. */
+  async sendTransactions(
+    sender: number,
+    rows: { nonce: bigint; operation: Operation; expiryHeight?: number | bigint }[],
+  ): Promise<string[]> {
+    const signer = await readDevelopmentKey(this.walletSeedPath, sender);
+    const { chainId } = this.createClient();
+    const public_key = Buffer.from(signer.publicKey).toString("hex");
+    const transactions = await Promise.all(
+      rows.map(async ({ nonce, operation, expiryHeight = 1_000_000 }) => {
+        const transaction = {
+          sender,
+          nonce: String(nonce),
+          expiry_height: String(expiryHeight),
+          operation,
+          public_key,
+        };
+        const signature = await signer.sign(getSigningMessage(chainId, transaction), transaction);
+        return { ...transaction, signature: Buffer.from(signature).toString("hex") };
+      }),
+    );
+    let statuses: string[] = [];
+    await waitUntil(async () => {
+      const response = await fetch(`${this.listUrls()[0]}/v1/transactions/batch?wait=final`, {
+        method: "POST",
+        headers: { "content-type": "application/json" },
+        body: JSON.stringify({ transactions }),
+      });
+      const body = await response.text();
+      assert.notEqual(Math.floor(response.status / 100), 4, body);
+      statuses = (JSON.parse(body) as { results?: { status: string }[] }).results?.map(({ status }) => status) ?? [];
+      return statuses.length > 0 && statuses.every((status) => status === "final" || status === "conflict");
+    });
+    return statuses;
+  }
+
+  /** Returns once every producer proves a state at least as recent as any did at the call. */
+  async waitForProducers(): Promise<void> {
+    const clients = this.listUrls().map((url) => this.createClient({ urls: [url] }));
+    const fetchHeights = () => Promise.all(clients.map(async (client) => (await client.getAccount(0)).height));
+    const height = Math.max(...(await fetchHeights()));
+    await waitUntil(async () => Math.min(...(await fetchHeights())) >= height);
   }
 }
 

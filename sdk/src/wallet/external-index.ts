@@ -1,0 +1,104 @@
+// The index of the wallet's final transactions that the store did not send. It is kept as the reservations of another
+// `walletId`, which are an insert-if-absent map.
+
+import { encodeOperation, type Operation } from "../format/ledger.js";
+import type { FinalOutcome } from "../verification/proofs.js";
+import { encodeTaggedOperation, getKeyTag, type Intent } from "./intent.js";
+import { deriveReference } from "./requests.js";
+import type { LegacyBoundary } from "./store-records.js";
+import type { StoreView } from "./store-view.js";
+
+export interface ExternalTransaction {
+  nonce: bigint;
+  /** In hexadecimal. */
+  operation: string;
+}
+
+const nonceDigitCount = 16;
+
+/** Whether a `Wallet` method sends the kind under an idempotency key. */
+const isKeyedKind: Record<Operation["kind"], boolean> = {
+  transfer: true,
+  open_account: true,
+  rotate_key: true,
+  cancel_nonces: false,
+  change_membership: false,
+  salt_accounts: false,
+  atomic_transfer: true,
+  issue: true,
+  redeem: true,
+  set_frozen: true,
+  change_registry: false,
+};
+
+export async function indexOutcomes(
+  view: StoreView,
+  outcomes: readonly FinalOutcome[],
+  legacy?: LegacyBoundary,
+): Promise<void> {
+  const entries = outcomes.flatMap((outcome) => {
+    const { nonce, operation } = outcome.transaction;
+    if (!isKeyedKind[operation.kind]) return [];
+    const value = BigInt(nonce).toString(16).padStart(nonceDigitCount, "0") + encodeOperation(operation);
+    const isLegacy = legacy !== undefined && BigInt(nonce) < legacy.nonceEnd && outcome.height <= legacy.height;
+    const keys = listOutcomeKeys(outcome, isLegacy);
+    return keys.map((key) => ({ idempotencyKey: key, operation: value }));
+  });
+  if (entries.length > 0) await view.reserveNonces(`${view.walletId}/external`, entries, 0n);
+}
+
+/** Finds for each intent the transaction with the hash of its key or, if it is tagged, one with an equal operation. */
+export async function findTransactions(
+  view: StoreView,
+  intents: readonly Intent[],
+): Promise<(ExternalTransaction | undefined)[]> {
+  const keyLists = intents.map(listIntentKeys);
+  const entries = await readEntries(view, keyLists.flat());
+  let offset = 0;
+  return keyLists.map(({ length }) => entries.slice(offset, (offset += length)).find((entry) => entry !== undefined));
+}
+
+export async function findByReference(view: StoreView, reference: string): Promise<ExternalTransaction | undefined> {
+  return (await readEntries(view, [reference]))[0];
+}
+
+/**
+ * A legacy transaction may be the store's own. It is indexed with its key tag, so that it matches a repetition of its key
+ * but not the next period's equal payment. Legacy rotations have no tag. A reference is shorter than any operation.
+ */
+function listOutcomeKeys({ transaction, outcome }: FinalOutcome, isLegacy: boolean): string[] {
+  const { operation } = transaction;
+  const references = "reference" in operation ? [operation.reference] : [];
+  if (isLegacy && operation.kind !== "rotate_key") {
+    return [...references, encodeTaggedOperation(operation, getKeyTag(transaction))];
+  }
+  return [...references, outcome === "applied" ? encodeOperation(operation) : getFailureKey(operation)];
+}
+
+/** In order of precedence. */
+function listIntentKeys({ idempotencyKey, operation, keyTag, allowDuplicate }: Intent): string[] {
+  const references = "reference" in operation ? [operation.reference] : [];
+  if (keyTag === undefined) return references;
+  if (allowDuplicate === true) return [];
+  return [
+    encodeOperation(operation),
+    encodeTaggedOperation(operation, keyTag),
+    getFailureKey(operation),
+    ...references.filter((reference) => reference === deriveReference(idempotencyKey)),
+  ];
+}
+
+function getFailureKey(operation: Operation): string {
+  return `failed/${encodeOperation(operation)}`;
+}
+
+async function readEntries(view: StoreView, keys: string[]): Promise<(ExternalTransaction | undefined)[]> {
+  const entries = await view.findReservations(`${view.walletId}/external`, keys);
+  return entries.map(
+    (entry) =>
+      entry && {
+        nonce: BigInt(`0x${entry.operation.slice(0, nonceDigitCount)}`),
+        operation: entry.operation.slice(nonceDigitCount),
+      },
+  );
+}

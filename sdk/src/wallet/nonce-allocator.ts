@@ -1,0 +1,154 @@
+import type { RetryState } from "../transport/retry.js";
+import type { FinalOutcome } from "../verification/proofs.js";
+import type { ExternalHistory, WalletDependencies } from "./external-history.js";
+import { type ExternalTransaction, findTransactions, indexOutcomes } from "./external-index.js";
+import { encodeTaggedOperation, type Intent, matchesStoredOperation } from "./intent.js";
+import { findRange, getMaximum, type UsedRange } from "./nonce-gaps.js";
+import { findAssignments, insertAssignments } from "./store-records.js";
+import { runWithView, type StoreView } from "./store-view.js";
+import type { Reservation } from "./store.js";
+import { StoredCounter } from "./stored-counter.js";
+import { findAllocationStart, type WindowOwner, windowSize } from "./window-owner.js";
+
+export interface ReservationAttempt {
+  intent: Intent;
+  /** The key's previous nonce, and the verified outcome of the other transaction that consumed it. */
+  conflict?: { nonce: bigint; outcome: FinalOutcome };
+  /** How many of this call's nonces other senders have taken. */
+  lostNonceCount: number;
+}
+
+export interface ReservationResult {
+  view: StoreView;
+  /** Undefined only with `external`: nothing is reserved for an intent that is known to match. */
+  reservation: Reservation | undefined;
+  external: ExternalTransaction | undefined;
+  /** Whether the request may be signed with the reserved nonce. */
+  isSignable: boolean;
+}
+
+const skipExponentMax = 6;
+
+/** Decides for each intent of a batch which nonce it may be signed with, if any. */
+export class NonceAllocator {
+  constructor(
+    private readonly dependencies: WalletDependencies,
+    private readonly externalHistory: ExternalHistory,
+    private readonly windowOwner: WindowOwner,
+  ) {}
+
+  reserveNonces(attempts: ReservationAttempt[]): Promise<ReservationResult[]> {
+    const { session } = this.dependencies;
+    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
+    return runWithView(this.dependencies, retryState, (view) => this.#processBatch(view, attempts, retryState));
+  }
+
+  async #processBatch(
+    view: StoreView,
+    attempts: ReservationAttempt[],
+    retryState: RetryState,
+  ): Promise<ReservationResult[]> {
+    const intents = attempts.map(({ intent }) => intent);
+    await indexOutcomes(
+      view,
+      attempts.flatMap(({ conflict }) => conflict?.outcome ?? []),
+    );
+    const usedRanges = await this.externalHistory.synchronizeStore(view, {
+      waitsForPending: true,
+      skipsOwnWindow: intents.every(({ keyTag, allowDuplicate }) => keyTag === undefined || allowDuplicate),
+    });
+    // The windows below this counter are fenced and imported, so it is read before the index.
+    const fenceCounter = new StoredCounter(view, `${view.walletId}/fenced`);
+    const fencedWindowEnd = await fenceCounter.readValue();
+    let results = await this.#readResults(view, intents);
+
+    const unassigned = attempts.filter((attempt, index) =>
+      needsAssignment(attempt, results[index] as ReservationResult, usedRanges),
+    );
+    if (unassigned.length > 0) {
+      // Assigning precedes the fence, so that a worker that starts meanwhile does not cancel these nonces.
+      await this.#assignNonces(view, unassigned, usedRanges, retryState);
+      results = await this.#readResults(view, intents);
+    }
+
+    const nonces = results.flatMap(({ reservation, isSignable }) =>
+      isSignable && reservation ? reservation.nonce : [],
+    );
+    const endWindow = nonces.reduce(getMaximum, 0n) / windowSize;
+    const firstWindow = getMaximum(fencedWindowEnd, this.dependencies.firstNonce / windowSize);
+    if (endWindow <= firstWindow) return results;
+    await this.windowOwner.fenceWindows(view, firstWindow, endWindow);
+    await this.externalHistory.synchronizeStore(view);
+    await fenceCounter.raiseValue(fencedWindowEnd, endWindow);
+    return this.#readResults(view, intents);
+  }
+
+  async #readResults(view: StoreView, intents: Intent[]): Promise<ReservationResult[]> {
+    const keys = intents.map(({ idempotencyKey }) => idempotencyKey);
+    const [reservations, matches] = await Promise.all([
+      view.findReservations(view.walletId, keys),
+      findTransactions(view, intents),
+    ]);
+    const nonces = reservations.flatMap((reservation) => reservation?.nonce ?? []);
+    const assignments = await findAssignments(view, nonces);
+    return reservations.map((reservation, index) => {
+      const external = matches[index];
+      const isSignable =
+        external === undefined &&
+        reservation !== undefined &&
+        reservation.nonce >= this.dependencies.firstNonce &&
+        assignments.get(reservation.nonce) === reservation.operation;
+      return { view, reservation, external, isSignable };
+    });
+  }
+
+  /** A reservation that falls outside the store's windows gets no assignment. */
+  async #assignNonces(
+    view: StoreView,
+    attempts: ReservationAttempt[],
+    usedRanges: UsedRange[],
+    retryState: RetryState,
+  ): Promise<void> {
+    const { firstNonce } = this.dependencies;
+    const nextNonce = getMaximum(await view.readNextNonce(), firstNonce);
+    let window = await this.windowOwner.acquireWindow(view, nextNonce, usedRanges, retryState);
+    const nonceMin = findAllocationStart(usedRanges, getMaximum(nextNonce, window.first)) + getSkipCount(attempts);
+    const requests = attempts.map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
+      idempotencyKey,
+      operation: encodeTaggedOperation(operation, keyTag),
+      consumedNonce: conflict?.nonce,
+    }));
+    let reservations = await view.reserveNonces(view.walletId, requests, nonceMin);
+    // The store never allocates below `firstNonce` again, so it does not need the option a second time.
+    if (firstNonce > 0n) view.progress.addRange({ first: 0n, last: firstNonce - 1n });
+    for (;;) {
+      const first = getMaximum(window.first, firstNonce);
+      await insertAssignments(
+        view,
+        reservations.filter(({ nonce }) => first <= nonce && nonce <= window.last),
+      );
+      reservations = reservations.filter(({ nonce }) => nonce > window.last);
+      if (reservations[0] === undefined) return;
+      window = await this.windowOwner.acquireWindow(view, reservations[0].nonce, usedRanges, retryState);
+    }
+  }
+}
+
+function needsAssignment(
+  { intent, conflict }: ReservationAttempt,
+  { reservation, external, isSignable }: ReservationResult,
+  usedRanges: UsedRange[],
+): boolean {
+  if (external !== undefined) return false;
+  if (reservation === undefined) return true;
+  if (!matchesStoredOperation(reservation.operation, intent.operation, intent.keyTag)) return false;
+  return (
+    reservation.nonce === conflict?.nonce || (!isSignable && findRange(usedRanges, reservation.nonce) === undefined)
+  );
+}
+
+/** A sender that takes the lowest unused nonce wins each race for it, so repeated losers leave it a growing gap. */
+function getSkipCount(attempts: ReservationAttempt[]): bigint {
+  const lostNonceCount = Math.max(...attempts.map((attempt) => attempt.lostNonceCount));
+  return lostNonceCount < 2 ? 0n : 4n ** BigInt(Math.min(lostNonceCount, skipExponentMax));
+}

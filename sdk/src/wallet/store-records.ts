@@ -1,0 +1,105 @@
+// What a wallet stores beside its reservations. The records are reservations of another `walletId`, which form an
+// insert-if-absent map: `operation` is the value, and `nonce` is the sequence number of the insertion.
+
+import { hashTransaction, type Transaction } from "../format/ledger.js";
+import { clipRanges, listNonces, mergeRanges, type UsedRange } from "./nonce-gaps.js";
+import type { StoreView } from "./store-view.js";
+import type { Reservation } from "./store.js";
+
+export type StoreRecord = [key: string, hexadecimalValue?: string];
+
+/** Versions 0.1.0 and 0.2.0 stored no assignments, so any transaction within these bounds may be the store's own. */
+export interface LegacyBoundary {
+  nonceEnd: bigint;
+  height: number;
+}
+
+/** One record for each page of nonces that has an assignment spares a search the other pages. */
+const pageSize = 1024n;
+
+export async function insertRecords(view: StoreView, records: readonly StoreRecord[]): Promise<Reservation[]> {
+  if (records.length === 0) return [];
+  const requests = records.map(([idempotencyKey, operation = "00"]) => ({ idempotencyKey, operation }));
+  return view.reserveNonces(`${view.walletId}/records`, requests, 0n);
+}
+
+export function findRecords(view: StoreView, keys: readonly string[]): Promise<(Reservation | undefined)[]> {
+  return view.findReservations(`${view.walletId}/records`, keys);
+}
+
+/**
+ * An assignment records, by nonce, a reservation in a window of this store. No store, not even a copy of this one, signs
+ * another request with that nonce. The commit also saves the import progress.
+ */
+export async function insertAssignments(view: StoreView, reservations: readonly Reservation[]): Promise<void> {
+  const pageKeys = new Set(reservations.map(({ nonce }) => getPageKey(nonce)));
+  await insertRecords(view, [
+    ...reservations.map(({ nonce, operation }): StoreRecord => [`nonce/${nonce}`, operation]),
+    ...[...pageKeys, ...view.progress.takeUnsavedKeys()].map((key): StoreRecord => [key]),
+  ]);
+}
+
+/** Returns the stored operation of each of `nonces` that has an assignment. */
+export async function findAssignments(view: StoreView, nonces: readonly bigint[]): Promise<Map<bigint, string>> {
+  const keys = nonces.map((nonce) => `nonce/${nonce}`);
+  const assignments = new Map<bigint, string>();
+  for (const [index, record] of (await findRecords(view, keys)).entries()) {
+    if (record !== undefined) assignments.set(nonces[index] as bigint, record.operation);
+  }
+  return assignments;
+}
+
+/** Returns the nonces of `ranges` that are in `window` and have an assignment. */
+export async function listAssignedRanges(
+  view: StoreView,
+  window: UsedRange,
+  ranges: readonly UsedRange[],
+): Promise<UsedRange[]> {
+  const pages: UsedRange[] = [];
+  for (let { first } = window; first <= window.last; first += pageSize)
+    pages.push({ first, last: first + pageSize - 1n });
+  const pageKeys = pages.map(({ first }) => getPageKey(first));
+  const records = await findRecords(view, pageKeys);
+  const assigned: UsedRange[] = [];
+  for (const page of pages.filter((_, index) => records[index] !== undefined)) {
+    const assignments = await findAssignments(view, listNonces(clipRanges(ranges, page), Number(pageSize)));
+    for (const nonce of assignments.keys()) assigned.push({ first: nonce, last: nonce });
+  }
+  return mergeRanges(assigned);
+}
+
+/** Records, before they are sent, transactions whose operations do not identify their idempotency keys. */
+export async function insertSignedTransactions(view: StoreView, transactions: readonly Transaction[]): Promise<void> {
+  const records = transactions.map((transaction): StoreRecord => [getTransactionKey(transaction)]);
+  await insertRecords(view, records);
+}
+
+export async function hasSignedTransactions(view: StoreView, transactions: readonly Transaction[]): Promise<boolean[]> {
+  return (await findRecords(view, transactions.map(getTransactionKey))).map((record) => record !== undefined);
+}
+
+/** Stores the boundary if this is the store's first use by this version, at the final `height`. */
+export async function loadLegacyBoundary(view: StoreView, height: number): Promise<LegacyBoundary> {
+  const key = "legacy-boundary";
+  let [record] = await findRecords(view, [key]);
+  if (record === undefined) {
+    const fields = ((await view.readNextNonce()) << 64n) | BigInt(height);
+    [record] = await insertRecords(view, [[key, fields.toString(16).padStart(32, "0")]]);
+  }
+  const value = BigInt(`0x${(record as Reservation).operation}`);
+  return { nonceEnd: value >> 64n, height: Number(BigInt.asUintN(64, value)) };
+}
+
+/** Returns whether version 0.2.0 claimed `window` with this store. Its record has the store's id in the high 64 bits. */
+export async function hasLegacyClaim(view: StoreView, window: bigint): Promise<boolean> {
+  const [record] = await view.findReservations(`${view.walletId}/claims`, [String(window + 1n)]);
+  return record !== undefined && BigInt(`0x${record.operation}`) >> 64n !== 0n;
+}
+
+function getPageKey(nonce: bigint): string {
+  return `page/${nonce / pageSize}`;
+}
+
+function getTransactionKey(transaction: Transaction): string {
+  return `signed/${transaction.nonce}/${hashTransaction(transaction).slice(0, 32)}`;
+}

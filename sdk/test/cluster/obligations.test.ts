@@ -1,0 +1,240 @@
+// Seeded sequences of payments, kills, copies and restores. Each obligation has a hidden id, its amount, so the ledger
+// shows how often it was paid, whatever the wallet reported. PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { after, before, describe, test, type TestContext } from "node:test";
+
+import {
+  type Client,
+  encodeReference,
+  type FinalOutcome,
+  LedgerError,
+  type PaymentStore,
+  UnresolvedError,
+  type Wallet,
+} from "../../src/index.js";
+import { Cluster } from "../support/cluster.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { MemoryStore, type StoreTables } from "../support/wallets.js";
+
+const [firstSeed = 1, lastSeed = 12] = process.env.PROOFLEDGER_SDK_SEEDS?.split("-").map(Number) ?? [];
+const stepCount = 30;
+const recipient = 1;
+const unknownRecipient = 999_999;
+
+interface Obligation {
+  request: { idempotencyKey: string; recipient: number; minorUnits: bigint; reference?: string };
+  isAtomic: boolean;
+  reportedNonces: Set<string>;
+}
+
+interface Worker {
+  store: MemoryStore;
+  client: Client;
+  wallet: Wallet;
+  /** The worker is killed after this many more commits, or at a submission whose delivery is delayed. */
+  killPoint?: number | "submission";
+  isKilled: boolean;
+}
+
+class Scenario {
+  readonly log: string[] = [];
+  readonly #obligations: Obligation[] = [];
+  readonly #delayedSubmissions: (() => Promise<unknown>)[] = [];
+  readonly #workers: Worker[] = [];
+  readonly #backups: StoreTables[] = [new MemoryStore().tables];
+  #drawCount = 0;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly context: TestContext,
+    private readonly account: number,
+    private readonly seed: number,
+  ) {}
+
+  async runSteps(): Promise<void> {
+    const { tables } = new MemoryStore();
+    this.#workers.push(await this.#startWorker(tables), await this.#startWorker(tables));
+    for (let step = 0; step < stepCount; step++) await this.#runStep();
+    // The operator retries each unresolved key, and never passes allowDuplicate.
+    for (const worker of this.#workers) await this.#payObligations(worker, this.#obligations);
+    for (const deliver of this.#delayedSubmissions) await deliver();
+    await this.#checkLedger();
+  }
+
+  async #runStep(): Promise<void> {
+    const index = this.#drawInteger(this.#workers.length);
+    const worker = this.#workers[index] as Worker;
+    const action = this.#drawItem([
+      "pay",
+      "pay",
+      "pay",
+      "race",
+      "kill",
+      "delay",
+      "delay",
+      "deliver",
+      "restart",
+      "copy",
+      "restore",
+      "restore running",
+      "manual",
+      "cancel",
+    ]);
+    this.log.push(`worker ${index}: ${action}`);
+    if (action === "kill") worker.killPoint = this.#drawInteger(5);
+    if (action === "delay") worker.killPoint = "submission";
+    if (["pay", "kill", "delay"].includes(action)) await this.#payObligations(worker, this.#drawObligations());
+    if (["kill", "delay", "restart"].includes(action))
+      this.#workers[index] = await this.#startWorker(worker.store.tables);
+    if (action === "pay") this.#backups.push(worker.store.createBackup());
+    if (action === "copy") this.#workers[index] = await this.#startWorker(worker.store.createBackup());
+    if (action === "deliver") await this.#delayedSubmissions.shift()?.();
+    if (action.startsWith("restore")) await this.#restoreStore(worker.store, action === "restore running");
+    if (action === "manual" || action === "cancel") await this.#sendWithoutStore(action === "manual");
+    if (action === "race") {
+      const obligations = this.#drawObligations();
+      await Promise.all(this.#workers.map((racer) => this.#payObligations(racer, obligations.reverse())));
+    }
+  }
+
+  async #startWorker(tables: StoreTables): Promise<Worker> {
+    const killWorker = () => {
+      worker.isKilled = true;
+      worker.client.close();
+      throw new Error("killed");
+    };
+    const url = await startMockProducer(this.context, (request) => {
+      const forward = () => request.forward(this.cluster.listUrls()[0]);
+      const hasPayment = request.transactions.some(({ operation }) => operation.kind !== "cancel_nonces");
+      if (worker.killPoint !== "submission" || !hasPayment) return forward();
+      this.#delayedSubmissions.push(forward);
+      return killWorker();
+    });
+    const store = new MemoryStore(tables);
+    const commit: PaymentStore["reserveNonces"] = store.reserveNonces.bind(store);
+    store.reserveNonces = async (...parameters) => {
+      if (worker.isKilled) killWorker();
+      const reservations = await commit(...parameters);
+      if (typeof worker.killPoint === "number" && worker.killPoint-- === 0) killWorker();
+      return reservations;
+    };
+    const client = this.cluster.createClient({ urls: [url] });
+    const wallet = await this.cluster.createWallet(this.account, client, { store, firstNonce: this.#getFirstNonce() });
+    const worker: Worker = { store, client, wallet, isKilled: false };
+    return worker;
+  }
+
+  /** A restore in place keeps `instanceId`. A database that is restored under running workers reports another. */
+  async #restoreStore(store: MemoryStore, areWorkersRunning: boolean): Promise<void> {
+    store.restoreBackup(this.#drawItem(this.#backups.slice(-2)));
+    for (const [index, worker] of this.#workers.entries()) {
+      if (worker.store.tables !== store.tables) continue;
+      if (areWorkersRunning) worker.store.instanceId = `restore-${this.#drawCount}`;
+      else this.#workers[index] = await this.#startWorker(store.tables);
+    }
+  }
+
+  async #payObligations(worker: Worker, obligations: Obligation[]): Promise<void> {
+    const payObligation = async ({ request, isAtomic, reportedNonces }: Obligation) => {
+      const { idempotencyKey, reference, ...leg } = request;
+      try {
+        const outcome = await (isAtomic
+          ? worker.wallet.payAtomically({ idempotencyKey, reference, legs: [{ ...leg, sender: this.account }] })
+          : worker.wallet.pay(request));
+        this.log.push(`  ${idempotencyKey}: nonce ${outcome.transaction.nonce}`);
+        assert.equal(getHiddenId(outcome.transaction), request.minorUnits);
+        reportedNonces.add(outcome.transaction.nonce);
+      } catch (error) {
+        if (!(error instanceof LedgerError)) throw error;
+        this.log.push(`  ${idempotencyKey}: ${error.code}`);
+        if (error instanceof UnresolvedError && worker.isKilled) return;
+        if (error.code !== "possible_duplicate" || reference === undefined) throw error;
+      }
+    };
+    await Promise.all(obligations.map(payObligation));
+  }
+
+  /** Pays a new obligation, with the lowest unused nonce or one of the payout range, or cancels that nonce. */
+  async #sendWithoutStore(isPayment: boolean): Promise<void> {
+    const { nextNonce } = await this.cluster.createClient().getAccount(this.account);
+    const isPayout = this.#drawInteger(2) === 0 || nextNonce < this.#getFirstNonce();
+    const nonce = isPayout ? 2n ** 63n + 2n ** 32n + BigInt(this.#drawCount) : nextNonce;
+    const { request } = this.#createObligation(false);
+    const transfer = {
+      kind: "transfer" as const,
+      recipient: request.recipient,
+      amount: String(request.minorUnits),
+      reference: encodeReference((request.reference = request.idempotencyKey)),
+    };
+    const operation = isPayment ? transfer : { kind: "cancel_nonces" as const, last_nonce: String(nonce) };
+    await this.cluster.sendTransactions(this.account, [{ nonce, operation }]);
+  }
+
+  /** Exactly one execution also shows that no obligation was refused without cause. */
+  async #checkLedger(): Promise<void> {
+    const client = this.cluster.createClient({ urls: this.cluster.listUrls().slice(0, 1) });
+    const nonces = new Map<bigint | undefined, string[]>();
+    for await (const outcome of client.streamOutcomes({ account: this.account, follow: false, verify: false })) {
+      nonces.set(getHiddenId(outcome), [...(nonces.get(getHiddenId(outcome)) ?? []), outcome.nonce]);
+    }
+    for (const { request, reportedNonces } of this.#obligations) {
+      const executed = nonces.get(request.minorUnits) ?? [];
+      assert.equal(executed.length, 1, `${request.idempotencyKey} executed with the nonces [${executed.join(", ")}]`);
+      for (const nonce of reportedNonces) assert.equal(nonce, executed[0]);
+    }
+  }
+
+  #createObligation(isAtomic: boolean): Obligation {
+    const hiddenId = this.#obligations.length + 1;
+    const request = {
+      idempotencyKey: `invoice-${hiddenId}`,
+      recipient: this.#drawInteger(6) === 0 ? unknownRecipient : recipient,
+      minorUnits: BigInt(hiddenId),
+      reference: this.#drawItem([undefined, undefined, "rent"]),
+    };
+    const obligation = { request, isAtomic, reportedNonces: new Set<string>() };
+    this.#obligations.push(obligation);
+    return obligation;
+  }
+
+  /** Returns some recent obligations and two new ones. */
+  #drawObligations(): Obligation[] {
+    const repeated = this.#obligations.slice(-6).filter(() => this.#drawInteger(2) === 0);
+    return [...repeated.reverse(), this.#createObligation(false), this.#createObligation(this.#drawInteger(3) === 0)];
+  }
+
+  #getFirstNonce(): bigint {
+    return this.seed % 4 === 0 ? 1000n : 0n;
+  }
+
+  #drawInteger(end: number): number {
+    return createHash("sha256").update(`${this.seed}/${this.#drawCount++}`).digest().readUInt32LE() % end;
+  }
+
+  #drawItem<Item>(items: Item[]): Item {
+    return items[this.#drawInteger(items.length)] as Item;
+  }
+}
+
+function getHiddenId({ operation }: Pick<FinalOutcome["transaction"], "operation">): bigint | undefined {
+  if (operation.kind === "transfer") return BigInt(operation.amount);
+  return operation.kind === "atomic_transfer" ? BigInt(operation.legs[0]?.amount ?? 0) : undefined;
+}
+
+void describe("each obligation executes exactly once", { concurrency: 6 }, () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  for (let seed = firstSeed; seed <= lastSeed; seed++) {
+    test(`seed ${seed}`, async (context) => {
+      const scenario = new Scenario(cluster, context, 10 + seed - firstSeed, seed);
+      await scenario.runSteps().catch((error: unknown) => {
+        context.diagnostic(scenario.log.join("\n"));
+        throw error;
+      });
+    });
+  }
+});

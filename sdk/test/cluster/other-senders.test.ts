@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+
+import { readDevelopmentKey } from "../../src/index.js";
+import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { createHookedSigner, createTransferOperation, listNonces, MemoryStore } from "../support/wallets.js";
+
+const request = { idempotencyKey: "a", recipient: 1, minorUnits: 1n };
+const operation = createTransferOperation("other");
+
+// Each test has its own accounts.
+void describe("a wallet makes progress", { concurrency: true }, () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  test("after another sender has used 1,100 timestamps as nonces, with or without firstNonce above them", async () => {
+    const rows = Array.from({ length: 1100 }, (_, index) => ({
+      nonce: 1_800_000_000_000n + 60_000n * BigInt(index),
+      operation,
+    }));
+    await cluster.sendTransactions(10, rows);
+    assert.equal((await (await cluster.createWallet(10)).pay(request)).transaction.nonce, "0");
+    const wallet = await cluster.createWallet(10, undefined, { firstNonce: 1_900_000_000_000n });
+    assert.equal((await wallet.pay({ ...request, idempotencyKey: "b" })).transaction.nonce, "1900000000000");
+    const other = await cluster.createWallet(10, undefined, { store: new MemoryStore() });
+    assert.equal((await other.pay({ ...request, idempotencyKey: "c" })).outcome, "applied");
+    assert.deepEqual(await cluster.sendTransactions(10, [{ nonce: 1_800_000_000_001n, operation }]), ["final"]);
+  });
+
+  test("after another sender has used the last nonce of the last window", async () => {
+    await cluster.sendTransactions(20, [{ nonce: 2n ** 62n - 1n, operation }]);
+    await cluster.waitForProducers();
+    assert.equal((await (await cluster.createWallet(20)).pay(request)).transaction.nonce, "0");
+  });
+
+  test("after a store whose next nonce is too high was refused without a claim", async () => {
+    const [client, store] = [cluster.createClient(), new MemoryStore()];
+    await store.reserveNonces(`${client.chainId}/25`, [], 2n ** 62n - 1n);
+    await assert.rejects((await cluster.createWallet(25, client, { store })).pay(request), {
+      code: "nonces_exhausted",
+    });
+    assert.equal((await (await cluster.createWallet(25)).pay(request)).transaction.nonce, "0");
+  });
+
+  test("while another sender wins every race for the three lowest unused nonces", async () => {
+    let nextNonce = 0n;
+    const signer = await createHookedSigner(cluster, 30, () => {
+      assert.ok(nextNonce < 30n, "the wallet has lost ten races");
+      return cluster.sendTransactions(
+        30,
+        Array.from({ length: 3 }, () => ({ nonce: nextNonce++, operation })),
+      );
+    });
+    const wallet = await cluster.createWallet(30, undefined, { signer });
+    assert.equal((await wallet.pay(request)).outcome, "applied");
+    await cluster.sendTransactions(30, [{ nonce: nextNonce, operation: createTransferOperation("skipped") }]);
+    await cluster.waitForProducers();
+    await assert.rejects(wallet.pay({ ...request, idempotencyKey: "b", reference: "skipped" }), {
+      code: "possible_duplicate",
+    });
+  });
+
+  test("while the cosigner of five exchanges is silent", async () => {
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 41);
+    let [callCount, isSilent] = [0, true];
+    const sign: typeof key.sign = async (message, transaction) => {
+      callCount++;
+      await waitUntil(() => !isSilent);
+      return key.sign(message, transaction);
+    };
+    const wallet = await cluster.createWallet(40);
+    const exchange = {
+      legs: [{ sender: 41, recipient: 40, minorUnits: 1n }],
+      cosigners: [{ account: 41, signer: { ...key, sign } }],
+    };
+    const exchanges = [];
+    for (let count = 1; count <= 5; count++) {
+      exchanges.push(wallet.payAtomically({ ...exchange, idempotencyKey: `quote-${count}` }));
+      await waitUntil(() => callCount === count);
+    }
+    assert.equal((await wallet.pay(request)).outcome, "applied");
+    isSilent = false;
+    for (const { outcome } of await Promise.all(exchanges)) assert.equal(outcome, "applied");
+  });
+
+  test("with a new store and a query quota below the length of its history", async () => {
+    await (await cluster.createWallet(50)).payBatch(createPayments(1100, 1));
+    const client = cluster.createClient({ token: await cluster.issueToken("50", "--queries-per-second", "500") });
+    await waitUntil(() => client.getAccount(50).then(Boolean, () => false));
+    const wallet = await cluster.createWallet(50, client, { store: new MemoryStore() });
+    assert.equal((await wallet.pay(request)).outcome, "applied");
+  });
+
+  test("at producers that have pruned its history: after a restart, and with a new store and firstNonce", async (context) => {
+    const store = new MemoryStore();
+    const { height } = await (await cluster.createWallet(60, undefined, { store })).pay(request);
+    const startProducer = () =>
+      startMockProducer(context, async ({ forward }) => {
+        const response = await forward<{ results?: { height?: number }[] }>(cluster.listUrls()[0]);
+        const isPruned = response.results?.some((result) => (result.height ?? Infinity) <= height);
+        return isPruned ? { status: 410, code: "pruned", detail: "pruned", retryable: true } : response;
+      });
+    const client = cluster.createClient({ urls: [await startProducer(), await startProducer()] });
+    const sendPayment = async (idempotencyKey: string, options: object) =>
+      (await cluster.createWallet(60, client, options)).pay({ ...request, idempotencyKey });
+    await assert.rejects(client.getStatus({ sender: 60, nonce: 0n }), { code: "pruned" });
+    await assert.rejects(sendPayment("b", { store: new MemoryStore() }), { code: "pruned", message: /firstNonce: 1n/ });
+    assert.equal((await sendPayment("b", { store: new MemoryStore(), firstNonce: 1n })).outcome, "applied");
+    assert.equal((await sendPayment("c", { store: new MemoryStore(store.tables) })).outcome, "applied");
+  });
+});
+
+void describe("a chain above twice its nonce_leaf_budget", () => {
+  const cluster = new Cluster();
+  before(() => cluster.start("--set", "ingress.nonce_leaf_budget=16"));
+  after(() => cluster.stop());
+
+  test("a wallet with 64 leaves cancels its gaps", async () => {
+    for (let page = 0n; page < 64n; page++) {
+      const cancellation = { kind: "cancel_nonces" as const, last_nonce: String(512n * page + 511n) };
+      await cluster.sendTransactions(10, [{ nonce: 512n * page + 1n, operation: cancellation }]);
+    }
+    const wallet = await cluster.createWallet(10);
+    assert.deepEqual(listNonces(await wallet.payBatch([request])), [64n * 512n]);
+    assert.ok((await wallet.getAccount()).nextNonce > 0n);
+  });
+});

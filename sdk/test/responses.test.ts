@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+
+import { Client, Verifier } from "../src/index.js";
+import { startMockProducer } from "./support/mock-producer.js";
+import { vectors } from "./support/vectors.js";
+
+const { genesis } = vectors;
+const createRefusal = (code: string, retryable: boolean) => ({ status: 400, code, detail: "", retryable });
+
+test("a response that switches protocols fails the attempt", { timeout: 60_000 }, async (context) => {
+  const server = createServer((socket) => {
+    socket.on("error", () => socket.destroy());
+    socket.once("data", () =>
+      socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n"),
+    );
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const urls = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+  await assert.rejects(new Client({ genesis, urls, timeoutMs: 1 }).getAccount(1), { code: "timeout" });
+});
+
+test("a response with millions of values is not parsed", async (context) => {
+  const urls = [await startMockProducer(context, () => Array<object>(3_000_000).fill({}))];
+  const client = new Client({ genesis, urls, timeoutMs: 1, attemptTimeoutMs: 30_000 });
+  await assert.rejects(client.getAccount(1), /exceeds \d+ values/);
+});
+
+test("a nonce tree is not expanded beyond the ranges and pages that a proof can have", async () => {
+  const proof = structuredClone(vectors.account_proofs[0]?.account_proof ?? assert.fail());
+  const encodeNode = (level: number, first: bigint, pageByte: string): string => {
+    const label = Buffer.from([level === 9 ? 1 : 2, level, ...Buffer.alloc(9)]);
+    label.writeBigUInt64LE(first, 2);
+    if (level === 9) return label.toString("hex") + pageByte.repeat(64);
+    const children = [first, first + (1n << BigInt(level - 1))].map((start) => encodeNode(level - 1, start, pageByte));
+    return label.toString("hex") + children.join("");
+  };
+  for (const [pageByte, expected] of [
+    ["55", /over 4096 ranges/],
+    ["00", /over 4096 pages/],
+  ] as const) {
+    proof.proof.account.nonce_tree = "00000000" + encodeNode(22, 0n, pageByte);
+    await assert.rejects(new Verifier({ genesis }).verifyAccountProof(proof), expected);
+  }
+});
+
+test("a statement page whose cursor does not advance is not yielded", async (context) => {
+  const page = {
+    account_id: 1,
+    currency: "USD",
+    from_height: 1,
+    to_height: 9,
+    closed: true,
+    opening_balance: "0",
+    closing_balance: "0",
+    entries: [],
+    next_cursor: "5-0-9",
+  };
+  const urls = [await startMockProducer(context, () => page)];
+  const pages = new Client({ genesis, urls, timeoutMs: 1, attemptTimeoutMs: 30_000 }).readStatement(1);
+  await pages.next();
+  await assert.rejects(pages.next(), /did not advance from cursor 5-0/);
+});
+
+test("pruned is reported once every producer has said so, although they call it retryable", async (context) => {
+  let requestCount = 0;
+  const respond = () => (requestCount++, createRefusal("pruned", true));
+  const urls = await Promise.all([0, 1, 2].map(() => startMockProducer(context, respond)));
+  await assert.rejects(new Client({ genesis, urls }).getStatus({ sender: 1, nonce: 0n }), { code: "pruned" });
+  assert.equal(requestCount, 3);
+});
+
+test("a permanent refusal is reported only with a code that two producers gave", async (context) => {
+  const codes = ["forbidden", "unknown_account", "forbidden"];
+  const respond = () => createRefusal(codes.shift() ?? "", false);
+  const urls = await Promise.all([0, 1, 2].map(() => startMockProducer(context, respond)));
+  await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "forbidden" });
+});
