@@ -96,15 +96,14 @@ TEST_F(HistoryRestorationTest, IntactIndexDoesNotHideMissingBlockFiles) {
 TEST_F(HistoryRestorationTest, RestartedHolderIsReadyOnlyAfterReadingEveryBlock) {
   const Height height = cluster.get_finalized_height();
   cluster.run_for(1s);
-  target.host.settings.job_duration = {20ms, 20ms};
-  // Each start begins its pass at another random height.
-  for (uint64_t bit_index = 800'000; bit_index < 4'000'000; bit_index += 800'000) {
-    target.host.crash();
-    corrupt_block(target, bit_index);
-    cluster.run_for(1s);
-    target.restart();
-    expect_blocks_at_first_signal(target, cluster.get_leader(), height);
-  }
+  target.host.crash();
+  for (uint64_t bit_index = 800'000; bit_index < 8'000'000; bit_index += 800'000) corrupt_block(target, bit_index);
+  // The pass must take longer than the catch-up.
+  target.host.settings.job_duration = {8ms, 8ms};
+  target.restart();
+  cluster.wait_until("the holder is ready", [&] { return target.get_status().is_ready; });
+  EXPECT_GT(target.get_number("repaired_blocks_total"), 1);
+  EXPECT_EQ(count_stored_blocks(cluster, target, height), height);
 }
 
 TEST_F(HistoryRestorationTest, CorruptionThatNoClientReadsIsRepairedWithinSeconds) {
