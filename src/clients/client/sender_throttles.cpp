@@ -10,7 +10,22 @@ constexpr Duration growth_interval = 100ms;
 constexpr uint32_t initial_growth_divisor = 64;
 constexpr Duration throttle_idle_timeout = 2s;
 
+/// A producer refuses only after a transaction has waited there for about three growth intervals. A window that doubled
+/// in each would by then have sent it many times its capacity.
+constexpr uint32_t compute_increment_max(uint32_t window_size) {
+  return window_size / 8 + 8;
+}
+
 }  // namespace
+
+void SenderThrottles::add_attempt(AccountId sender, uint32_t producer_index) {
+  uint32_t size = ++attempt_counts_[{sender, producer_index}];
+  const auto throttle = throttles_.find(sender);
+  if (throttle == throttles_.end() || throttle->second.windows.contains(producer_index)) return;
+  // A producer that has refused nothing yet must not get the whole backlog at once.
+  for (const auto& [index, window] : throttle->second.windows) size = std::max(size, window.size);
+  throttle->second.windows[producer_index] = {.size = size, .increment = compute_increment_max(size)};
+}
 
 void SenderThrottles::remove_attempt(AccountId sender, uint32_t producer_index) {
   const auto entry = attempt_counts_.find({sender, producer_index});
@@ -43,7 +58,8 @@ void SenderThrottles::handle_tick(TimePoint now) {
     auto& [sender, throttle] = *next;
     for (auto& [producer_index, window] : throttle.windows) {
       if (now < window.growth_time || get_attempt_count(sender, producer_index) < window.size / 2) continue;
-      window = {window.size + window.increment, now + growth_interval, 2 * window.increment};
+      window = {window.size + window.increment, now + growth_interval,
+                std::min(2 * window.increment, compute_increment_max(window.size))};
     }
     const bool is_idle =
         throttle.backlog.get_front() == nullptr && now >= throttle.last_refusal_time + throttle_idle_timeout;

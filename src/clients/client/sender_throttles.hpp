@@ -14,18 +14,19 @@ class SenderThrottles {
     uint32_t size = UINT32_MAX;
     /// The window grows at this time, unless another refusal postpones it.
     TimePoint growth_time;
-    /// It doubles with each growth, so that capacity which other senders free is taken within about a second.
+    /// It doubles with each growth, up to a fraction of `size`, so that capacity which other senders free is taken
+    /// soon.
     uint32_t increment = 1;
   };
   struct Throttle {
     /// By sequence number.
     SubmissionQueue backlog;
-    /// By producer index. A producer that has refused nothing has no window.
+    /// By producer index. A window starts with the first refusal or attempt.
     std::map<uint32_t, Window> windows;
     TimePoint last_refusal_time;
   };
 
-  void add_attempt(AccountId sender, uint32_t producer_index) { ++attempt_counts_[{sender, producer_index}]; }
+  void add_attempt(AccountId sender, uint32_t producer_index);
   void remove_attempt(AccountId sender, uint32_t producer_index);
   uint32_t get_attempt_count(AccountId sender, uint32_t producer_index) const;
   /// Shrinks the window to the other unanswered attempts, for `delay`.

@@ -115,6 +115,7 @@ class OverloadTest : public testing::Test {
     EXPECT_LE(light_refusal_count, limits.light_refusal_count_max);
     EXPECT_LT(ordered_count, transfers.size() * 101 / 100);
     EXPECT_LE(final_p99_ms, 650);
+    EXPECT_EQ(cluster->get_view(), view);
   }
 
   std::map<const SimulatedHost*, Duration> due_cpu_times;
