@@ -334,6 +334,7 @@ paths:
       tags: [client]
       operationId: getHandovers
       summary: Read a page of the hand-overs between epochs
+      description: It fails with 503 `unavailable` until the node has fetched a corrupt hand-over again.
       security: []
       parameters:
         - {name: first_epoch, in: query, schema: {$ref: "#/components/schemas/Uint64"},
@@ -385,6 +386,8 @@ paths:
       description: A holder that lags may serve headers above its `finalized_height`, which is that of its state.
       parameters:
         - {name: height, in: path, required: true, schema: {$ref: "#/components/schemas/Height"}}
+        - {name: allow_stale, in: query, schema: {type: boolean},
+           description: "If true, a node that is not serving answers from its disk too."}
       responses:
         "200":
           description: The header and its hash.

@@ -3,7 +3,7 @@
 import shutil
 import unittest
 
-from harness import ClusterTestCase, run_command
+from harness import ClusterTestCase, run_command, wait_until
 from test_diagnose import wait_for_diagnosis
 
 
@@ -58,6 +58,12 @@ class HaltRecoveryTest(ClusterTestCase):
         cluster.verify_receipt(later_receipt)
         assert_failure("recovery_outdated", "review", copies[0], receipt=later_receipt)
         self.assert_audit_passes(cluster)
+
+        for name in erased_names:
+            cluster.kill_node(name)
+        wait_until("finality has stopped",
+                   lambda: cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 2000)
+        assert_failure("timeout", "apply", *copies, timeout=3)
 
     def test_whole_cluster_is_restored_from_backups_of_its_holders(self):
         cluster = self.workspace.start_cluster()

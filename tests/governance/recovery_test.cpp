@@ -76,6 +76,20 @@ TEST_F(RecoveryDraftTest, ReceiptAboveTheLockOrOfALaterEpochIsAnError) {
   EXPECT_EQ(get_error_code(create_draft({certificate})), "recovery_outdated");
 }
 
+TEST_F(RecoveryDraftTest, ReportedHeightAboveTheLockOrLaterEpochIsAnError) {
+  for (const NodeId node : {make_producer_id(2), make_validator_id(1)}) {
+    ConsensusState& state = states[node];
+    state.final_height = create_draft()->get_recovery().locked_block.key.height;
+    EXPECT_EQ(get_error_code(create_draft()), "ok");
+    ++state.final_height;
+    EXPECT_EQ(get_error_code(create_draft()), "recovery_outdated");
+    state.final_height = 0;
+    state.stored_epoch = 1;
+    EXPECT_EQ(get_error_code(create_draft()), "recovery_outdated");
+    state.stored_epoch = 0;
+  }
+}
+
 TEST_F(RecoveryDraftTest, SignerDetectsADraftThatContradictsItsReports) {
   EXPECT_EQ(parse_edited_draft([](auto&, auto&) {}), "ok");
   EXPECT_EQ(parse_edited_draft([&](auto&, auto& recovery) { recovery.lock = make_certificate(4); }),

@@ -264,6 +264,10 @@ MUTATIONS = [
     disable_condition("shard-removal", "src/full_node/recovery/holder_monitor.cpp",
                       "removes_assigned_holders(delta, removed_indexes)",
                       [make_scenario("ShardingTest.TwoHoldersOfAShardAreReplacedOnlyInTurn")]),
+    *(Mutation(f"recovery-covers-stored-{name}", "src/tools/governance/recovery_file.cpp", condition, "true",
+               [Test("governance_tests", "RecoveryDraftTest.ReportedHeightAboveTheLockOrLaterEpochIsAnError")])
+      for name, condition in (("epoch", "tip.epoch <= chain->membership.epoch"),
+                              ("height", "tip.final_height <= lock_height"))),
     Mutation("handover-fsync", "src/light_node/membership/handover_store.cpp",
              "log_->sync();\n  // A running", "// A running",
              [Test("membership_tests", "HandoverStoreTest.AppendedEpochsSurviveAPowerLoss")]),

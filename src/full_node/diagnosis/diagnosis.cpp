@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "chain/membership.hpp"
+#include "diagnosis/fork_findings.hpp"
 #include "diagnosis/history_findings.hpp"
 #include "diagnosis/report_fields.hpp"
 #include "diagnosis/voting_record_check.hpp"
@@ -175,7 +176,7 @@ std::optional<Finding> find_expiring_certificates(std::span<const NodeReport> re
 }  // namespace
 
 Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_duration) {
-  Diagnosis diagnosis;
+  Diagnosis diagnosis{.findings = list_fork_findings(reports)};
   if (const std::vector<std::string> names = list_nodes_with(reports, "disk_full", 1); !names.empty()) {
     diagnosis.findings.push_back(
         {"disk_full",

@@ -4,6 +4,7 @@
 // which validators vote, and which holders and provers are up.
 
 #include <boost/json/object.hpp>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ struct NodeReport {
   boost::json::object status;
   /// The body of /v1/absent-members; empty unless the node is a producer.
   boost::json::object absent_members;
+  /// In hexadecimal, by height: the hash of the node's last final header, and of some at other nodes' last heights.
+  std::map<uint64_t, std::string> header_hashes;
 };
 
 /// Queries the nodes at `urls`, such as "http://192.0.2.1:8000", in parallel.

@@ -11,6 +11,14 @@ uint64_t get_number(const NodeReport& report, std::string_view name) {
   return find_number_member(report.status, name).value_or(0);
 }
 
+std::string get_node_name(const NodeReport& report) {
+  return make_printable(get_string_member(report.status, "node"));
+}
+
+uint64_t get_stored_epoch(const NodeReport& report) {
+  return std::max(get_number(report, "epoch"), get_number(report, "last_header_epoch"));
+}
+
 std::string format_names(std::span<const std::string> names) {
   constexpr size_t listed_name_count_max = 10;
   const size_t listed_count = std::min(names.size(), listed_name_count_max);
@@ -22,7 +30,7 @@ std::vector<std::string> list_nodes_with(std::span<const NodeReport> reports, st
   std::vector<std::string> names;
   for (const NodeReport& report : reports) {
     if (find_number_member(report.status, name) != value) continue;
-    names.push_back(make_printable(get_string_member(report.status, "node")));
+    names.push_back(get_node_name(report));
   }
   return names;
 }

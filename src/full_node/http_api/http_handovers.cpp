@@ -13,7 +13,14 @@ constexpr size_t page_size_max = 256 << 10;
 constexpr size_t queued_read_count_max = 16;
 
 HttpResponse read_page(const EpochSource& epochs, Epoch first_epoch) {
-  const boost::json::object page{{"handovers", to_json(epochs.read_handovers(first_epoch, page_size_max))}};
+  const Epoch latest_epoch = epochs.get_chain()->membership.epoch;
+  const std::vector<Handover> handovers = epochs.read_handovers(first_epoch, page_size_max);
+  if (handovers.empty() && first_epoch < latest_epoch) {
+    const std::string message =
+        fmt::format("the stored hand-over of epoch {} is corrupt, and awaits repair", first_epoch);
+    return make_problem_response(503, {"unavailable", message}, true);
+  }
+  const boost::json::object page{{"handovers", to_json(handovers)}};
   return {.body = boost::json::serialize(page)};
 }
 

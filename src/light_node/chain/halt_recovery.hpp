@@ -78,6 +78,11 @@ struct ConsensusState {
   std::optional<QuorumCertificate> previous_certificate;
   /// A holder has all block data up to this height.
   Height durable_height = 0;
+  /// The highest epoch of the node's final headers and voting record. It exceeds that of the report if the node lacks a
+  /// hand-over, and so cannot verify or report the certificates that it has stored.
+  Epoch stored_epoch = 0;
+  /// Of the node's last final header.
+  Height final_height = 0;
   // The other fields describe a validator.
   bool has_record = false;
   bool is_abstaining = false;

@@ -294,6 +294,8 @@ SyncState Follower::get_sync_state() const {
 void Follower::add_status(NodeStatus& status) const {
   status.numbers["pruned_height"] = headers_.get_pruned_height();
   status.numbers["finalized_height"] = headers_.get_final_header().height;
+  status.numbers["last_header_height"] = headers_.get_final_header().height;
+  status.numbers["last_header_epoch"] = headers_.get_final_header().epoch;
   status.numbers["certified_height"] = certificates_.get_highest().vote.tip.height;
   status.numbers["certified_round"] = certificates_.get_highest_rank().round;
   status.numbers["finality_age_ms"] = (context_.get_time() - certificates_.get_finality_time()) / 1ms;

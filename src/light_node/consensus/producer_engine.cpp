@@ -88,7 +88,9 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   ConsensusState get_consensus_state() const override {
     return {.highest_certificate = follower_.get_highest_certificate(),
             .previous_certificate = follower_.get_previous_certificate(),
-            .durable_height = host_.get_durable_height()};
+            .durable_height = host_.get_durable_height(),
+            .stored_epoch = follower_.get_headers().get_final_header().epoch,
+            .final_height = follower_.get_headers().get_final_header().height};
   }
 
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {

@@ -34,9 +34,14 @@ Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_s
   if (survey.epoch != chain->membership.epoch) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_survey(*chain, signed_survey));
   auto& [limiter, latest] = signers_[survey.signer];
+  // The signer continues above the sequence that it gets back, so a clock that was ahead blocks no later survey.
+  if (survey.sequence < latest.survey.sequence) {
+    send_message(peer, encode_halt_message(SignedSurvey{latest.survey, latest.signature}));
+    return {};
+  }
   if (survey.sequence > latest.survey.sequence && limiter.try_admit(runtime.scheduler.get_time())) {
     if (!process_id_) runtime.random.fill_bytes(process_id_.emplace().bytes);
-    latest = {.survey = survey};
+    latest = {.survey = survey, .signature = signed_survey.signature};
     latest.reports[self_] = encode_halt_message(
         sign_report(*chain, identity_key, {survey.nonce, self_, *process_id_, engine.get_consensus_state()}));
   }

@@ -33,6 +33,7 @@ class RecoveryExchange {
  private:
   struct OpenSurvey {
     Survey survey;
+    Signature signature;
     /// The peers that the reports go to.
     std::set<NodeId> requesters;
     /// Encoded, by their author.

@@ -21,6 +21,8 @@ class AdmissionNode final : public Node {
 
  private:
   std::unique_ptr<HandoverStore> store_;
+  /// A former member has one, and so has a member that lost the hand-over which admitted it.
+  std::optional<BlockHeader> last_header_;
   EpochTracker tracker_;
 };
 

@@ -6,8 +6,8 @@
 
 namespace proofledger {
 
-/// Decides when a node dials `bootstrap_peer` to ask for hand-overs: always while it is not a member, and otherwise
-/// while its membership may be so outdated that it reaches no current member.
+/// Decides when a node dials `bootstrap_peer` to exchange hand-overs: always while it is not a member, and otherwise
+/// while it and the other members may be in epochs so different that they refuse each other's keys.
 class BootstrapDialler {
  public:
   BootstrapDialler(const Runtime& runtime, bool is_member);
@@ -16,6 +16,10 @@ class BootstrapDialler {
   void note_progress() { progress_time_ = runtime_.scheduler.get_time(); }
   /// Starts or ends an attempt. Call it periodically.
   void update_attempt(bool has_member_link);
+  /// Makes the next update_attempt() end the current attempt.
+  void expire_attempt() {
+    if (attempt_end_) attempt_end_ = runtime_.scheduler.get_time();
+  }
 
  private:
   Runtime runtime_;

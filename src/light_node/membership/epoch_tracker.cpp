@@ -8,6 +8,10 @@ namespace {
 constexpr Duration tick_interval = 500ms;
 /// A removed relay or producer keeps its links this long, because others may get the hand-over only through it.
 constexpr Duration slot_grace_duration = 1s;
+/// A holder without a final block for this long looks for holders that lack a hand-over.
+constexpr Duration progress_timeout = 2s;
+/// Bounds the work that clients can put ahead of a member's batch.
+constexpr ptrdiff_t client_batch_count_max = 4;
 /// The tag and the count of a batch.
 constexpr size_t batch_overhead_size = 16;
 /// A process id for each validator, and ample room for a certificate and the signatures.
@@ -62,8 +66,24 @@ Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
     return dependencies_.on_halt_message ? dependencies_.on_halt_message(peer, *recovery) : Status();
   }
-  if (peer.role == NodeRole::client) return make_error("message_not_allowed", "a client may not send hand-overs");
-  if (!peers_[peer].is_ignored) queue_batch(peer, std::move(std::get<HandoverBatch>(*decoded).handovers));
+  return handle_batch(peer, std::move(std::get<HandoverBatch>(*decoded).handovers));
+}
+
+// A node of a later epoch may have no key that this one knows, and then connects as a client. If its batch is dropped,
+// it sends another on its next link.
+Status EpochTracker::handle_batch(NodeId peer, std::vector<Handover> handovers) {
+  Peer& state = peers_[peer];
+  if (peer.role == NodeRole::client) {
+    if (state.unanswered_status_count == 0) {
+      return make_error("message_not_allowed", "a client may send hand-overs only in answer to a status");
+    }
+    --state.unanswered_status_count;
+    const auto is_from_client = [](const Batch& batch) {
+      return batch.sender && batch.sender->role == NodeRole::client;
+    };
+    if (std::ranges::count_if(batches_, is_from_client) >= client_batch_count_max) return {};
+  }
+  if (!state.is_ignored) queue_batch(peer, std::move(handovers));
   return {};
 }
 
@@ -82,9 +102,14 @@ Status EpochTracker::handle_status(NodeId peer, const EpochStatus& status) {
   return {};
 }
 
+// The bootstrap link carries no consensus messages, so a lower status on it requests a corrupt record again.
 void EpochTracker::send_status(NodeId peer) {
-  peers_[peer].has_own_status = dependencies_.runtime.transport.send(
-      peer, Channel::membership, encode_shared(MembershipMessage(EpochStatus{running_epoch_})));
+  const Epoch epoch =
+      peer == bootstrap_peer ? dependencies_.store.find_damaged_epoch().value_or(running_epoch_) : running_epoch_;
+  Peer& state = peers_[peer];
+  state.has_own_status = dependencies_.runtime.transport.send(peer, Channel::membership,
+                                                              encode_shared(MembershipMessage(EpochStatus{epoch})));
+  if (state.has_own_status) ++state.unanswered_status_count;
 }
 
 void EpochTracker::queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers) {
@@ -97,25 +122,43 @@ void EpochTracker::append_next_batch() {
   while (!is_appending_ && !batches_.empty()) {
     const auto batch = std::make_shared<Batch>(std::move(batches_.front()));
     batches_.pop_front();
+    std::optional<Handover> replacement;
+    const std::optional<Epoch> damaged_epoch = dependencies_.store.find_damaged_epoch();
+    for (const Handover& handover : batch->handovers) {
+      if (handover.delta.epoch == damaged_epoch) replacement = handover;
+    }
     std::erase_if(batch->handovers, [&](const Handover& handover) { return handover.delta.epoch < stored_epoch_; });
-    if (batch->handovers.empty()) continue;
+    if (batch->handovers.empty() && !replacement) continue;
+    if (batch->sender && !batch->handovers.empty() && dependencies_.check_handover) {
+      if (const Status status = dependencies_.check_handover(batch->handovers.front()); !status) {
+        reject_batch(batch->sender, status.error());
+        continue;
+      }
+    }
     is_appending_ = true;
     run_job(
-        append_queue_, [this, batch] { return dependencies_.store.append(batch->handovers); },
+        append_queue_,
+        [&store = dependencies_.store, batch, replacement = std::move(replacement)]() -> Status {
+          if (replacement) PROOFLEDGER_RETURN_IF_ERROR(store.repair_record(*replacement));
+          return batch->handovers.empty() ? Status() : store.append(batch->handovers);
+        },
         [this, batch](const Status& status) {
           is_appending_ = false;
-          if (status) {
+          if (!status) {
+            reject_batch(batch->sender, status.error());
+          } else if (!batch->handovers.empty()) {
             adopt_handovers(batch->handovers);
-          } else {
-            ++rejected_count_;
-            dependencies_.runtime.logger.warn("rejected a hand-over from {}: {}: {}",
-                                              batch->sender ? format_node_id(*batch->sender) : "this node",
-                                              status.error().code, status.error().message);
-            if (batch->sender && peers_.contains(*batch->sender)) peers_[*batch->sender].is_ignored = true;
           }
           append_next_batch();
         });
   }
+}
+
+void EpochTracker::reject_batch(std::optional<NodeId> sender, const Error& error) {
+  ++rejected_count_;
+  dependencies_.runtime.logger.warn("rejected a hand-over from {}: {}: {}",
+                                    sender ? format_node_id(*sender) : "this node", error.code, error.message);
+  if (sender && peers_.contains(*sender)) peers_[*sender].is_ignored = true;
 }
 
 void EpochTracker::adopt_handovers(std::span<const Handover> handovers) {
@@ -143,7 +186,7 @@ void EpochTracker::start_epoch() {
 void EpochTracker::push_handovers() {
   Transport& transport = dependencies_.runtime.transport;
   for (auto& [peer, state] : peers_) {
-    if (!state.epoch || *state.epoch >= stored_epoch_ || state.has_batch || peer == bootstrap_peer) continue;
+    if (!state.epoch || *state.epoch >= stored_epoch_ || state.has_batch) continue;
     if (latest_batch_ && *state.epoch + 1 == stored_epoch_) {
       state.has_batch = transport.send(peer, Channel::membership, latest_batch_);
     } else if (!std::exchange(is_reading_, true)) {
@@ -171,7 +214,31 @@ void EpochTracker::run_tick() {
   for (const auto& [peer, state] : peers_) {
     if (!state.has_own_status && running_epoch_ != 0) send_status(peer);
   }
-  bootstrap_.update_attempt(!peers_.empty() && is_member_role(peers_.begin()->first.role));
+  const bool is_delivery_in_doubt = is_handover_delivery_in_doubt();
+  const bool needs_repair = dependencies_.store.find_damaged_epoch().has_value();
+  if (const auto entry = peers_.find(bootstrap_peer);
+      is_delivery_in_doubt && !needs_repair && entry != peers_.end() && entry->second.epoch == stored_epoch_) {
+    bootstrap_.expire_attempt();
+  }
+  const bool has_member_link = !peers_.empty() && is_member_role(peers_.begin()->first.role);
+  bootstrap_.update_attempt(has_member_link && !is_delivery_in_doubt && !needs_repair);
+}
+
+// Holders that joined together have links to each other, while those that lack their hand-over refuse them.
+bool EpochTracker::is_handover_delivery_in_doubt() const {
+  if (dependencies_.role != NodeRole::producer || !slot_ || stored_epoch_ == 0 ||
+      dependencies_.runtime.scheduler.get_time() < progress_time_ + progress_timeout) {
+    return false;
+  }
+  for (NodeId holder = make_producer_id(0); holder.index < chain_->membership.producers.size(); ++holder.index) {
+    if (chain_->is_member(holder) && holder != slot_->id && !peers_.contains(holder)) return true;
+  }
+  return false;
+}
+
+void EpochTracker::note_progress() {
+  progress_time_ = dependencies_.runtime.scheduler.get_time();
+  bootstrap_.note_progress();
 }
 
 bool EpochTracker::is_in_same_epoch(NodeId peer) const {

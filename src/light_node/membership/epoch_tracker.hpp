@@ -27,6 +27,8 @@ class EpochTracker final : public TransportHandler {
     std::function<void(NodeId peer)> on_peer_epoch;
     /// Optional.
     std::function<Status(NodeId peer, const HaltMessage&)> on_halt_message;
+    /// Optional. Fails for a peer's hand-over, which is not verified yet, if it contradicts the node's chain.
+    std::function<Status(const Handover&)> check_handover;
   };
 
   explicit EpochTracker(Dependencies dependencies);
@@ -39,7 +41,7 @@ class EpochTracker final : public TransportHandler {
   void add_handover(Handover handover) { queue_batch(std::nullopt, {std::move(handover)}); }
   /// Gives the transport the members of the latest epoch, and tells the peers that the node runs it.
   void start_epoch();
-  void note_progress() { bootstrap_.note_progress(); }
+  void note_progress();
 
   /// Returns the context of the last epoch that on_handovers led to, or the store's at construction.
   const std::shared_ptr<const ChainContext>& get_chain() const { return chain_; }
@@ -59,6 +61,8 @@ class EpochTracker final : public TransportHandler {
     bool has_own_status = false;
     /// It sent an invalid hand-over on this link.
     bool is_ignored = false;
+    /// The statuses that it was sent and has not answered with a batch.
+    uint32_t unanswered_status_count = 0;
   };
 
   struct Batch {
@@ -68,12 +72,15 @@ class EpochTracker final : public TransportHandler {
   };
 
   Status handle_status(NodeId peer, const EpochStatus& status);
+  Status handle_batch(NodeId peer, std::vector<Handover> handovers);
   void send_status(NodeId peer);
   void queue_batch(std::optional<NodeId> sender, std::vector<Handover> handovers);
   void append_next_batch();
+  void reject_batch(std::optional<NodeId> sender, const Error& error);
   void adopt_handovers(std::span<const Handover> handovers);
   void push_handovers();
   void run_tick();
+  bool is_handover_delivery_in_doubt() const;
 
   Dependencies dependencies_;
   std::shared_ptr<const ChainContext> chain_;
@@ -93,6 +100,8 @@ class EpochTracker final : public TransportHandler {
   bool is_appending_ = false;
   bool is_reading_ = false;
   std::optional<TimePoint> slot_change_time_;
+  /// When a block last became final, or the node started.
+  TimePoint progress_time_;
   uint64_t rejected_count_ = 0;
 };
 

@@ -6,6 +6,11 @@ namespace {
 constexpr FileFormat file_format{{'P', 'L', 'H', 'A', 'N', 'D', 'O', 'V'}, 1};
 constexpr const char* file_name = "handovers";
 
+/// Omits the certificate, which differs between nodes but has the same size on all.
+Hash hash_content(const Handover& handover) {
+  return hash_values(HashDomain("proofledger stored hand-over"), handover.delta, handover.finality.headers);
+}
+
 }  // namespace
 
 HandoverStore::HandoverStore(FileSystem& file_system, std::filesystem::path data_directory,
@@ -47,7 +52,7 @@ Status HandoverStore::load_records() {
     if (!handover || handover->delta.epoch != membership.epoch || handover->finality.headers.size() != 1) break;
     PROOFLEDGER_RETURN_IF_ERROR(apply_slot_updates(membership, handover->delta));
     base_header = handover->finality.headers.front();
-    offsets_.push_back(record->offset);
+    records_.push_back({record->offset, hash_content(*handover)});
     end_offset = record->end_offset;
   }
   log_->truncate(std::min(end_offset, log_->get_end_offset()));
@@ -68,16 +73,40 @@ Status HandoverStore::append(std::span<const Handover> handovers) {
     ended_chain = std::exchange(chain, std::move(*next_chain));
   }
   if (!log_) PROOFLEDGER_RETURN_IF_ERROR(open_log());
-  std::vector<uint64_t> offsets;
-  for (const Handover& handover : handovers) offsets.push_back(log_->append_record(encode(handover)));
+  std::vector<StoredRecord> records;
+  for (const Handover& handover : handovers) {
+    records.push_back({log_->append_record(encode(handover)), hash_content(handover)});
+  }
   log_->pad_to_page_boundary();
   log_->sync();
   // A running replay keeps its own context.
   if (const std::unique_lock lock(replay_mutex_, std::try_to_lock); lock) earlier_chain_ = std::move(ended_chain);
   const std::lock_guard lock(mutex_);
-  offsets_.insert(offsets_.end(), offsets.begin(), offsets.end());
+  records_.insert(records_.end(), records.begin(), records.end());
   chain_ = std::move(chain);
   return {};
+}
+
+Status HandoverStore::repair_record(const Handover& handover) {
+  const Epoch epoch = handover.delta.epoch;
+  const std::shared_ptr<const ChainContext> chain = find_chain(epoch);
+  // An earlier record is corrupt too, and is repaired first.
+  if (!chain) return {};
+  PROOFLEDGER_RETURN_IF_ERROR(verify_handover(*chain, handover));
+  const StoredRecord& record = records_.at(epoch);
+  if (hash_content(handover) != record.content_hash) {
+    return make_error("handover_invalid", "the hand-over of epoch {} differs from the stored one", epoch);
+  }
+  log_->write_record(record.offset, encode(handover));
+  log_->sync();
+  const std::lock_guard lock(mutex_);
+  damaged_epochs_.erase(epoch);
+  return {};
+}
+
+std::optional<Epoch> HandoverStore::find_damaged_epoch() const {
+  const std::lock_guard lock(mutex_);
+  return damaged_epochs_.empty() ? std::nullopt : std::optional(*damaged_epochs_.begin());
 }
 
 std::shared_ptr<const ChainContext> HandoverStore::get_chain() const {
@@ -104,11 +133,14 @@ std::shared_ptr<const ChainContext> HandoverStore::find_chain(Epoch epoch) const
 
 std::optional<Handover> HandoverStore::read_handover(Epoch epoch) const {
   std::unique_lock lock(mutex_);
-  if (epoch >= offsets_.size()) return std::nullopt;
-  const uint64_t offset = offsets_[epoch];
+  if (epoch >= records_.size()) return std::nullopt;
+  const uint64_t offset = records_[epoch].offset;
   lock.unlock();
   auto handover = read_value<Handover>(*log_, offset);
-  return handover ? std::optional(std::move(*handover)) : std::nullopt;
+  if (handover) return std::move(*handover);
+  lock.lock();
+  damaged_epochs_.insert(epoch);
+  return std::nullopt;
 }
 
 std::vector<Handover> HandoverStore::read_handovers(Epoch first_epoch, size_t size_max) const {

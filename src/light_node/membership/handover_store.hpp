@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "chain/epoch_source.hpp"
 #include "storage/record_log.hpp"
@@ -19,14 +20,24 @@ class HandoverStore final : public EpochSource {
   /// Verifies `handovers`, of which the first must end the latest epoch, and stores them durably. Stores none if one is
   /// invalid. One call at a time.
   Status append(std::span<const Handover> handovers);
+  /// Verifies `handover`, whose epoch has ended, and durably rewrites its record. Not concurrent with append().
+  Status repair_record(const Handover& handover);
+  /// Returns the lowest epoch whose record a read has found corrupt since its last repair. Never waits for I/O.
+  std::optional<Epoch> find_damaged_epoch() const;
 
   /// Never waits for I/O.
   std::shared_ptr<const ChainContext> get_chain() const override;
   std::shared_ptr<const ChainContext> find_chain(Epoch epoch) const override;
   std::vector<Handover> read_handovers(Epoch first_epoch, size_t size_max) const override;
   const ChainContext& get_genesis_chain() const { return *genesis_chain_; }
+  const std::filesystem::path& get_data_directory() const { return directory_; }
 
  private:
+  struct StoredRecord {
+    uint64_t offset = 0;
+    Hash content_hash;
+  };
+
   HandoverStore(FileSystem& file_system, std::filesystem::path data_directory, const ChainContext& genesis_chain);
 
   Status open_log();
@@ -43,7 +54,8 @@ class HandoverStore final : public EpochSource {
   mutable std::mutex mutex_;
   std::shared_ptr<const ChainContext> chain_;
   /// By the epoch that the record ends.
-  std::vector<uint64_t> offsets_;
+  std::vector<StoredRecord> records_;
+  mutable std::set<Epoch> damaged_epochs_;
 
   mutable std::mutex replay_mutex_;
   /// The earlier epoch that find_chain() returned or append() ended last.

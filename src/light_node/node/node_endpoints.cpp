@@ -46,7 +46,9 @@ bool NodeEndpoints::handle_request(const HttpRequest& request, const HttpRespond
   if (request.method != "GET") return false;
   const std::string_view path = request.path;
   if (path.starts_with(blocks_prefix) && path.find('/', blocks_prefix.size()) == std::string_view::npos) {
-    read_block(path.substr(blocks_prefix.size()), respond);
+    const auto parameter = request.query.find("allow_stale");
+    read_block(path.substr(blocks_prefix.size()), parameter != request.query.end() && parameter->second == "true",
+               respond);
     return true;
   }
   auto response = get_status_response(path);
@@ -74,14 +76,14 @@ std::optional<HttpResponse> NodeEndpoints::get_status_response(std::string_view 
   return std::nullopt;
 }
 
-void NodeEndpoints::read_block(std::string_view height_text, const HttpResponder& respond) {
+void NodeEndpoints::read_block(std::string_view height_text, bool allows_stale, const HttpResponder& respond) {
   const HeaderStore* header_store = dependencies_.header_store;
   const std::optional<Height> height = parse_decimal(height_text);
   if (!height) {
     const Error error{"height_invalid", fmt::format("height \"{:.40}\" is not a 64-bit decimal number", height_text)};
     return respond(make_problem_response(400, error, false));
   }
-  if (!dependencies_.get_status().is_serving()) return respond(make_not_ready_response());
+  if (!allows_stale && !dependencies_.get_status().is_serving()) return respond(make_not_ready_response());
   if (header_store == nullptr) {
     return respond(make_problem_response(404, {"not_found", "this node keeps no block headers"}, false));
   }

@@ -29,7 +29,7 @@ class NodeEndpoints {
 
  private:
   std::optional<HttpResponse> get_status_response(std::string_view path) const;
-  void read_block(std::string_view height_text, const HttpResponder& respond);
+  void read_block(std::string_view height_text, bool allows_stale, const HttpResponder& respond);
 
   Dependencies dependencies_;
   JobQueue& read_queue_;

@@ -43,6 +43,12 @@ void for_each_fragment(size_t payload_size, Copy copy) {
   }
 }
 
+/// Returns false unless the frame at `offset` starts a record of a valid size.
+bool read_first_frame(const File& file, uint64_t offset, std::span<uint8_t> frame) {
+  return file.read_at(offset, frame) == frame_size && frame[0] == record_start_tag &&
+         load_integer<uint32_t>(frame, payload_size_offset) <= RecordLog::payload_size_max;
+}
+
 uint64_t compute_header_checksum(const Frame& header) {
   return XXH3_64bits(header.data(), header_checksum_offset);
 }
@@ -180,11 +186,16 @@ void RecordLog::truncate(uint64_t end_offset) {
   end_offset_ = end_offset;
 }
 
+std::optional<uint64_t> RecordLog::read_declared_end_offset(uint64_t offset) const {
+  Frame frame{};
+  if (!read_first_frame(*file_, offset, frame)) return std::nullopt;
+  return offset + compute_record_size(load_integer<uint32_t>(frame, payload_size_offset));
+}
+
 std::optional<Record> RecordLog::try_read_record(uint64_t offset) const {
   Bytes frames(frame_size);
-  if (file_->read_at(offset, frames) != frame_size || frames[0] != record_start_tag) return std::nullopt;
+  if (!read_first_frame(*file_, offset, frames)) return std::nullopt;
   const auto payload_size = load_integer<uint32_t>(frames, payload_size_offset);
-  if (payload_size > payload_size_max) return std::nullopt;
 
   frames.resize(compute_record_size(payload_size));
   const auto later_frames = std::span(frames).subspan(frame_size);

@@ -86,6 +86,8 @@ class RecordLog {
   Result<Bytes> read_payload_part(uint64_t offset, size_t part_offset, size_t part_size) const;
   /// Returns the first intact record at or after `offset`, a multiple of frame_size.
   std::optional<Record> find_next_record(uint64_t offset) const;
+  /// Returns the end offset that the frame at `offset` declares, if it starts a record. The record is not checked.
+  std::optional<uint64_t> read_declared_end_offset(uint64_t offset) const;
 
   /// Returns the offset after the last complete frame.
   uint64_t get_end_offset() const { return end_offset_; }

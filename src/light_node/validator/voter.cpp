@@ -205,8 +205,11 @@ ConsensusState Voter::get_consensus_state() const {
   const bool uses_restored =
       !rules_.has_record() && restored && restored->get_epoch() == rules_.get_record().get_epoch();
   const VotingRecord& locks = uses_restored ? *restored : rules_.get_record();
+  const BlockHeader& final_header = dependencies_.follower.get_headers().get_final_header();
   return {.highest_certificate = dependencies_.follower.get_highest_certificate(),
           .previous_certificate = dependencies_.follower.get_previous_certificate(),
+          .stored_epoch = std::max({final_header.epoch, locks.get_epoch(), restored ? restored->get_epoch() : 0}),
+          .final_height = final_header.height,
           .has_record = rules_.has_record(),
           .is_abstaining = rules_.is_abstaining(),
           .view = rules_.get_record().view,

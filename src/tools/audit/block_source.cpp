@@ -8,7 +8,6 @@ namespace proofledger {
 namespace {
 
 constexpr Duration status_timeout = 2s;
-constexpr unsigned status_attempt_count = 5;
 
 std::vector<uint32_t> list_current_holders(const Client& client) {
   const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
@@ -59,12 +58,12 @@ Result<std::unique_ptr<BlockSource>> connect_block_source(std::shared_ptr<const 
 }
 
 Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain,
-                                      const std::vector<std::string>& producer_addresses) {
+                                      const std::vector<std::string>& producer_addresses, unsigned attempt_count) {
   const auto client =
       Client::create(chain, {.producer_addresses = producer_addresses, .settings = {.query_timeout = status_timeout}});
   PROOFLEDGER_RETURN_IF_ERROR(client);
   std::vector<Result<Height>> heights;
-  for (unsigned attempt = 0; attempt < status_attempt_count; ++attempt) {
+  for (unsigned attempt = 0; attempt < attempt_count; ++attempt) {
     const auto next_attempt_time = std::chrono::steady_clock::now() + status_timeout;
     const std::vector<uint32_t> holders = list_current_holders(**client);
     heights.resize(holders.size());
@@ -75,7 +74,7 @@ Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>&
       if (height) highest = std::max(highest.value_or(0), *height);
     }
     if (highest) return *highest;
-    std::this_thread::sleep_until(next_attempt_time);
+    if (attempt + 1 < attempt_count) std::this_thread::sleep_until(next_attempt_time);
   }
   return make_error("cluster_unreachable", "none of the {} holders is reachable and ready: {}", heights.size(),
                     heights.front().error().message);

@@ -1,5 +1,6 @@
 #include <iostream>
 #include <random>
+#include <thread>
 
 #include "audit/replay.hpp"
 #include "audit/validator_reports.hpp"
@@ -17,12 +18,17 @@ namespace proofledger {
 namespace {
 
 constexpr Duration progress_interval = 2s;
+/// A node can enter an epoch before any holder has released the last block of the previous one.
+constexpr Duration epoch_timeout = 10s;
+constexpr Duration epoch_poll_interval = 200ms;
 constexpr size_t output_chunk_size = size_t{1} << 20;
 
 struct AuditOptions {
   ConnectionOptions connection;
   std::filesystem::path genesis_accounts_file;
   std::vector<std::string> validator_urls;
+  /// Those of the cluster, unless validator_urls was given.
+  std::vector<std::string> holder_urls;
   uint32_t validator_sample_size = 256;
   bool skips_validators = false;
   Shard signature_shard;
@@ -52,6 +58,7 @@ Result<AuditOptions> complete_options(AuditOptions options) {
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(*cluster, print_progress));
   }
   if (!options.validator_urls.empty() || options.skips_validators) return options;
+  options.holder_urls = cluster->list_reachable_urls(NodeRole::producer);
   options.validator_urls = cluster->list_reachable_urls(NodeRole::validator);
   if (std::vector<std::string>& urls = options.validator_urls; urls.size() > options.validator_sample_size) {
     print_progress(fmt::format("checking a random sample of {} of {} validators; see --validator-sample",
@@ -76,14 +83,16 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
   std::optional<PinnedCheckpoint> unreached = std::exchange(client_options->settings.checkpoint, std::nullopt);
   const auto holder_height = fetch_finalized_height(*chain, addresses);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
-  const ValidatorReports reports = fetch_validator_reports((*chain)->chain_id, options->validator_urls);
+  std::vector<std::string> urls = options->validator_urls;
+  urls.insert(urls.end(), options->holder_urls.begin(), options->holder_urls.end());
+  const ValidatorReports reports = fetch_validator_reports((*chain)->chain_id, urls);
   if (is_audit && !options->skips_validators && reports.checked_count == 0) {
     return make_error("validators_unchecked",
                       "none of {} URLs is a ready validator of this chain, so their agreement cannot be checked; give "
                       "--validator-urls, or --skip-validators to audit only the blocks",
                       options->validator_urls.size());
   }
-  const Height last_height = std::max(*holder_height, reports.get_highest_height());
+  Height last_height = std::max(*holder_height, reports.get_highest_height());
 
   auto replay = Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file);
   PROOFLEDGER_RETURN_IF_ERROR(replay);
@@ -102,6 +111,17 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
     return reports.compare_header(header);
   };
   PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
+  const auto epoch_deadline = std::chrono::steady_clock::now() + epoch_timeout;
+  while (replay->get_checkpoint().epoch < reports.highest_epoch) {
+    if (std::chrono::steady_clock::now() >= epoch_deadline) {
+      return make_error("validator_disagrees",
+                        "the node at {} has stored epoch {}, but the {} final blocks lead to epoch {}",
+                        reports.highest_epoch_url, reports.highest_epoch, last_height, replay->get_checkpoint().epoch);
+    }
+    std::this_thread::sleep_for(epoch_poll_interval);
+    last_height = std::max(last_height, fetch_finalized_height(*chain, addresses).value_or(0));
+    PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
+  }
   if (unreached) {
     return make_error("checkpoint_mismatch", "the {} final blocks do not lead to the checkpoint {}", last_height,
                       format_pinned_checkpoint(*unreached));

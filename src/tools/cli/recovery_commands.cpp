@@ -6,11 +6,14 @@
 #include "cli/integer_option.hpp"
 #include "cli/membership_options.hpp"
 #include "cli/receipt_file.hpp"
+#include "cli/url_options.hpp"
 #include "deployment/launcher.hpp"
+#include "diagnosis/report_fields.hpp"
 #include "files/directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/text_file.hpp"
 #include "governance/recovery_session.hpp"
+#include "net/http_json.hpp"
 
 namespace proofledger {
 namespace {
@@ -26,6 +29,7 @@ struct RecoveryOptions {
   std::vector<fs::path> governance_key_files;
   std::vector<fs::path> receipt_files;
   std::vector<std::string> accepted_warnings;
+  std::vector<std::string> status_urls;
   std::vector<uint32_t> excluded_validator_indexes;
   std::string expected_digest;
   std::optional<View> view_floor;
@@ -54,15 +58,45 @@ Result<std::vector<QuorumCertificate>> load_certificates(const RecoveryOptions& 
   return certificates;
 }
 
+/// A survey reaches only the members of the holders' epoch. Any other node can be asked only over HTTP.
+Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options, const Hash& chain_id) {
+  auto urls = prepare_node_urls(options.connection, "--status-urls", options.status_urls);
+  PROOFLEDGER_RETURN_IF_ERROR(urls);
+  if (const fs::path& directory = options.connection.cluster_directory; urls->empty() && !directory.empty()) {
+    const Cluster cluster = load_cluster(directory).value_or(Cluster());
+    *urls = cluster.list_reachable_urls(NodeRole::producer);
+    std::ranges::move(cluster.list_reachable_urls(NodeRole::validator), std::back_inserter(*urls));
+  }
+  std::vector<StoredTip> tips;
+  const std::vector<NodeReport> reports = fetch_node_reports(*urls);
+  for (size_t url_index = 0; url_index < reports.size(); ++url_index) {
+    const NodeReport& report = reports[url_index];
+    if (get_string_member(report.status, "chain_id") != format_hex(chain_id)) {
+      if (options.status_urls.empty()) continue;
+      return make_error("cluster_unreachable", "--status-urls has {}, where no node of this chain answers",
+                        (*urls)[url_index]);
+    }
+    const std::string name = get_node_name(report);
+    const auto has_name = [&](uint32_t index) { return format_node_id(make_validator_id(index)) == name; };
+    if (std::ranges::none_of(options.excluded_validator_indexes, has_name)) {
+      tips.push_back({fmt::format("{} at {}", name, (*urls)[url_index]), get_stored_epoch(report),
+                      get_number(report, "last_header_height")});
+    }
+  }
+  return tips;
+}
+
 Result<RecoveryDraft> collect_draft(const RecoveryOptions& options, const RecoverySession& session,
                                     const fs::path& key_file) {
   const auto seed = read_key_file(key_file);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
   const auto certificates = load_certificates(options, session);
   PROOFLEDGER_RETURN_IF_ERROR(certificates);
+  const auto tips = fetch_stored_tips(options, session.genesis->chain_id);
+  PROOFLEDGER_RETURN_IF_ERROR(tips);
   print_progress(fmt::format("collecting the nodes' reports for up to {} s", options.survey_seconds));
   return session.collect_draft({*seed, *certificates, options.accepted_warnings, options.survey_seconds * 1s,
-                                options.view_floor, options.excluded_validator_indexes});
+                                options.view_floor, options.excluded_validator_indexes, *tips});
 }
 
 Result<RecoveryDraft> load_draft(const RecoveryOptions& options, const RecoverySession& session,
@@ -161,7 +195,10 @@ Result<CommandOutput> run_cluster_recovery(const RecoveryOptions& options, const
   }
   std::vector<fs::path> key_files = options.governance_key_files;
   if (key_files.empty()) key_files = {cluster->layout.get_governance_key_file()};
-  auto draft = collect_draft(options, session, key_files.front());
+  // A node on another host may not answer over HTTP, so it gets the whole survey period to deliver a hand-over.
+  RecoveryOptions survey_options = options;
+  if (cluster->hosts.size() != 1) std::erase(survey_options.accepted_warnings, "witnesses_missing");
+  auto draft = collect_draft(survey_options, session, key_files.front());
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   for (const fs::path& key_file : key_files) PROOFLEDGER_RETURN_IF_ERROR(sign_draft(options, key_file, *draft));
   return apply_draft(options, session, *draft);
@@ -195,6 +232,10 @@ struct CommandBuilder {
     command.add_option("--view-floor", options->view_floor, "Above all views used so far (default: from the clock)")
         ->transform(make_decimal_range(1, view_floor_max))
         ->type_name("N");
+    add_list_option(command, "--status-urls", options->status_urls, "URL",
+                    "URLs of nodes whose final blocks the recovery must keep (default: the cluster's)")
+        ->delimiter(',');
+    add_ca_file_option(command, options->connection);
   }
 
   void add_accept_option(CLI::App& command) const {

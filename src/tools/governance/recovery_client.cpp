@@ -72,6 +72,11 @@ Status RecoveryClient::on_message(NodeId peer, Channel channel, ByteSpan message
   if (const auto* announcement = std::get_if<RecoveryAnnouncement>(halt_message); announcement && application_) {
     application_->answers[peer] = announcement->view_floor;
   }
+  if (const auto* earlier = std::get_if<SignedSurvey>(halt_message);
+      earlier && drafting_ && earlier->survey.signer == drafting_->survey.signer &&
+      verify_survey(*epochs_.get_chain(), *earlier)) {
+    survey_sequence_ = std::max(survey_sequence_, earlier->survey.sequence);
+  }
   if (const auto* signed_report = std::get_if<SignedReport>(halt_message);
       signed_report && drafting_ && signed_report->report.survey_nonce == drafting_->survey.nonce &&
       !drafting_->reports.contains(signed_report->report.node)) {
@@ -98,8 +103,9 @@ void RecoveryClient::start_survey() {
   }
   subject.process_ids.assign(process_ids.begin(), process_ids.end());
   runtime_.random.fill_bytes(subject.salt.bytes);
+  survey_sequence_ = std::max(survey_sequence_ + 1, runtime_.scheduler.get_wall_time_ms());
   const SignedSurvey signed_survey =
-      sign_survey(*chain, SigningKey(request.key_seed), runtime_.scheduler.get_wall_time_ms(), subject.compute_nonce());
+      sign_survey(*chain, SigningKey(request.key_seed), survey_sequence_, subject.compute_nonce());
   survey = signed_survey.survey;
   // A holder closes the link after an unauthorized survey, and its hand-overs may be what authorizes the key.
   if (check_survey_signer(*chain, survey.signer)) return broadcast_request(signed_survey);
@@ -142,8 +148,11 @@ Result<RecoveryDraft> RecoveryClient::build_draft() const {
       reports.push_back(report);
     }
   }
-  return draft_recovery(epochs_, drafting_->subject, std::move(reports), request.certificates,
-                        request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+  auto draft = draft_recovery(epochs_, drafting_->subject, std::move(reports), request.certificates,
+                              request.view_floor.value_or(derive_view_floor(runtime_.scheduler.get_wall_time_ms())));
+  PROOFLEDGER_RETURN_IF_ERROR(draft);
+  for (const StoredTip& tip : request.stored_tips) PROOFLEDGER_RETURN_IF_ERROR(draft->check_stored_tip(tip));
+  return draft;
 }
 
 std::optional<Status> RecoveryClient::find_application_result() const {

@@ -18,6 +18,8 @@ struct DraftRequest {
   std::optional<View> view_floor;
   /// The reports of these validators are left out, as if they were offline.
   std::vector<uint32_t> excluded_validator_indexes;
+  /// Of nodes that need not answer the survey. The draft must cover each.
+  std::vector<StoredTip> stored_tips;
 };
 
 /// Drafts and applies recoveries through all holders, none of which need be ready. One operation at a time.
@@ -71,6 +73,8 @@ class RecoveryClient final : public TransportHandler {
   SharedBytes request_;
   TimePoint request_time_;
   TimePoint deadline_;
+  /// The highest sequence that the survey key is known to have signed.
+  uint64_t survey_sequence_ = 0;
   std::optional<Drafting> drafting_;
   std::optional<Application> application_;
 };

@@ -7,7 +7,7 @@
 namespace proofledger {
 namespace {
 
-constexpr uint32_t format_version = 1;
+constexpr uint32_t format_version = 2;
 /// Honest producers use at most 10 views a second. At 250 a second, view_floor_max lasts until the year 2096.
 constexpr uint64_t milliseconds_per_view = 4;
 
@@ -37,10 +37,16 @@ Status verify_reports(const RecoveryDraft& draft) {
   PROOFLEDGER_RETURN_IF_ERROR(
       draft.check_certificates(std::array{find_highest_certificate(*draft.chain, recovery.lock, draft.reports)}));
   const LinkedBlock expected = find_locked_block(*draft.chain, recovery.lock.vote, draft.reports);
-  if (recovery.locked_block == expected) return {};
-  return make_error("recovery_invalid",
-                    "locked_block at height {} differs from the one at height {} that the reports give",
-                    recovery.locked_block.key.height, expected.key.height);
+  if (recovery.locked_block != expected) {
+    return make_error("recovery_invalid",
+                      "locked_block at height {} differs from the one at height {} that the reports give",
+                      recovery.locked_block.key.height, expected.key.height);
+  }
+  for (const auto& [report, signature] : draft.reports) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        draft.check_stored_tip({format_node_id(report.node), report.state.stored_epoch, report.state.final_height}));
+  }
+  return {};
 }
 
 Result<RecoveryDraft> verify_draft(RecoveryDraft draft) {
@@ -81,6 +87,16 @@ Status RecoveryDraft::check_certificates(std::span<const QuorumCertificate> cert
     }
   }
   return {};
+}
+
+Status RecoveryDraft::check_stored_tip(const StoredTip& tip) const {
+  const Height lock_height = get_recovery().locked_block.key.height;
+  if (tip.epoch <= chain->membership.epoch && tip.final_height <= lock_height) return {};
+  return make_error("recovery_outdated",
+                    "{} has stored epoch {} and final height {}, above the recovery's epoch {} and lock at height {}. "
+                    "Draft again once the holders have replayed their blocks, and that node and one with the "
+                    "hand-overs can reach them",
+                    tip.node_name, tip.epoch, tip.final_height, chain->membership.epoch, lock_height);
 }
 
 View derive_view_floor(uint64_t wall_time_ms) {

@@ -19,6 +19,13 @@ struct SurveySubject {
   Hash compute_nonce() const { return hash_values(HashDomain("proofledger survey nonce"), *this); }
 };
 
+/// What one node has on its disk, by its own claim.
+struct StoredTip {
+  std::string node_name;
+  Epoch epoch = 0;
+  Height final_height = 0;
+};
+
 /// A recovery that is consistent with its reports and has only valid signatures, but possibly too few.
 struct RecoveryDraft {
   SignedRecovery signed_recovery;
@@ -37,6 +44,8 @@ struct RecoveryDraft {
   Status merge_signatures(const RecoveryDraft& other);
   /// Fails with "recovery_outdated" if the recovery could revert what one of the verified `certificates` finalizes.
   Status check_certificates(std::span<const QuorumCertificate> certificates) const;
+  /// Fails with "recovery_outdated" if `tip` has a later epoch than the recovery, or a height above its locked block.
+  Status check_stored_tip(const StoredTip& tip) const;
 };
 
 /// Returns the view floor for a recovery that is drafted at `wall_time_ms`. Restored disks do not show which views were

@@ -39,18 +39,21 @@ Result<RecoveryDraft> RecoverySession::collect_draft(const DraftRequest& request
 Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*draft.chain, draft.signed_recovery));
+  // The file of an earlier halt has a lock below the final height. Holders that are not ready now need a new final
+  // block to become so.
+  const Height initial_height = std::max(draft.get_recovery().locked_block.key.height,
+                                         fetch_finalized_height(genesis, producer_addresses, 1).value_or(0));
   PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(*this, [&](RecoveryClient& client, auto on_done) {
     client.start_application(draft.signed_recovery, timeout, on_done);
   }));
-  const Height lock_height = draft.get_recovery().locked_block.key.height;
   while (true) {
     auto height = fetch_finalized_height(genesis, producer_addresses);
-    if (height && *height > lock_height) return height;
+    if (height && *height > initial_height) return height;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error("timeout",
                         "the holders have the recovery, but no block above height {} became final within {} s. Run "
                         "diagnose; a validator that has restarted since the draft needs a new recovery",
-                        lock_height, timeout / 1s);
+                        initial_height, timeout / 1s);
     }
     std::this_thread::sleep_for(poll_interval);
   }

@@ -12,7 +12,7 @@ struct RecoverySession {
   std::vector<std::string> producer_addresses;
 
   Result<RecoveryDraft> collect_draft(const DraftRequest& request) const;
-  /// Returns a final height above the recovery's locked block.
+  /// Returns a final height above both the recovery's locked block and the final height before the call.
   Result<Height> apply_draft(const RecoveryDraft& draft, Duration timeout) const;
 };
 

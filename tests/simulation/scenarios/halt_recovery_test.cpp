@@ -80,6 +80,25 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
   cluster.finish();
 }
 
+TEST_F(HaltRecoveryTest, SurveyFromAClockThatWasAheadBlocksNoLaterDraft) {
+  erase_validators(3);
+  expect_finality_halt();
+  const ChainContext& chain = cluster.get_chain();
+  const SigningKey key(cluster.get_plan().get_key_seed(chain.get_identity_key(make_producer_id(0))));
+  const SharedBytes survey = encode_halt_message(sign_survey(chain, key, uint64_t{1} << 60, make_test_hash(1)));
+  for (uint32_t index = 0; index < 4; ++index) {
+    ASSERT_TRUE(
+        get_producer(index).host.get_node<Node>().on_message({NodeRole::client, 9000}, Channel::membership, *survey));
+  }
+  cluster.run_for(1s);
+  // Only the validators remember the sequence now.
+  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restart();
+  const RecoveryDraft draft = governance.create_draft();
+  ASSERT_EQ(draft.reports.size(), 11U);
+  resume_chain(draft);
+  cluster.finish();
+}
+
 TEST_F(HaltRecoveryTest, LostBlocksThatNoValidatorHasLockedAreDropped) {
   cluster.stop_load();
   cluster.finish();

@@ -1,0 +1,31 @@
+"""The base of the tests that restore a whole cluster from backups that predate a membership change."""
+
+import shutil
+from pathlib import Path
+
+from harness import ClusterTestCase, wait_until
+
+
+class RestoreTestCase(ClusterTestCase):
+    def get_data_directory(self, name):
+        return Path(self.cluster.get_node(name)["data_directory"])
+
+    def restore_all_but_added_node(self, role):
+        """Leaves a stopped cluster in which only a node with `role` knows epoch 1, and returns that node's name."""
+        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1)
+        holder_names = [node["name"] for node in cluster.list_nodes("producer")]
+        cluster.run_command("backup", node="producer-0", output=self.get_path("backup"))
+        survivor = cluster.run_command("cluster", "add", role)["name"]
+        self.payment = self.assert_payment_applies(cluster, nonce=7)
+        wait_until(f"{survivor} has the payment",
+                   lambda: cluster.fetch_node_status(survivor)["finalized_height"] >= int(self.payment["height"]))
+        cluster.stop()
+        for node in cluster.list_nodes():
+            if node["name"] != survivor:
+                shutil.rmtree(node["data_directory"])
+        for name in holder_names:
+            cluster.run_command("restore", self.get_path("backup"), node=name)
+        return survivor
+
+    def recover_cluster(self, **options):
+        return self.cluster.run_command("cluster", "recover", accept="witnesses_missing", **options)
