@@ -1,1 +1,1 @@
-add_module(backup proofledger_history proofledger_files)
+add_module(backup proofledger_history proofledger_files proofledger_node)

@@ -5,11 +5,12 @@
 #include <set>
 
 #include "backup/file_copy.hpp"
-#include "history/block_store.hpp"
+#include "backup/file_scan.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
-#include "storage/height_name.hpp"
+#include "node/data_directory_monitor.hpp"
 #include "storage/pruned_height_file.hpp"
+#include "storage/segment_scan.hpp"
 
 namespace proofledger {
 namespace {
@@ -55,7 +56,16 @@ class BackupWriter {
       : options_(options), previous_(std::move(previous)), copier_(options.bytes_per_second) {}
 
   Result<BackupReport> write_backup() && {
-    for (unsigned pass_count = 1; !run_pass(); ++pass_count) {
+    DataDirectoryMonitor monitor(options_.data_directory);
+    const Height source_height =
+        find_last_stored_header(file_system_, options_.data_directory / "headers").value_or(BlockHeader{}).height;
+    for (unsigned pass_count = 1;; ++pass_count) {
+      const bool is_consistent = run_pass();
+      if (const auto directory = monitor.find_deleted_directory()) {
+        return make_error("data_directory_invalid", "{} was deleted, unmounted or replaced during the backup",
+                          directory->string());
+      }
+      if (is_consistent) break;
       if (pass_count < pass_count_max) continue;
       return make_error("backup_too_slow", "the node replaced files during each of {} passes; raise --rate",
                         pass_count);
@@ -67,33 +77,43 @@ class BackupWriter {
     for (const std::string& path : copied_paths_) {
       if (!report_.manifest.contains(path)) continue;
       PROOFLEDGER_RETURN_IF_ERROR(verify_backup_file(options_.output_directory / path, report_.manifest[path]));
-      if (has_corrupt_records(options_.output_directory / path)) report_.corrupt_paths.push_back(path);
+    }
+    report_.inventory = read_backup_inventory(options_.output_directory, report_.manifest);
+    if (report_.inventory.final_height < source_height) {
+      return make_error("data_directory_invalid",
+                        "{} had the final height {} when the backup started, but its copy has only {}",
+                        options_.data_directory.string(), source_height, report_.inventory.final_height);
     }
     write_backup_manifest(file_system_, options_.output_directory, report_.manifest);
     report_.copied_size = copier_.get_copied_size();
-    report_.missing_segment_count = count_missing_segments();
     return std::move(report_);
   }
 
  private:
   // A node makes the index and the headers durable before a snapshot, a block before its offset, a certificate before
-  // its header, and the pruned height before a removal. Each is copied after what depends on it.
+  // its header, a hand-over before the headers of its next epoch, and the pruned height before a removal. Each is
+  // copied after what depends on it, and the blocks after all that shows them as final.
   bool run_pass() {
     current_paths_.clear();
     report_.excluded_paths.clear();
     if (!copy_snapshot() || !copy_index()) return false;
-    copy_other_files();
     copy_segments("headers", ".headers", ".certificates");
+    copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");
-    const fs::path pruned_height_path = fs::path("headers") / pruned_height_file_name;
-    return !copy_file(pruned_height_path) || report_.snapshot_height == 0 ||
-           read_copied_height(pruned_height_path) < report_.snapshot_height;
+    return !copy_file(fs::path("headers") / pruned_height_file_name) || snapshot_height_ == 0 ||
+           read_stored_pruned_height(options_.output_directory / get_backup_path("headers")) < snapshot_height_;
   }
 
+  /// Copies the newest snapshot and, while the copy is corrupt, the one before it.
   bool copy_snapshot() {
     const std::vector<Height> heights = list_snapshots(file_system_, options_.data_directory / "snapshots");
-    report_.snapshot_height = heights.empty() ? 0 : heights.front();
-    return heights.empty() || copy_file(get_snapshot_path("snapshots", heights.front()));
+    snapshot_height_ = heights.empty() ? 0 : heights.front();
+    for (const Height height : heights) {
+      const fs::path path = get_snapshot_path("snapshots", height);
+      if (!copy_file(path)) return false;
+      if (scan_copied_file(options_.output_directory / get_backup_path(path), false, [](const Record&) {})) break;
+    }
+    return true;
   }
 
   // RocksDB removes a table only after its manifest has recorded that. So a listing has all the tables of a manifest
@@ -127,31 +147,23 @@ class BackupWriter {
     }
   }
 
-  uint64_t count_missing_segments() const {
-    const fs::path directory = options_.output_directory / get_backup_path("blocks");
-    if (!fs::exists(directory)) return 0;
-    std::set<Height> first_heights;
-    for (const std::string& name : file_system_.list_directory(directory)) {
-      const std::vector<Height> heights = list_height_names(file_system_, directory / name, ".blocks");
-      first_heights.insert(heights.begin(), heights.end());
-    }
-    return first_heights.empty()
-               ? 0
-               : (*first_heights.rbegin() / BlockStore::default_segment_height_count) + 1 - first_heights.size();
-  }
-
   // A restored voting record would be out of date, and an operator may keep a key here. So only known content is
   // copied.
   void copy_other_files() {
     for (const std::string& name : file_system_.list_directory(options_.data_directory)) {
       if (name == "snapshots" || name == "index" || name == "headers" || name == "blocks" ||
-          name == "voting-sequence") {
+          name == "voting-sequence" || name == "voting-token") {
+        continue;
+      }
+      if (name == restore_staging_name) {
+        report_.excluded_paths.push_back(name);
         continue;
       }
       for (const fs::path& path : list_files(name)) {
         const auto file = open_source(options_.data_directory / path);
         if (!file || path.extension() == ".tmp") continue;
-        if (name == "evidence" || name == "consensus" || read_file_identity(*file)) {
+        if (name == "evidence" || name == "consensus" || name == "handovers" ||
+            (!name.starts_with("voting-") && read_file_identity(*file))) {
           copy_file(path);
         } else {
           report_.excluded_paths.push_back(path);
@@ -208,12 +220,6 @@ class BackupWriter {
     return true;
   }
 
-  Height read_copied_height(const fs::path& path) const {
-    const fs::path copy_path = options_.output_directory / get_backup_path(path);
-    const auto identity = read_file_identity(*file_system_.open_file(copy_path, OpenMode::read_only));
-    return identity ? read_pruned_height(file_system_, copy_path.parent_path(), identity->chain_id).value_or(0) : 0;
-  }
-
   void copy_key() {
     const fs::path path = options_.output_directory / backup_key_name;
     report_.manifest[std::string(backup_key_name)] =
@@ -227,6 +233,8 @@ class BackupWriter {
   BackupManifest previous_;
   FileCopier copier_;
   BackupReport report_;
+  /// Of the newest snapshot in the current pass, or 0.
+  Height snapshot_height_ = 0;
   /// The backup paths that the current pass has visited.
   std::set<std::string> current_paths_;
   std::set<std::string> copied_paths_;

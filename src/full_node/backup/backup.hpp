@@ -2,7 +2,7 @@
 
 // Backup and restore of a node's data directory. Blocking. File system failures throw. See docs/backup.md.
 
-#include "backup/manifest.hpp"
+#include "backup/inventory.hpp"
 
 namespace proofledger {
 
@@ -21,25 +21,22 @@ struct BackupOptions {
 
 struct BackupReport {
   BackupManifest manifest;
+  BackupInventory inventory;
+  // Only create_backup() sets the other fields.
   uint64_t copied_size = 0;
-  /// The snapshot that a restored producer starts from, or 0.
-  Height snapshot_height = 0;
-  /// Block segments below the newest that the backup lacks, as that of a sharding or pruned producer does.
-  uint64_t missing_segment_count = 0;
   /// Files of the data directory that no backup includes, such as the voting record.
   std::vector<std::string> excluded_paths;
-  /// Copied files in which the source had corrupt records. A node repairs them from its peers.
-  std::vector<std::string> corrupt_paths;
 };
 
 /// Copies the files in an order that makes the result a state which a crash could have left, and reads them back.
 Result<BackupReport> create_backup(const BackupOptions& options);
 
 /// Reads every file of a backup and compares it with the manifest.
-Result<BackupManifest> verify_backup(const std::filesystem::path& backup_directory);
+Result<BackupReport> verify_backup(const std::filesystem::path& backup_directory);
 
-/// Verifies a backup and copies it into `data_directory`, which must be missing or empty, and not in use.
-Result<BackupManifest> restore_backup(const std::filesystem::path& backup_directory,
-                                      const std::filesystem::path& data_directory);
+/// Verifies a backup and copies it into `data_directory`, which must be missing or empty, and not in use. It may
+/// also hold what an interrupted restore of the same backup has left.
+Result<BackupReport> restore_backup(const std::filesystem::path& backup_directory,
+                                    const std::filesystem::path& data_directory);
 
 }  // namespace proofledger

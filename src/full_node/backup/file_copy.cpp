@@ -65,17 +65,4 @@ Status verify_backup_file(const std::filesystem::path& path, const BackupFile& e
                     actual.size, path.string(), expected.size);
 }
 
-bool has_corrupt_records(const std::filesystem::path& path) {
-  FileSystem& file_system = get_native_file_system();
-  const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
-  if (!identity) return false;
-  const RecordLog log = RecordLog::open(file_system, path, OpenMode::read_only, *identity).value();
-  uint64_t end_offset = RecordLog::first_record_offset;
-  while (const auto record = log.find_next_record(end_offset)) {
-    if (record->offset != end_offset && record->offset != round_up_to_page(end_offset)) return true;
-    end_offset = record->end_offset;
-  }
-  return false;
-}
-
 }  // namespace proofledger

@@ -30,7 +30,4 @@ class FileCopier {
 /// Reads the whole file. Fails with "backup_damaged" unless it has the size and hash of `expected`.
 Status verify_backup_file(const std::filesystem::path& path, const BackupFile& expected);
 
-/// Returns true for a record file that has a corrupt record before its last intact one.
-bool has_corrupt_records(const std::filesystem::path& path);
-
 }  // namespace proofledger

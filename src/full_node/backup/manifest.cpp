@@ -38,6 +38,8 @@ Result<BackupManifest> read_backup_manifest(FileSystem& file_system, const std::
     if (!is_valid_path(entry->path))
       return make_error("corrupt", "entry {} of {} has an invalid path", index, path.string());
     offset += RecordLog::compute_record_size(encode(*entry).size());
+    // A backup of 0.1.0 or 0.2.0 may list what an interrupted restore had left in its source.
+    if (entry->path.starts_with(fmt::format("{}/{}/", backup_data_name, restore_staging_name))) continue;
     manifest.emplace(entry->path, entry->file);
   }
   return manifest;

@@ -12,6 +12,8 @@ inline constexpr std::string_view backup_manifest_name = "manifest";
 /// The subdirectory of a backup that mirrors the data directory.
 inline constexpr std::string_view backup_data_name = "data";
 inline constexpr std::string_view backup_key_name = "key";
+/// The subdirectory of a data directory that holds the copies of a restore until all are complete.
+inline constexpr std::string_view restore_staging_name = "restore.tmp";
 
 struct BackupFile {
   uint64_t size = 0;

@@ -49,12 +49,32 @@ Result<std::filesystem::path> find_data_directory(const NodeSelection& selection
                     selection.node_name);
 }
 
-CommandOutput summarize_manifest(const BackupManifest& manifest) {
+CommandOutput summarize_backup(const BackupReport& report) {
   uint64_t size = 0;
-  for (const auto& [path, file] : manifest) size += file.size;
-  return {.json = {{"file_count", manifest.size()},
-                   {"total_bytes", size},
-                   {"has_key", manifest.contains(std::string(backup_key_name))}}};
+  for (const auto& [path, file] : report.manifest) size += file.size;
+  const BackupInventory& inventory = report.inventory;
+  if (!inventory.is_complete()) {
+    print_progress(fmt::format(
+        "the backup is incomplete: it lacks {} final blocks, {} headers and {} hand-overs, and has {} corrupt files",
+        inventory.missing_block_count, inventory.missing_header_count, inventory.missing_handover_count,
+        inventory.corrupt_paths.size()));
+  }
+  return {
+      .json = {{"file_count", report.manifest.size()},
+               {"total_bytes", size},
+               {"has_key", report.manifest.contains(std::string(backup_key_name))},
+               {"complete", inventory.is_complete()},
+               {"final_height", inventory.final_height},
+               {"epoch", inventory.epoch},
+               {"pruned_height", inventory.pruned_height},
+               {"snapshot_height", inventory.snapshot_height},
+               {"missing_handovers", inventory.missing_handover_count},
+               {"missing_headers", inventory.missing_header_count},
+               {"missing_blocks", inventory.missing_block_count},
+               {"first_missing_block_height", inventory.first_missing_block_height},
+               {"last_missing_block_height", inventory.last_missing_block_height},
+               {"missing_block_segments", inventory.missing_segment_count},
+               {"corrupt_files", boost::json::array(inventory.corrupt_paths.begin(), inventory.corrupt_paths.end())}}};
 }
 
 Result<CommandOutput> run_backup(BackupCommandOptions options) {
@@ -63,21 +83,18 @@ Result<CommandOutput> run_backup(BackupCommandOptions options) {
   options.backup.data_directory = *data_directory;
   options.backup.bytes_per_second = options.mebibytes_per_second << 20;
   return create_backup(options.backup).map([](const BackupReport& report) {
-    CommandOutput output = summarize_manifest(report.manifest);
+    CommandOutput output = summarize_backup(report);
     output.json["copied_bytes"] = report.copied_size;
-    output.json["snapshot_height"] = report.snapshot_height;
-    output.json["missing_block_segments"] = report.missing_segment_count;
     output.json["excluded_files"] = boost::json::array(report.excluded_paths.begin(), report.excluded_paths.end());
-    output.json["corrupt_files"] = boost::json::array(report.corrupt_paths.begin(), report.corrupt_paths.end());
     return output;
   });
 }
 
 Result<CommandOutput> run_restore(const RestoreOptions& options) {
-  if (options.is_verifying_only) return verify_backup(options.backup_directory).map(summarize_manifest);
+  if (options.is_verifying_only) return verify_backup(options.backup_directory).map(summarize_backup);
   return find_data_directory(options.node)
       .and_then([&](const auto& data_directory) { return restore_backup(options.backup_directory, data_directory); })
-      .map(summarize_manifest);
+      .map(summarize_backup);
 }
 
 }  // namespace

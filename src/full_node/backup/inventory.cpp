@@ -1,0 +1,150 @@
+#include "backup/inventory.hpp"
+
+#include <set>
+
+#include "backup/file_scan.hpp"
+#include "chain/handover.hpp"
+#include "history/block_segment.hpp"
+#include "history/block_store.hpp"
+#include "history/snapshot.hpp"
+#include "net/host.hpp"
+#include "storage/header_segment.hpp"
+#include "storage/pruned_height_file.hpp"
+#include "storage/segment_scan.hpp"
+
+namespace proofledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The keys of the intact records of one store, of which one segment at a time is in memory.
+struct SegmentKeys {
+  std::map<Height, fs::path> unread_paths;
+  BlockKey (*decode_key)(ByteSpan payload) = nullptr;
+  std::set<BlockKey> keys;
+
+  const BlockKey* find_key(Height height) const {
+    const auto key = keys.lower_bound({.height = height});
+    return key != keys.end() && key->height == height ? &*key : nullptr;
+  }
+};
+
+BlockKey decode_header_key(ByteSpan payload) {
+  const auto record = Reader(payload).read<HeaderRecord>();
+  return {record.header.height, record.header.ordering_id};
+}
+
+BlockKey decode_block_key(ByteSpan payload) {
+  return Reader(payload).read<BlockRecordPrefix>().key;
+}
+
+class InventoryReader {
+ public:
+  InventoryReader(const fs::path& backup_directory, BackupManifest manifest)
+      : data_directory_(backup_directory / backup_data_name), unread_files_(std::move(manifest)) {
+    unread_files_.erase(std::string(backup_key_name));
+  }
+
+  BackupInventory read_inventory() && {
+    read_handovers();
+    if (const auto header = find_last_stored_header(file_system_, data_directory_ / "headers")) {
+      inventory_.final_height = std::max(inventory_.final_height, header->height);
+      inventory_.missing_handover_count = header->epoch - std::min(header->epoch, inventory_.epoch);
+    }
+    inventory_.pruned_height = read_stored_pruned_height(data_directory_ / "headers");
+    for (const Height height : list_snapshots(file_system_, data_directory_ / "snapshots")) {
+      inventory_.final_height = std::max(inventory_.final_height, height);
+      if (read_file(get_snapshot_path(data_directory_ / "snapshots", height), [](const Record&) {})) {
+        inventory_.snapshot_height = std::max(inventory_.snapshot_height, height);
+      }
+    }
+    check_heights();
+    while (!unread_files_.empty()) {
+      read_file(data_directory_.parent_path() / unread_files_.begin()->first, [](const Record&) {});
+    }
+    std::ranges::sort(inventory_.corrupt_paths);
+    return std::move(inventory_);
+  }
+
+ private:
+  /// Returns false if the file is corrupt, or is not in the manifest and so would not be restored.
+  bool read_file(const fs::path& path, const std::function<void(const Record&)>& visit) {
+    const auto entry = unread_files_.extract(backup_data_name / path.lexically_relative(data_directory_));
+    if (!entry) return false;
+    const bool was_source_changing = entry.mapped().source_version == Hash{};
+    if (scan_copied_file(path, was_source_changing, visit)) return true;
+    inventory_.corrupt_paths.push_back(entry.key());
+    return false;
+  }
+
+  void read_handovers() {
+    read_file(data_directory_ / "handovers", [this](const Record& record) {
+      const auto handover = decode<Handover>(record.payload);
+      if (!handover) return;
+      if (handover->delta.epoch == inventory_.epoch) ++inventory_.epoch;
+      inventory_.final_height =
+          std::max(inventory_.final_height, handover->finality.certificate.vote.justify_tip.height);
+    });
+  }
+
+  /// Reads the segment that covers `height`, which must not fall between calls.
+  void load_segment(SegmentKeys& store, Height height) {
+    while (!store.unread_paths.empty() && store.unread_paths.begin()->first <= height) {
+      store.keys.clear();
+      read_file(store.unread_paths.begin()->second,
+                [&](const Record& record) { store.keys.insert(store.decode_key(record.payload)); });
+      store.unread_paths.erase(store.unread_paths.begin());
+    }
+  }
+
+  void check_heights() {
+    constexpr uint64_t segment_height_count = BlockStore::default_segment_height_count;
+    const bool is_holder = std::ranges::any_of(std::array{"blocks", "index", "snapshots"},
+                                               [this](const char* name) { return fs::exists(data_directory_ / name); });
+    SegmentKeys headers{list_segment_files(file_system_, data_directory_ / "headers", header_file_kind.extension),
+                        decode_header_key};
+    SegmentKeys blocks{list_segment_files(file_system_, data_directory_ / "blocks", block_file_kind.extension),
+                       decode_block_key};
+    // The highest height of the segments that are counted as missing.
+    Height counted_height = 0;
+    if (is_holder) {
+      inventory_.missing_segment_count = (inventory_.pruned_height + segment_height_count - 1) / segment_height_count;
+      counted_height = inventory_.missing_segment_count * segment_height_count;
+    }
+    for (Height height = inventory_.pruned_height + 1; height <= inventory_.final_height; ++height) {
+      load_segment(headers, height);
+      load_segment(blocks, height);
+      const BlockKey* final_key = headers.find_key(height);
+      if (final_key == nullptr) ++inventory_.missing_header_count;
+      const bool has_block =
+          final_key != nullptr ? blocks.keys.contains(*final_key) : blocks.find_key(height) != nullptr;
+      if (!is_holder || has_block) continue;
+      if (++inventory_.missing_block_count == 1) inventory_.first_missing_block_height = height;
+      inventory_.last_missing_block_height = height;
+      if (height <= counted_height) continue;
+      ++inventory_.missing_segment_count;
+      counted_height = (height + segment_height_count - 1) / segment_height_count * segment_height_count;
+    }
+  }
+
+  FileSystem& file_system_ = get_native_file_system();
+  const fs::path data_directory_;
+  BackupManifest unread_files_;
+  BackupInventory inventory_;
+};
+
+}  // namespace
+
+BackupInventory read_backup_inventory(const fs::path& backup_directory, const BackupManifest& manifest) {
+  return InventoryReader(backup_directory, manifest).read_inventory();
+}
+
+Height read_stored_pruned_height(const fs::path& directory) {
+  FileSystem& file_system = get_native_file_system();
+  const fs::path path = directory / pruned_height_file_name;
+  if (!file_system.exists(path)) return 0;
+  const auto identity = read_file_identity(*file_system.open_file(path, OpenMode::read_only));
+  return identity ? read_pruned_height(file_system, directory, identity->chain_id).value_or(0) : 0;
+}
+
+}  // namespace proofledger
