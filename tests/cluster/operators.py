@@ -109,7 +109,8 @@ class OperatorChain:
 
     def draft_change(self, name, **options):
         path = self.directory / f"{name}.json"
-        run_command("membership", "draft", path, **self.connection, **options)
+        run_command("membership", "draft", path, **self.connection, **options,
+                    status_urls=[f"http://{self.nodes[f'producer-{index}'].http_address}" for index in range(5)])
         return path
 
     def sign_change(self, path, key_name, **options):

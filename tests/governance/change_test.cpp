@@ -53,7 +53,7 @@ TEST_F(ChangeTest, ProverOfRemovedProducerMovesToTheProducerWithFewestProvers) {
   EXPECT_EQ(draft_edit({.removals = {"producer-1"}}).value().next_membership.provers[1].home_producer, 4U);
 }
 
-TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCountOfAProductionChain) {
+TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCount) {
   const TestChain chain({.governance_key_count = 1});
   const EpochHistory epochs(chain.get_shared_context());
   MembershipEdit edit{
@@ -61,8 +61,43 @@ TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCountOfAProductionChain) {
   EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 4U);
   edit.custody_signer_count = 3;
   EXPECT_EQ(draft_change(epochs, edit).error().code, ErrorCode("custody_too_weak"));
-  edit.is_development_cluster = true;
-  EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 3U);
+}
+
+TEST_F(ChangeTest, HoldersThatStayMustFormTheReleaseAndReadQuorums) {
+  MembershipEdit edit;
+  const auto add_holder = [&](uint32_t index) {
+    edit.additions.push_back(make_member_file(
+        {.role = "producer", .address = fmt::format("127.0.0.1:{}", 7000 + index), .failure_domain = index}, index));
+  };
+  add_holder(0);
+  add_holder(1);
+  EXPECT_THAT(list_warning_codes(draft_edit(edit).value(), {}), Contains("release_marginal"));
+  add_holder(2);
+  EXPECT_EQ(get_error_code(draft_edit(edit)), "membership_change_unsafe");
+}
+
+TEST(SixteenHolderChangeTest, RemovalThatLeavesCustodyButNoReleaseQuorumIsNotSigned) {
+  const TestChain chain({.producer_count = 16, .governance_key_count = 3});
+  ChangeDraft draft = draft_change(EpochHistory(chain.get_shared_context()), {.removals = {"producer-15"}}).value();
+  EXPECT_EQ(get_error_code(check_halt_warnings_accepted(draft, {})), "offline_members_unknown");
+  draft.file.offline_members.emplace();
+  EXPECT_EQ(get_error_code(check_halt_warnings_accepted(draft, {})), "ok");
+  for (uint32_t index = 0; index < 6; ++index) draft.file.offline_members->push_back(fmt::format("producer-{}", index));
+  EXPECT_EQ(get_error_code(check_halt_warnings_accepted(draft, {})), "release_lost");
+  EXPECT_EQ(get_error_code(check_halt_warnings_accepted(draft, std::vector<std::string>{"release_lost"})), "ok");
+}
+
+TEST_F(ChangeTest, MembersWithANewAddressCountAsOffline) {
+  const auto list_codes = [&](const char* role, int member_count) {
+    MembershipEdit edit;
+    for (int index = 0; index < member_count; ++index) {
+      edit.address_assignments.push_back(fmt::format("{}-{}=192.0.2.1:{}", role, index, 7000 + index));
+    }
+    return list_warning_codes(draft_edit(edit).value(), {});
+  };
+  EXPECT_THAT(list_codes("prover", 3), IsEmpty());
+  EXPECT_THAT(list_codes("prover", 4), Contains("proving_lost"));
+  EXPECT_THAT(list_codes("producer", 2), Contains("custody_lost"));
 }
 
 TEST_F(ChangeTest, BadEditsAreRefused) {

@@ -268,6 +268,9 @@ MUTATIONS = [
                [Test("governance_tests", "RecoveryDraftTest.ReportedHeightAboveTheLockOrLaterEpochIsAnError")])
       for name, condition in (("epoch", "tip.epoch <= chain->membership.epoch"),
                               ("height", "tip.final_height <= lock_height"))),
+    Mutation("quorum-continuity", "src/full_node/availability/quorum_continuity.cpp",
+             "retained_count >= required_count", "retained_count != 0",
+             [make_scenario("HolderAdditionTest.ChangeThatAFaultyLeaderOrdersGetsNoCustody")]),
     Mutation("handover-fsync", "src/light_node/membership/handover_store.cpp",
              "log_->sync();\n  // A running", "// A running",
              [Test("membership_tests", "HandoverStoreTest.AppendedEpochsSurviveAPowerLoss")]),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "availability/answer_quorums.hpp"
+#include "availability/quorum_continuity.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "chain/custody.hpp"
 
@@ -140,7 +141,9 @@ MembershipDelta draw_membership_delta(EpochPlan& plan, const std::set<PublicKey>
   while (true) {
     MembershipDelta delta = draw_candidate(plan, random);
     const auto next = apply_membership_delta(plan.get_last_chain().membership, delta);
-    if (next && is_within_assumptions(*next, untrusted_keys)) return delta;
+    if (next && check_quorum_continuity(plan.get_last_chain().membership, delta) &&
+        is_within_assumptions(*next, untrusted_keys))
+      return delta;
   }
 }
 

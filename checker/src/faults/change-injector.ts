@@ -7,6 +7,8 @@ import type { LocalCluster } from "./local-cluster.js";
 import { type MembershipAction, planMembershipFault } from "./membership-faults.js";
 
 const REVOCATION_MS = 1500;
+/** Another fault of the episode may have stopped members, which return when it is healed. */
+const HALT_WARNINGS = "quorum_lost,custody_lost,release_lost,proving_lost,leader_lost,offline_members_unknown";
 
 /** Injects membership changes. Each `start` method returns the function that waits for the change and heals it. */
 export class ChangeInjector {
@@ -83,9 +85,9 @@ export class ChangeInjector {
   /** Adds a running node with `cluster add`, and removes it again with `cluster remove`. */
   async startJoin(role: string, name: string): Promise<() => Promise<void>> {
     const knownNames = new Set(this.cluster.listNodes().map((node) => node.name));
-    const keyOptions = this.writeGovernanceKeys();
+    const options = [...this.writeGovernanceKeys(), `--accept=${HALT_WARNINGS}`];
     const runChange = async (command: string[]) => {
-      this.writeEvent(await this.cluster.runTool(["cluster", ...command, `--from=${this.senderId}`, ...keyOptions]));
+      this.writeEvent(await this.cluster.runTool(["cluster", ...command, `--from=${this.senderId}`, ...options]));
     };
     const startMs = getTimeMs();
     await runChange(["add", role]);

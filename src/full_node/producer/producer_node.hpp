@@ -1,5 +1,6 @@
 #pragma once
 
+#include "availability/quorum_continuity.hpp"
 #include "producer/degradation_monitor.hpp"
 #include "producer/final_header_queue.hpp"
 #include "producer/ordering_service.hpp"
@@ -76,6 +77,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
   bool removes_needed_copies(const MembershipDelta& delta) const override {
+    if (!check_quorum_continuity(holder_.chain->membership, delta)) return true;
     return !options_.producer.allows_copy_loss &&
            recovery_.get_holder_monitor().removes_needed_copies(delta, options_.producer.retention_archive_count);
   }

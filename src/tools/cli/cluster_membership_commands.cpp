@@ -12,6 +12,7 @@ namespace {
 struct LocalChangeOptions {
   WalletOptions sender;
   std::vector<std::filesystem::path> governance_key_files;
+  std::vector<std::string> accepted_warnings;
   NodeAddition addition;
   std::string node_name;
 };
@@ -31,7 +32,8 @@ Result<CommandOutput> run_change(const LocalChangeOptions& options, bool is_addi
   PROOFLEDGER_RETURN_IF_ERROR(session);
   PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, {}));
 
-  const LocalGovernance governance{*cluster, session->wallet, governance_keys, print_progress};
+  const LocalGovernance governance{*cluster, session->wallet, governance_keys, print_progress,
+                                   options.accepted_warnings};
   const auto change = is_addition ? governance.add_node(options.addition) : governance.remove_node(options.node_name);
   PROOFLEDGER_RETURN_IF_ERROR(change);
   const std::string name = format_node_id(change->node);
@@ -61,6 +63,7 @@ void add_cluster_membership_commands(CommandLine& command_line, CLI::App& cluste
     add_signing_options(command, options->sender);
     add_list_option(command, "--governance-key-file", options->governance_key_files, "FILE",
                     "Signs the change (default: the cluster's key)");
+    add_accept_option(command, options->accepted_warnings);
     return command;
   };
 

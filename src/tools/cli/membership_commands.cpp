@@ -25,6 +25,7 @@ struct MembershipOptions {
   MembershipEdit edit;
   std::vector<fs::path> member_paths;
   std::vector<std::string> status_urls;
+  std::vector<std::string> accepted_warnings;
   std::vector<fs::path> change_files;
   fs::path change_file;
   GovernanceSigningOptions signing;
@@ -101,7 +102,7 @@ Result<CommandOutput> run_show(const MembershipOptions& options, bool shows_gene
 }
 
 /// Only explicit URLs must answer.
-Status record_offline_members(const MembershipOptions& options, ChangeDraft& draft) {
+Status query_status_urls(const MembershipOptions& options, ChangeDraft& draft) {
   const auto explicit_urls = prepare_node_urls(options.sender.connection, "--status-urls", options.status_urls);
   PROOFLEDGER_RETURN_IF_ERROR(explicit_urls);
   std::vector<std::string> urls = *explicit_urls;
@@ -109,9 +110,7 @@ Status record_offline_members(const MembershipOptions& options, ChangeDraft& dra
     urls = load_cluster(directory).value_or(Cluster()).list_reachable_urls(NodeRole::producer);
   }
   if (urls.empty()) return {};
-  const Status status = fetch_offline_members(*draft.chain, urls).map([&](std::vector<std::string> names) {
-    draft.file.offline_members = std::move(names);
-  });
+  const Status status = record_offline_members(draft, urls);
   return options.status_urls.empty() ? Status() : status;
 }
 
@@ -121,13 +120,11 @@ Result<CommandOutput> run_draft(const MembershipOptions& options) {
   auto additions = load_member_files(options.member_paths);
   PROOFLEDGER_RETURN_IF_ERROR(additions);
   edit.additions = std::move(*additions);
-  const fs::path& cluster_directory = options.sender.connection.cluster_directory;
-  edit.is_development_cluster = !cluster_directory.empty() && load_cluster(cluster_directory).has_value();
   auto draft = connect_client(options.sender.connection).and_then([&](const std::unique_ptr<Client>& client) {
     return draft_change(client->get_epochs(), edit);
   });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
-  PROOFLEDGER_RETURN_IF_ERROR(record_offline_members(options, *draft));
+  PROOFLEDGER_RETURN_IF_ERROR(query_status_urls(options, *draft));
   publish_text_file(fs::absolute(options.change_file), format_change_file(draft->file));
   return describe_draft(*draft);
 }
@@ -137,9 +134,13 @@ Result<CommandOutput> run_review(const MembershipOptions& options) {
 }
 
 Result<CommandOutput> run_sign(const MembershipOptions& options) {
-  return sign_change_file<ChangeDraft>(options.signing,
-                                       [&](const fs::path& path) { return load_draft(options, {path}); })
-      .map(describe_draft);
+  const auto load_accepted_draft = [&](const fs::path& path) -> Result<ChangeDraft> {
+    auto draft = load_draft(options, {path});
+    PROOFLEDGER_RETURN_IF_ERROR(draft);
+    PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(*draft, options.accepted_warnings));
+    return draft;
+  };
+  return sign_change_file<ChangeDraft>(options.signing, load_accepted_draft).map(describe_draft);
 }
 
 Result<CommandOutput> run_submit(const MembershipOptions& options) {
@@ -203,6 +204,7 @@ void add_membership_commands(CommandLine& command_line) {
   add_draft_options(add_command("draft", "Write an unsigned change of the current membership", run_draft), *options);
 
   add_change_file_commands(command_line, group, options, run_review, run_sign, run_submit);
+  add_accept_option(*group.get_subcommand("sign"), options->accepted_warnings);
 }
 
 }  // namespace proofledger

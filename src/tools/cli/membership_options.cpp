@@ -32,6 +32,10 @@ CLI::Option* add_threshold_option(CLI::App& command, MembershipEdit& edit) {
       ->type_name("N");
 }
 
+void add_accept_option(CLI::App& command, std::vector<std::string>& accepted_warnings) {
+  add_list_option(command, "--accept", accepted_warnings, "CODE", "Sign despite this warning")->delimiter(',');
+}
+
 void add_role_argument(CLI::App& command, std::string& role) {
   command.add_option("ROLE", role, "The node's role")
       ->required()

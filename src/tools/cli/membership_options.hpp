@@ -19,6 +19,7 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
 /// Adds the options that set the attributes of members, and the custody policy.
 void add_attribute_options(CLI::App& command, MembershipEdit& edit);
 CLI::Option* add_threshold_option(CLI::App& command, MembershipEdit& edit);
+void add_accept_option(CLI::App& command, std::vector<std::string>& accepted_warnings);
 void add_role_argument(CLI::App& command, std::string& role);
 void add_failure_domain_option(CLI::App& command, std::optional<uint32_t>& failure_domain);
 

@@ -113,7 +113,7 @@ Status sign_draft(const RecoveryOptions& options, const fs::path& key_file, Reco
   const auto seed = read_key_file(key_file);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
   PROOFLEDGER_RETURN_IF_ERROR(
-      check_warnings_accepted(review_recovery(draft, get_wall_time_ms()), options.accepted_warnings));
+      check_warnings_accepted(review_recovery(draft, get_wall_time_ms()).warnings, options.accepted_warnings));
   return draft.add_signature(SigningKey(*seed));
 }
 
@@ -238,11 +238,6 @@ struct CommandBuilder {
     add_ca_file_option(command, options->connection);
   }
 
-  void add_accept_option(CLI::App& command) const {
-    add_list_option(command, "--accept", options->accepted_warnings, "CODE", "Sign despite this warning")
-        ->delimiter(',');
-  }
-
   void add_application_options(CLI::App& command) const {
     add_endpoints_option(command, options->connection);
     command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for a new final block")
@@ -275,7 +270,7 @@ void add_recovery_commands(CommandLine& command_line) {
   sign.add_option("FILE", options.recovery_file, "Recovery file")->required();
   sign.add_option("--key-file", options.key_file, "A governance key")->required()->type_name("FILE");
   sign.add_option("--digest", options.expected_digest, "Sign only the recovery with this digest")->type_name("HEX");
-  builder.add_accept_option(sign);
+  add_accept_option(sign, options.accepted_warnings);
 
   CLI::App& apply = builder.add_command("apply", "Send a signed recovery, and wait for a new final block", run_apply);
   apply.add_option("FILE", options.recovery_files, copies_description)->required();
@@ -290,7 +285,7 @@ void add_cluster_recovery_command(CommandLine& command_line, CLI::App& cluster_g
   add_list_option(command, "--governance-key-file", builder.options->governance_key_files, "FILE",
                   "Signs the recovery (default: the cluster's key)");
   builder.add_survey_options(command);
-  builder.add_accept_option(command);
+  add_accept_option(command, builder.options->accepted_warnings);
   builder.add_application_options(command);
 }
 

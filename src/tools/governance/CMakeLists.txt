@@ -1,1 +1,1 @@
-add_module(governance proofledger_audit proofledger_deployment proofledger_wallet)
+add_module(governance proofledger_audit proofledger_availability proofledger_deployment proofledger_wallet)

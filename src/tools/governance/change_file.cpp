@@ -1,5 +1,6 @@
 #include "governance/change_file.hpp"
 
+#include "availability/quorum_continuity.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "chain/membership_json.hpp"
 #include "governance/signed_file.hpp"
@@ -16,6 +17,7 @@ Result<ChangeDraft> verify_change(ChangeFile file, std::shared_ptr<const ChainCo
   auto next_membership = apply_membership_delta(chain->membership, file.change.delta);
   PROOFLEDGER_RETURN_IF_ERROR(next_membership);
   PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(chain->membership, *next_membership));
+  PROOFLEDGER_RETURN_IF_ERROR(check_quorum_continuity(chain->membership, file.change.delta));
   PROOFLEDGER_RETURN_IF_ERROR(verify_partial_signatures(
       chain->membership, hash_governance_claim(file.chain_id, file.change.delta), file.change.signatures));
   return ChangeDraft{std::move(file), std::move(chain), std::move(*next_membership)};
@@ -36,9 +38,12 @@ Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit
   const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
   auto next_membership = edit_membership(chain->membership, edit);
   PROOFLEDGER_RETURN_IF_ERROR(next_membership);
-  // A chain below three copies gains them as it grows.
-  const uint32_t signer_count = select_signer_count(chain->membership, *next_membership);
-  if (!edit.is_development_cluster && next_membership->custody_policy.signer_count_min < signer_count) {
+  // A chain below three copies gains them as it grows. Fewer signers than the default would also weaken its reads.
+  uint32_t signer_count = select_signer_count(chain->membership, *next_membership);
+  if (count_holders(*next_membership) > count_holders(chain->membership)) {
+    signer_count = std::max(signer_count, make_default_custody_policy(next_membership->producers).signer_count_min);
+  }
+  if (next_membership->custody_policy.signer_count_min < signer_count) {
     if (edit.custody_signer_count) PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(*next_membership));
     next_membership->custody_policy.signer_count_min = signer_count;
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "availability/quorum_continuity.hpp"
 #include "base/hex.hpp"
 #include "chain/custody.hpp"
 
@@ -45,7 +46,7 @@ Member get_slot(const std::vector<Member>& members, uint32_t index) {
   return index < members.size() ? members[index] : Member{};
 }
 
-/// Also adds the names of the members with new keys to `new_members`.
+/// Also adds the names of the members with new keys or a new address, which may be wrong, to `new_members`.
 template <typename Member, typename Update>
 void describe_updates(NodeRole role, const std::vector<Member>& members, const std::vector<Update>& updates,
                       std::vector<std::string>& effects, NameSet& new_members) {
@@ -55,6 +56,7 @@ void describe_updates(NodeRole role, const std::vector<Member>& members, const s
     if (next && has_same_keys(current, *next)) {
       effects.push_back(
           fmt::format("Changes {}\n    from {}\n    to   {}.", name, describe_member(current), describe_member(*next)));
+      if (!next->address.empty() && next->address != current.address) new_members.insert(name);
       continue;
     }
     if (!current.is_vacant()) effects.push_back(fmt::format("Removes {}: {}.", name, describe_member(current)));
@@ -150,6 +152,19 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
                         fmt::format("One failure, such as that of {}, stops finality until another holder attests.",
                                     format_node_id(make_producer_id(holder->producer_index)))});
   }
+  const size_t required_count = count_answering_holders_min(membership);
+  const std::string fact =
+      fmt::format("Receipts and reads need {} holders, and {} are online and not new.", required_count, present.size());
+  if (present.size() < required_count) {
+    warnings.push_back({"release_lost", fact + " Both stop until more of them run, and no change can undo that."});
+  } else if (present.size() == required_count) {
+    warnings.push_back({"release_marginal", fact + " One failure stops both."});
+  }
+  if (std::ranges::all_of(present,
+                          [&](const auto& holder) { return membership.producers[holder.producer_index].is_archive; })) {
+    warnings.push_back(
+        {"leader_lost", "Every holder that is no archive is offline or new. Finality stops until one of them runs."});
+  }
 }
 
 void check_provers(const Membership& membership, const NameSet& absent_members, std::vector<ReviewWarning>& warnings) {
@@ -226,6 +241,27 @@ ChangeReview review_change(const ChangeDraft& draft) {
          "The draft does not say which members are offline; see `membership draft --status-urls`."});
   }
   return review;
+}
+
+Status check_warnings_accepted(std::span<const ReviewWarning> warnings, std::span<const std::string> accepted_codes) {
+  std::vector<std::string_view> codes;
+  std::vector<std::string_view> messages;
+  for (const auto& [code, message] : warnings) {
+    if (std::ranges::count(accepted_codes, code) != 0) continue;
+    codes.push_back(code);
+    messages.push_back(message);
+  }
+  if (codes.empty()) return {};
+  return make_error(ErrorCode::from_name(codes.front()), "{} To sign nevertheless, add --accept {}",
+                    fmt::join(messages, " "), fmt::join(codes, ","));
+}
+
+Status check_halt_warnings_accepted(const ChangeDraft& draft, std::span<const std::string> accepted_codes) {
+  std::vector<ReviewWarning> warnings = review_change(draft).warnings;
+  std::erase_if(warnings, [](const ReviewWarning& warning) {
+    return !warning.code.ends_with("_lost") && warning.code != "offline_members_unknown";
+  });
+  return check_warnings_accepted(warnings, accepted_codes);
 }
 
 }  // namespace proofledger

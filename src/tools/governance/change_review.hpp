@@ -23,6 +23,12 @@ struct ChangeReview {
 
 ChangeReview review_change(const ChangeDraft& draft);
 
+/// Fails with the code of the first of `warnings` that is not in `accepted_codes`.
+Status check_warnings_accepted(std::span<const ReviewWarning> warnings, std::span<const std::string> accepted_codes);
+
+/// Like check_warnings_accepted(), for the warnings that the change needs an offline or new member, or may need one.
+Status check_halt_warnings_accepted(const ChangeDraft& draft, std::span<const std::string> accepted_codes);
+
 /// Returns the risks of a valid membership. `absent_members` names those that must not be relied on.
 std::vector<ReviewWarning> list_membership_warnings(const Membership& membership,
                                                     const std::set<std::string>& absent_members = {});

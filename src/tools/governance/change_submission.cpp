@@ -1,13 +1,15 @@
 #include "governance/change_submission.hpp"
 
 #include <fmt/format.h>
-#include <sstream>
 
+#include <boost/json/parse.hpp>
+#include <sstream>
 #include <thread>
 
 #include "audit/block_source.hpp"
 #include "base/hex.hpp"
 #include "base/parallel.hpp"
+#include "governance/change_review.hpp"
 #include "net/http_json.hpp"
 
 namespace proofledger {
@@ -16,6 +18,8 @@ namespace {
 constexpr Duration handover_timeout = 30s;
 constexpr Duration poll_interval = 10ms;
 constexpr Duration status_timeout = 2s;
+constexpr Duration absence_confirmation_duration = 5s;
+constexpr Duration absence_poll_interval = 250ms;
 
 /// Producers push a hand-over as soon as they have stored it.
 Status wait_for_epoch(const EpochSource& epochs, Epoch epoch) {
@@ -42,7 +46,12 @@ Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta)
                     height);
 }
 
-std::optional<boost::json::object> fetch_absent_members(const ChainContext& chain, const std::string& url) {
+struct AbsenceReport {
+  boost::json::object members;
+  bool is_from_archive = false;
+};
+
+std::optional<AbsenceReport> fetch_absent_members(const ChainContext& chain, const std::string& url) {
   const boost::json::object status = fetch_json_object(url + "/v1/status", status_timeout);
   const boost::json::value* is_serving = status.if_contains("serving");
   if (is_serving == nullptr || *is_serving != true || get_string_member(status, "role") != "producer" ||
@@ -50,13 +59,47 @@ std::optional<boost::json::object> fetch_absent_members(const ChainContext& chai
       find_number_member(status, "epoch") != chain.membership.epoch) {
     return std::nullopt;
   }
-  boost::json::object members = fetch_json_object(url + "/v1/absent-members", status_timeout);
+  // A failed request must not count as an empty list.
+  const auto response = fetch_url(url + "/v1/absent-members", status_timeout);
+  if (!response || response->status != 200) return std::nullopt;
+  std::error_code error;
+  boost::json::value body = boost::json::parse(response->body, error);
+  if (!body.is_object()) return std::nullopt;
+  boost::json::object& members = body.get_object();
   // A change must not rely on a holder that lacks history.
   for (const char* field_name : {"lagging_holders", "restoring_holders", "stalled_holders"}) {
     std::istringstream names(get_string_member(status, field_name));
     for (std::string name; std::getline(names, name, ',');) members[name] = 0;
   }
-  return members;
+  // An archive has no link to any prover, and so cannot vouch for one.
+  const bool is_archive = std::ranges::none_of(chain.leader_candidates, [&](uint32_t index) {
+    return format_node_id(make_producer_id(index)) == get_string_member(status, "node");
+  });
+  for (uint32_t index = 0; is_archive && index < chain.membership.provers.size(); ++index) {
+    members[format_node_id(make_prover_id(index))] = 0;
+  }
+  return AbsenceReport{std::move(members), is_archive};
+}
+
+Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain,
+                                                       const std::vector<std::string>& urls) {
+  std::vector<std::optional<AbsenceReport>> answers(urls.size());
+  run_in_parallel(urls.size(), static_cast<unsigned>(urls.size()),
+                  [&](size_t index) { answers[index] = fetch_absent_members(chain, urls[index]); });
+  std::erase_if(answers, [](const auto& answer) { return !answer; });
+  if (std::ranges::all_of(answers, [](const auto& answer) { return answer->is_from_archive; })) {
+    return make_error("cluster_unreachable",
+                      "none of {} is a ready producer of this chain in epoch {}; archives do not count",
+                      fmt::join(urls, ", "), chain.membership.epoch);
+  }
+  // A member needs to reach only one producer.
+  std::vector<std::string> names;
+  for (const auto& member : answers.front()->members) {
+    if (std::ranges::all_of(answers, [&](const auto& answer) { return answer->members.contains(member.key()); })) {
+      names.emplace_back(member.key());
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -93,24 +136,15 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
   return wait_for_epoch(epochs, change.delta.epoch + 1).map([&] { return result->extract_receipt(); });
 }
 
-Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain,
-                                                       const std::vector<std::string>& urls) {
-  std::vector<std::optional<boost::json::object>> answers(urls.size());
-  run_in_parallel(urls.size(), static_cast<unsigned>(urls.size()),
-                  [&](size_t index) { answers[index] = fetch_absent_members(chain, urls[index]); });
-  std::erase(answers, std::nullopt);
-  if (answers.empty()) {
-    return make_error("cluster_unreachable", "none of {} is a ready producer of this chain in epoch {}",
-                      fmt::join(urls, ", "), chain.membership.epoch);
+Status record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls) {
+  const auto deadline = std::chrono::steady_clock::now() + absence_confirmation_duration;
+  while (true) {
+    const Status status = fetch_offline_members(*draft.chain, urls).map([&](std::vector<std::string> names) {
+      draft.file.offline_members = std::move(names);
+    });
+    if (check_halt_warnings_accepted(draft, {}) || std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(absence_poll_interval);
   }
-  // A member needs to reach only one producer.
-  std::vector<std::string> names;
-  for (const auto& member : *answers.front()) {
-    if (std::ranges::all_of(answers, [&](const auto& answer) { return answer->contains(member.key()); })) {
-      names.emplace_back(member.key());
-    }
-  }
-  return names;
 }
 
 }  // namespace proofledger

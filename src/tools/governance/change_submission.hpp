@@ -14,8 +14,9 @@ Status synchronize_epochs(Client& client, const std::vector<std::string>& produc
 /// ended.
 Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft);
 
-/// Returns the members that the ready producers at `urls` report as absent. Fails if none of them answers for the
-/// epoch of `chain`.
-Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain, const std::vector<std::string>& urls);
+/// Sets draft.file.offline_members to the members that the serving producers at `urls` report as absent. Fails if no
+/// producer that is not an archive answers for the draft's epoch. Members look absent just after a start or a change,
+/// so it repeats the query for a few seconds while that would stop the signing.
+Status record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls);
 
 }  // namespace proofledger

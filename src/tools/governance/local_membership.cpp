@@ -3,6 +3,7 @@
 #include "deployment/added_nodes.hpp"
 #include "deployment/launcher.hpp"
 #include "deployment/port_range.hpp"
+#include "governance/change_review.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
@@ -17,10 +18,14 @@ uint32_t choose_failure_domain(const Membership& membership, const HostPlan& hos
   return static_cast<uint32_t>(std::ranges::min_element(holder_counts) - holder_counts.begin());
 }
 
-Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit edit) {
-  edit.is_development_cluster = true;
+Result<ChangeDraft> sign_edit(const LocalGovernance& governance, const MembershipEdit& edit) {
   auto draft = draft_change(governance.wallet.get_client().get_epochs(), edit);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
+  // Without an answer, the draft has the warning offline_members_unknown.
+  if (const auto urls = governance.cluster.list_reachable_urls(NodeRole::producer); !urls.empty()) {
+    std::ignore = record_offline_members(*draft, urls);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(*draft, governance.accepted_warnings));
   for (const KeySeed& seed : governance.governance_keys)
     PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(seed)));
   PROOFLEDGER_RETURN_IF_ERROR(

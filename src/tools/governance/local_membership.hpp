@@ -34,6 +34,8 @@ struct LocalGovernance {
   Wallet& wallet;
   std::vector<KeySeed> governance_keys;
   ProgressReporter report_progress;
+  /// See check_halt_warnings_accepted().
+  std::vector<std::string> accepted_warnings;
 
   /// Creates a node with a new key, starts it, admits it, and waits until it is ready. It takes the first vacant slot
   /// and so its name; a former member of that name is retired first.

@@ -24,8 +24,6 @@ struct MembershipEdit {
   std::optional<uint32_t> custody_signer_count;
   std::optional<uint32_t> custody_failure_domain_count;
   std::optional<uint32_t> custody_archive_count;
-  /// A development cluster keeps its signer count when it gains holders, even below three guaranteed copies.
-  bool is_development_cluster = false;
 
   /// Hexadecimal public keys.
   std::vector<std::string> removed_governance_keys;

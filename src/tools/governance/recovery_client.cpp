@@ -124,7 +124,7 @@ std::optional<Result<RecoveryDraft>> RecoveryClient::advance_draft() {
     if (drafting_->has_subject || drafting_->reports.empty()) {
       Result<RecoveryDraft> draft = build_draft();
       if (now >= deadline_ ||
-          (draft && check_warnings_accepted(review_recovery(*draft, runtime_.scheduler.get_wall_time_ms()),
+          (draft && check_warnings_accepted(review_recovery(*draft, runtime_.scheduler.get_wall_time_ms()).warnings,
                                             drafting_->request.accepted_warnings))) {
         return draft;
       }

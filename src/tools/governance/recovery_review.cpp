@@ -116,17 +116,4 @@ RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms
   return review;
 }
 
-Status check_warnings_accepted(const RecoveryReview& review, std::span<const std::string> accepted_codes) {
-  std::vector<std::string_view> codes;
-  std::vector<std::string_view> messages;
-  for (const auto& [code, message] : review.warnings) {
-    if (std::ranges::count(accepted_codes, code) != 0) continue;
-    codes.push_back(code);
-    messages.push_back(message);
-  }
-  if (codes.empty()) return {};
-  return make_error(ErrorCode::from_name(codes.front()), "{} To sign nevertheless, add --accept {}",
-                    fmt::join(messages, " "), fmt::join(codes, ","));
-}
-
 }  // namespace proofledger

@@ -24,7 +24,4 @@ struct RecoveryReview {
 /// `wall_time_ms` is the reviewer's clock.
 RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms);
 
-/// Fails with the code of the first warning that is not in `accepted_codes`.
-Status check_warnings_accepted(const RecoveryReview& review, std::span<const std::string> accepted_codes);
-
 }  // namespace proofledger

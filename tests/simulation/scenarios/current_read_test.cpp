@@ -161,10 +161,15 @@ TEST_F(CurrentReadTest, AllHoldersOfAnEndedEpochDoNotConfirmEachOther) {
   const ClusterMember& liar = install_faulty_leader("understate-heights");
   cluster.wait_until_ready();
   const std::array slow_producers{&get_successor(1), &get_successor(2), &get_successor(3)};
-  MembershipDelta delta{.custody_policy = CustodyPolicy{.signer_count_min = 4, .failure_domain_count_min = 3}};
-  for (const uint32_t index : {4U, 5U, 6U})
-    delta.producers.push_back({index, cluster.get_plan().create_producer(index)});
+  MembershipDelta delta;
+  for (const uint32_t index : {4U, 5U}) delta.producers.push_back({index, cluster.get_plan().create_producer(index)});
   cluster.change_membership(delta);
+  // The new holders must get the hand-over from the liar, and not wait for it at a slow producer.
+  for (ClusterMember* producer : slow_producers) {
+    for (const ProducerUpdate& update : delta.producers) {
+      cluster.get_network().partition({&producer->host}, {&cluster.get_member(make_producer_id(update.index)).host});
+    }
+  }
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return liar.get_number("epoch") == 1; }, 10s));
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {60s, 60s};
   const ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
