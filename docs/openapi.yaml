@@ -729,7 +729,10 @@ components:
       properties:
         kind: {const: open_account}
         owner_key: {$ref: "#/components/schemas/Bytes32"}
-        currency: {$ref: "#/components/schemas/Currency"}
+        currency:
+          type: string
+          pattern: '^([\x00-\x7f]{3}|[0-9a-f]{6})$'
+          description: An ISO 4217 code. A failed opening can have any 3 bytes, in hexadecimal unless they are ASCII.
     RotateKey:
       type: object
       required: [kind, new_key]

@@ -10,7 +10,7 @@ import {
   type StreamOptions,
   streamOutcomes,
 } from "./history.js";
-import { type AccountState, Session, statusRowCountMax, type TransactionStatus } from "./session.js";
+import { type AccountState, Session, type TransactionStatus } from "./session.js";
 import { ProducerPool } from "./transport/producer-pool.js";
 import type { ConnectionOptions } from "./transport/producer.js";
 import type { StatementPage } from "./transport/responses.js";
@@ -86,12 +86,7 @@ export class Client {
       sender: parseAccountName(sender),
       nonce: uint64.parse(typeof nonce === "bigint" ? String(nonce) : nonce, "nonce"),
     }));
-    const statuses: TransactionStatus[] = [];
-    while (statuses.length < rows.length) {
-      const page = rows.slice(statuses.length, statuses.length + statusRowCountMax);
-      statuses.push(...(await this.#session.fetchStatuses(page)));
-    }
-    return statuses;
+    return this.#session.fetchStatuses(rows);
   }
 
   /** Yields the pages of a statement, with amounts in minor units. They are the producers' claims. */

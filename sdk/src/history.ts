@@ -7,6 +7,7 @@ import { type FieldTypes, parsedSeparately, validateFields } from "./format/fiel
 import { listStatementAccounts } from "./format/statement-accounts.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
 import type { Session } from "./session.js";
+import { PageLimit } from "./transport/page-limit.js";
 import type { Producer } from "./transport/producer.js";
 import { type OutcomeEntry, outcomePage, statementPage, type StatementPage } from "./transport/responses.js";
 import type { FinalOutcome } from "./verification/proofs.js";
@@ -61,6 +62,7 @@ interface StreamQuery {
   account: number | undefined;
   verify: boolean;
   follow: boolean;
+  limit: number;
 }
 
 interface StreamPage {
@@ -82,15 +84,16 @@ export async function* readStatement(session: Session, account: AccountName, ran
     to_height: range.toHeight,
     from_time: formatTime(range.fromTime),
     to_time: formatTime(range.toTime),
-    limit: range.pageSize ?? 1000,
   };
   const timeoutMs = session.timeouts.attemptTimeoutMs;
+  const pageLimit = new PageLimit(range.pageSize ?? 1000, timeoutMs);
   let cursor: string | undefined;
   do {
-    const request = { path, query: { ...query, cursor }, response: statementPage, timeoutMs };
     const page: StatementPage = await session.runQuery(async (producer) => {
-      const response = await producer.sendRequest(request);
-      checkStatementOrder(producer, response, request.query.cursor);
+      const response = await pageLimit.fetchPage((limit) =>
+        producer.sendRequest({ path, query: { ...query, limit, cursor }, response: statementPage, timeoutMs }),
+      );
+      checkStatementOrder(producer, response, cursor);
       // A producer could return empty pages without end.
       if (response.entries.length === 0) session.pool.reportFailure(producer);
       return response;
@@ -117,9 +120,12 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
   let position = parseCursor(options.cursor ?? "1-0");
   // Nothing proves that the range up to a `next_cursor` is empty, so one producer's cursor applies only to that producer.
   const claimedPositions = new Map<Producer, Position>();
+  const pageLimit = new PageLimit(verify ? 1000 : 10_000, session.timeouts.attemptTimeoutMs);
   const queryProducer = async (producer: Producer) => {
     const start = getLaterPosition(position, claimedPositions.get(producer));
-    const page = await fetchStreamPage(session, producer, start, { account, verify, follow });
+    const page = await pageLimit.fetchPage((limit) =>
+      fetchStreamPage(session, producer, start, { account, verify, follow, limit }),
+    );
     claimedPositions.set(producer, page.nextPosition);
     // A producer that has stopped finalizing also returns empty pages.
     if (page.outcomes.length === 0) session.pool.reportFailure(producer);
@@ -146,8 +152,7 @@ async function fetchStreamPage(
   session: Session,
   producer: Producer,
   start: Position,
-  { account, verify, follow }: StreamQuery,
-  limit = verify ? 1000 : 10_000,
+  { account, verify, follow, limit }: StreamQuery,
 ): Promise<StreamPage> {
   const timeoutMs = session.timeouts.attemptTimeoutMs;
   const query = {
@@ -179,7 +184,7 @@ async function verifyTimes(session: Session, { producer, outcomes }: StreamPage,
   const [start] = unverified;
   if (start === undefined) return;
   const secondPage = await session.pool.runSecondQuery(producer, (other) =>
-    fetchStreamPage(session, other, start, { account, verify: false, follow: false }, outcomes.length),
+    fetchStreamPage(session, other, start, { account, verify: false, follow: false, limit: outcomes.length }),
   );
   const secondTimes = new Map(secondPage?.outcomes.map(({ height, time_ms }) => [height, time_ms]));
   for (const outcome of unverified.filter(({ height, time_ms }) => secondTimes.get(height) !== time_ms)) {

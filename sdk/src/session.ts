@@ -2,6 +2,7 @@ import { LedgerError, VerificationError } from "./errors.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
+import { PageLimit } from "./transport/page-limit.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
 import {
@@ -48,12 +49,15 @@ const concurrentProofCountMax = 256;
 export class Session {
   /** The highest block that this session has verified. */
   verifiedHeight = 0;
+  readonly #statusPageLimit: PageLimit;
 
   constructor(
     readonly chain: ChainVerifier,
     readonly pool: ProducerPool,
     readonly timeouts: Timeouts,
-  ) {}
+  ) {
+    this.#statusPageLimit = new PageLimit(statusRowCountMax, timeouts.attemptTimeoutMs);
+  }
 
   runQuery<Value>(query: (producer: Producer) => Promise<Value>): Promise<Value> {
     return this.pool.runQuery(this.timeouts.timeoutMs, query);
@@ -144,27 +148,41 @@ export class Session {
 
   /** Asks a second producer for the rows that the first has no receipt for. */
   async fetchStatuses(keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
-    const { producer, statuses } = await this.runQuery(async (producer) => ({
-      producer,
-      statuses: await this.#queryStatuses(producer, keys),
-    }));
-    const openKeys = keys.filter((_, index) => statuses[index]?.status !== "final");
-    if (openKeys.length === 0) return statuses;
-    const secondStatuses = await this.pool.runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
-    return statuses.map((status) => {
-      const second = status.status === "final" ? undefined : secondStatuses?.shift();
-      return second === undefined || second.status === "unknown" ? status : second;
-    });
+    const results: TransactionStatus[] = [];
+    while (results.length < keys.length) {
+      const { producer, page, statuses } = await this.runQuery((target) =>
+        this.#queryStatusPage(target, keys, results.length),
+      );
+      const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
+      const secondStatuses =
+        openKeys.length === 0
+          ? []
+          : await this.pool.runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
+      for (const status of statuses) {
+        const second = status.status === "final" ? undefined : secondStatuses?.shift();
+        results.push(second === undefined || second.status === "unknown" ? status : second);
+      }
+    }
+    return results;
   }
 
   /** Returns the outcomes of nonces that are known to be used. A producer that lacks one of them has failed. */
   async fetchOutcomes(sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
-    if (nonces.length === 0) return [];
     const keys = nonces.map((nonce) => ({ sender, nonce: String(nonce) }));
-    return this.runQuery(async (producer) => {
-      const statuses = await this.#queryStatuses(producer, keys);
+    const outcomes: FinalOutcome[] = [];
+    const queryProducer = async (producer: Producer) => {
+      const { statuses } = await this.#queryStatusPage(producer, keys, outcomes.length);
       if (statuses.every((status) => status.status === "final")) return statuses;
       throw new VerificationError("response_invalid", `${producer.url} has no receipt for a used nonce of ${sender}`);
+    };
+    while (outcomes.length < keys.length) outcomes.push(...(await this.runQuery(queryProducer)));
+    return outcomes;
+  }
+
+  #queryStatusPage(producer: Producer, keys: readonly NonceKey[], offset: number) {
+    return this.#statusPageLimit.fetchPage(async (rowCount) => {
+      const page = keys.slice(offset, offset + rowCount);
+      return { producer, page, statuses: await this.#queryStatuses(producer, page) };
     });
   }
 

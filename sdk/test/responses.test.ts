@@ -4,10 +4,20 @@ import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 
 import { Client, Verifier } from "../src/index.js";
-import { startMockProducer } from "./support/mock-producer.js";
+import { type MockRequest, startMockProducer } from "./support/mock-producer.js";
 import { vectors } from "./support/vectors.js";
 
 const { genesis } = vectors;
+const emptyStatement = {
+  account_id: 1,
+  currency: "USD",
+  from_height: 1,
+  to_height: 9,
+  closed: true,
+  opening_balance: "0",
+  closing_balance: "0",
+  entries: [],
+};
 const createRefusal = (code: string, retryable: boolean) => ({ status: 400, code, detail: "", retryable });
 
 test("a response that switches protocols fails the attempt", { timeout: 60_000 }, async (context) => {
@@ -48,18 +58,7 @@ test("a nonce tree is not expanded beyond the ranges and pages that a proof can 
 });
 
 test("a statement page whose cursor does not advance is not yielded", async (context) => {
-  const page = {
-    account_id: 1,
-    currency: "USD",
-    from_height: 1,
-    to_height: 9,
-    closed: true,
-    opening_balance: "0",
-    closing_balance: "0",
-    entries: [],
-    next_cursor: "5-0-9",
-  };
-  const urls = [await startMockProducer(context, () => page)];
+  const urls = [await startMockProducer(context, () => ({ ...emptyStatement, next_cursor: "5-0-9" }))];
   const pages = new Client({ genesis, urls, timeoutMs: 1, attemptTimeoutMs: 30_000 }).readStatement(1);
   await pages.next();
   await assert.rejects(pages.next(), /did not advance from cursor 5-0/);
@@ -78,4 +77,20 @@ test("a permanent refusal is reported only with a code that two producers gave",
   const respond = () => createRefusal(codes.shift() ?? "", false);
   const urls = await Promise.all([0, 1, 2].map(() => startMockProducer(context, respond)));
   await assert.rejects(new Client({ genesis, urls }).getAccount(1), { code: "forbidden" });
+});
+
+test("streams, statements and statuses shrink their pages until a response arrives in time", async (context) => {
+  const respond = ({ path, body }: MockRequest) => {
+    const rows = body === "" ? undefined : (JSON.parse(body) as { transactions: object[] }).transactions;
+    if ((rows?.length ?? Number(/limit=(\d+)/.exec(path)?.[1])) > 700) return new Promise(() => undefined);
+    if (rows !== undefined) return { results: rows.map(() => ({ status: "unknown", resubmit: true })), proofs: [] };
+    return path.startsWith("/v1/outcomes") ? { outcomes: [], next_cursor: "2-0", finalized_height: 1 } : emptyStatement;
+  };
+  const client = new Client({ genesis, urls: [await startMockProducer(context, respond)], attemptTimeoutMs: 500 });
+  const [stream, statement, statuses] = await Promise.all([
+    client.streamOutcomes({ follow: false, verify: false }).next(),
+    client.readStatement(1).next(),
+    client.getStatuses(Array.from({ length: 1000 }, (_, nonce) => ({ sender: 1, nonce: BigInt(nonce) }))),
+  ]);
+  assert.deepEqual([stream.done, statement.done, statuses.length], [true, false, 1000]);
 });

@@ -22,6 +22,17 @@ TEST(JsonTest, EveryKindOfTransactionRoundTrips) {
   }
 }
 
+TEST(JsonTest, OpeningCurrencyThatIsNotAsciiIsHexadecimal) {
+  const Transaction transaction =
+      sign_test_transaction({}, {.operation = OpenAccount{{{3}}, {'\xe2', '\x82', '\xac'}}});
+  auto json = to_json(transaction);
+  EXPECT_EQ(json.at_pointer("/operation/currency"), "e282ac");
+  EXPECT_EQ(parse_transaction_json(serialize(json)).value(), transaction);
+  // Receipts of versions 0.1.0 and 0.2.0 have the bytes themselves.
+  json.at_pointer("/operation/currency") = "€";
+  EXPECT_EQ(parse_transaction_json(serialize(json)).value(), transaction);
+}
+
 TEST(JsonTest, AmountsAndNoncesAreStrings) {
   const auto json = to_json(make_test_transfer({}, {.sender = 2, .amount = amount_max, .nonce = 7}));
   EXPECT_EQ(json.at("sender"), 2);

@@ -5,6 +5,8 @@ import {
   boolean,
   byteList,
   bytes32,
+  type Codec,
+  createJsonError,
   currencyCode,
   defineEnumeration,
   defineFixedBytes,
@@ -27,9 +29,20 @@ const cosignatures = defineList(
   defineStructure({ account_id: uint32, public_key: bytes32, signature: defineFixedBytes(64) }),
 );
 
+/** A failed opening can have any 3 bytes. Producers write them in hexadecimal unless they are ASCII. */
+const requestedCurrency: Codec<string> = {
+  parse(json, path) {
+    if (typeof json === "string" && (Buffer.byteLength(json) === 3 || /^[0-9a-f]{6}$/.test(json))) return json;
+    throw createJsonError(path, "a string of 3 bytes, or 6 lowercase hexadecimal digits");
+  },
+  write(writer, value) {
+    writer.append(3, (buffer, offset) => buffer.write(value, offset, 3, value.length === 6 ? "hex" : "utf8"));
+  },
+};
+
 const operationCodecs = {
   transfer: defineStructure({ recipient: uint32, amount: uint64, reference }),
-  open_account: defineStructure({ owner_key: bytes32, currency: currencyCode }),
+  open_account: defineStructure({ owner_key: bytes32, currency: requestedCurrency }),
   rotate_key: defineStructure({ new_key: bytes32 }),
   cancel_nonces: defineStructure({ last_nonce: uint64 }),
   change_membership: defineStructure({ change: membershipChangeCodec }),

@@ -82,6 +82,21 @@ void describe("verified streams and negative answers", () => {
     );
   });
 
+  test("streams and statements pass failed openings whose currency is not ASCII", async () => {
+    const owner_key = Buffer.from(createSigner(Buffer.alloc(32)).publicKey).toString("hex");
+    const rows = ["€", "fffefd"].map((currency, index) => ({
+      nonce: BigInt(index),
+      operation: { kind: "open_account" as const, owner_key, currency },
+    }));
+    await cluster.sendTransactions(7, rows);
+    const client = cluster.createClient({ urls: cluster.listUrls().slice(0, 1) });
+    const currencies = (await readStream(client, {})).flatMap(({ operation }) =>
+      operation.kind === "open_account" ? operation.currency : [],
+    );
+    assert.deepEqual(currencies.sort(), ["e282ac", "fffefd"]);
+    for await (const { entries } of client.readStatement(7)) assert.equal(entries.length, 2);
+  });
+
   test("a forged cosigner is not streamed", async (context) => {
     const lie = modifyEntries(({ operation }) => {
       if ("cosignatures" in operation) for (const cosignature of operation.cosignatures) cosignature.account_id = 777;

@@ -8,6 +8,7 @@ import type { Transaction } from "../../src/index.js";
 
 export interface MockRequest {
   path: string;
+  body: string;
   /** The rows of a batch submission; otherwise empty. */
   transactions: Transaction[];
   /** Returns a real producer's response to this request. */
@@ -22,6 +23,7 @@ export async function startMockProducer(context: TestContext, respond: (request:
       const isSubmission = path.startsWith("/v1/transactions/batch");
       const json = await respond({
         path,
+        body,
         transactions: isSubmission ? (JSON.parse(body) as { transactions: Transaction[] }).transactions : [],
         async forward<Response>(url: string) {
           const options = body === "" ? {} : { method: "POST", body };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <bit>
 #include <boost/json/serialize.hpp>
 
 #include "api/batch_json.hpp"
@@ -12,7 +14,6 @@ namespace proofledger {
 namespace json = boost::json;
 
 BOOST_DESCRIBE_STRUCT(Transfer, (), (recipient, amount, reference))
-BOOST_DESCRIBE_STRUCT(OpenAccount, (), (owner_key, currency))
 BOOST_DESCRIBE_STRUCT(RotateKey, (), (new_key))
 BOOST_DESCRIBE_STRUCT(CancelNonces, (), (last_nonce))
 BOOST_DESCRIBE_STRUCT(ChangeMembership, (), (change))
@@ -90,6 +91,50 @@ struct JsonCodec<Account> {
                  fields.omitted_nonces.value_or(std::vector<NonceRange>()),
                  fields.nonce_tree.value_or(Bytes()),
                  fields.is_frozen.value_or(false)};
+    });
+  }
+};
+
+/// A failed opening can have any bytes as its currency, and JSON must be UTF-8.
+struct RequestedCurrency {
+  CurrencyCode code{};
+};
+
+template <>
+struct JsonCodec<RequestedCurrency> {
+  using CodeBytes = FixedBytes<sizeof(CurrencyCode), RequestedCurrency>;
+
+  static json::value write(const RequestedCurrency& currency) {
+    const CodeBytes code{std::bit_cast<decltype(CodeBytes::bytes)>(currency.code)};
+    const bool is_ascii = std::ranges::all_of(code.bytes, [](uint8_t byte) { return byte < 0x80; });
+    return is_ascii ? write_json(currency.code) : write_json(code);
+  }
+
+  static Status read(const json::value& value, const std::string& path, RequestedCurrency& currency) {
+    if (!value.is_string() || value.get_string().size() != 2 * sizeof(CurrencyCode)) {
+      return JsonCodec<CurrencyCode>::read(value, path, currency.code);
+    }
+    return read_json<CodeBytes>(value, path).map([&](const CodeBytes& code) {
+      currency.code = std::bit_cast<CurrencyCode>(code.bytes);
+    });
+  }
+};
+
+struct OpenAccountJson {
+  PublicKey owner_key;
+  RequestedCurrency currency;
+};
+BOOST_DESCRIBE_STRUCT(OpenAccountJson, (), (owner_key, currency))
+
+template <>
+struct JsonCodec<OpenAccount> {
+  static json::value write(const OpenAccount& opening) {
+    return write_json(OpenAccountJson{opening.owner_key, {opening.currency}});
+  }
+
+  static Status read(const json::value& value, const std::string& path, OpenAccount& opening) {
+    return read_json<OpenAccountJson>(value, path).map([&](const OpenAccountJson& fields) {
+      opening = {fields.owner_key, fields.currency.code};
     });
   }
 };
