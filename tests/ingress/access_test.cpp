@@ -143,6 +143,39 @@ TEST_F(IngressAccessTest, QuotaCountsEachLeg) {
   EXPECT_THAT(lane, SizeIs(2));
 }
 
+TEST_F(IngressAccessTest, BurstOfAQuotaCountsEachLeg) {
+  const NodeId client = connect_client(issue_token({.accounts = {AccountRange()}, .submissions_per_second = 32}));
+  std::vector<Transaction> transactions(
+      20, {.expiry_height = 100, .operation = AtomicTransfer{std::vector(16, Leg{0, 1, 1})}});
+  for (Nonce nonce = 0; Transaction& transaction : transactions) {
+    transaction.nonce = nonce++;
+    transaction = sign_test_transaction(chain.get_context().chain_id, transaction);
+  }
+  submit(client, transactions);
+  EXPECT_EQ(lane.size(), 2);
+  EXPECT_THAT(take_refusal_reasons(client), testing::AllOf(SizeIs(18), Each(quota_exceeded)));
+}
+
+TEST_F(IngressAccessTest, QuotaChargesButDoesNotRefuseTheLaterQueriesOfAnHttpRequest) {
+  const std::string token = issue_token({.accounts = {AccountRange()}, .queries_per_second = 1});
+  const auto count_answers = [&](int query_count) {
+    int answer_count = 0;
+    const NodeId session =
+        service->open_local_session(policy.authenticate_token(token, 0).value(), [&](const ClientResponse& response) {
+          answer_count += std::holds_alternative<LookupAnswer>(std::get<QueryResponse>(response).answer);
+        });
+    while (query_count-- > 0) EXPECT_TRUE(service->handle_request(session, QueryRequest{.query = LookupQuery{}}));
+    run_for();
+    service->on_disconnected(session);
+    return answer_count;
+  };
+  EXPECT_EQ(count_answers(3), 3);
+  run_for(2s);
+  EXPECT_EQ(count_answers(2), 0);
+  run_for(1s);
+  EXPECT_EQ(count_answers(2), 2);
+}
+
 TEST_F(IngressAccessTest, MoreConnectionsGainATokenNoLargerShare) {
   settings.subscription_count_max = 400;
   restart_service();

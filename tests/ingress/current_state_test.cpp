@@ -115,5 +115,29 @@ TEST_F(CurrentStateTest, StaleProducerGivesOnlyPermanentAnswers) {
   }
 }
 
+TEST_F(CurrentStateTest, LaggingProducerAnswersExpiredOrInvalidBytesWithTheReceiptOfTheirNonce) {
+  commit_block({});
+  holds_confirmations = true;
+  submit(first_client, {make_transfer({.expiry_height = 1}), make_cancellation(1, 0)});
+  commit_block(make_transfers(0, 2));
+  release_confirmations(true);
+  EXPECT_THAT(take_refusal_reasons(first_client), IsEmpty());
+  EXPECT_THAT(take_receipt_hashes(first_client), testing::SizeIs(2));
+}
+
+TEST_F(CurrentStateTest, SaltingOfAnUnopenedAccountIsRefusedAsRetryable) {
+  const auto make_transaction = [&](Nonce nonce, const Operation& operation) {
+    return sign_test_transaction(chain.get_context().chain_id,
+                                 {.nonce = nonce, .expiry_height = 100, .operation = operation});
+  };
+  const auto next_account = static_cast<AccountId>(accounts.size());
+  const Transaction salting = make_transaction(0, SaltAccounts{0, next_account});
+  submit(first_client, {salting, make_transaction(1, SaltAccounts{next_account + 1, next_account})});
+  EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(unknown_sender, invalid_fields));
+  commit_block({make_transaction(2, OpenAccount{new_key.get_public_key(), test_currency})});
+  submit(first_client, {salting});
+  EXPECT_THAT(lane, ElementsAre(salting));
+}
+
 }  // namespace
 }  // namespace proofledger

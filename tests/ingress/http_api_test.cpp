@@ -100,6 +100,26 @@ TEST_F(HttpApiTest, TimeoutReportsTheLastKnownState) {
   EXPECT_EQ(take_body(202).at("status"), "pending");
 }
 
+TEST_F(HttpApiTest, TimeoutReportsNoUnknownStatusWhileTheProducerReplacesItsState) {
+  post(make_transfer(), {{"timeout_ms", "500"}});
+  is_host_ready = false;
+  run_for(500ms);
+  expect_problem(take_body(503), "not_ready", true);
+}
+
+TEST_F(HttpApiTest, StreamContinuesPastAPageOfEmptyBlocks) {
+  for (int count = 0; count < 4100; ++count) {
+    execute_block({});
+    if (count % 100 == 0) finalize_blocks();
+  }
+  commit_block({make_transfer()});
+  run_for(10s);
+  const json::value page = get("/v1/outcomes", 200);
+  EXPECT_EQ(page.at("outcomes").as_array().size(), 1);
+  send({"GET", "/v1/outcomes", {{"cursor", std::string(page.at("next_cursor").as_string())}}});
+  EXPECT_TRUE(take_body(200).at("outcomes").as_array().empty());
+}
+
 TEST_F(HttpApiTest, TimeoutWaitsForTheReceiptOfAFinalRow) {
   post(make_transfer(), {{"wait", "final"}, {"timeout_ms", "150"}});
   scheduler->pause_queue("receipts");

@@ -211,10 +211,11 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
 void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason) {
   const SubmittedTransaction submitted = candidate.get_submitted();
   const RefusalReason reason = select_state_refusal(dependencies_, candidate.transaction, skip_reason);
-  if (!requires_account_change(reason) || candidate.is_state_confirmed) {
+  const bool needs_current_state = !is_retryable(reason) || requires_account_change(reason);
+  if (!needs_current_state || candidate.is_state_confirmed) {
     return sessions_.send_refusal(client, submitted, reason);
   }
-  // The client may have the receipt of an opening or a rotation that has not reached this producer.
+  // The client may have a receipt that has not reached this producer: of an opening, a rotation or this nonce.
   const auto check_again = [this, client, submitted, candidate](bool is_confirmed) {
     if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
     enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);

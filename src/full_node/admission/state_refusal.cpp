@@ -1,5 +1,6 @@
 #include "admission/state_refusal.hpp"
 
+#include "ledger/effects.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
@@ -32,6 +33,11 @@ RefusalReason select_state_refusal(const ClientService::Dependencies& dependenci
                                    SkipReason reason) {
   const Executor& executor = dependencies.host.get_executor();
   if (transaction.expiry_height <= executor.get_finalized_height()) return RefusalReason::expired;
+  if (const auto* salting = std::get_if<SaltAccounts>(&transaction.operation);
+      reason == SkipReason::invalid_fields && salting != nullptr && is_account_range_valid(*salting) &&
+      salting->last_account >= executor.get_account_count()) {
+    return RefusalReason::unknown_sender;
+  }
   const MembershipChange* membership_change = find_membership_change(transaction);
   const auto* registry_change = find_kind<ChangeRegistry>(transaction.operation);
   if (membership_change != nullptr || registry_change != nullptr) {

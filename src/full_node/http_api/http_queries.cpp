@@ -63,7 +63,9 @@ void wait_for_block(HttpExchange& exchange, const OutcomesQuery& query, TimePoin
 
 void poll_stream(HttpExchange& exchange, const OutcomesQuery& query, TimePoint deadline) {
   run_query<OutcomesAnswer>(exchange, query, [&exchange, query, deadline](const OutcomesAnswer& answer) {
-    if (!answer.entries.empty() || exchange.get_time() >= deadline) {
+    // One query reads a limited number of blocks, but an empty page tells the client that it has read all of them.
+    const bool has_reached_end = answer.next_position.height > answer.finalized_height;
+    if (!answer.entries.empty() || (has_reached_end && exchange.get_time() >= deadline)) {
       return exchange.finish([answer] { return make_outcomes_response(answer); });
     }
     OutcomesQuery next_query = query;

@@ -93,7 +93,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   // A receipt arrives some time after its block is final. Meanwhile, its row is neither pending nor unknown.
   void finish_after_receipts() {
     if (!std::exchange(is_due_, true)) {
-      rows_.refuse_rows(sent_count_);
+      rows_.refuse_rows(sent_count_, RefusalReason::overloaded);
       rows_.add_response(RefusalNotice{{deferred_.begin(), deferred_.end()}});
       exchange_.schedule(receipt_timeout, [this] { finish(); });
     }
@@ -103,6 +103,8 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   void finish() {
     const Height height = exchange_.get_service().get_executor().get_finalized_height();
     rows_.reconcile_rows(make_state_lookup(), height);
+    // During the load of a snapshot, the executor has its height but no accounts.
+    if (!exchange_.get_service().get_heights().is_ready) rows_.refuse_rows(0, RefusalReason::not_ready);
     exchange_.finish([self = shared_from_this(), height, hint = exchange_.get_service().get_pruned_hint()] {
       const BatchResult result = self->rows_.take_result(height);
       return self->options_.is_batch ? make_batch_response(result)

@@ -91,9 +91,9 @@ void SubmittedRows::refuse_row(uint32_t row, RefusalReason reason) {
   if (settle_row(row)) rows_[row].refusal = {get_key(row), hashes_[row], reason, retry_delay_ms};
 }
 
-void SubmittedRows::refuse_rows(size_t first_row) {
+void SubmittedRows::refuse_rows(size_t first_row, RefusalReason reason) {
   for (auto row = static_cast<uint32_t>(first_row); row < rows_.size(); ++row) {
-    if (rows_[row].status.state == TransactionState::unknown) refuse_row(row, RefusalReason::overloaded);
+    if (rows_[row].status.state == TransactionState::unknown) refuse_row(row, reason);
   }
 }
 

@@ -33,8 +33,8 @@ class SubmittedRows {
   /// `refusal` must be for one of the rows.
   const Transaction& get_transaction(const Refusal& refusal) const;
   void add_response(const ClientResponse& response);
-  /// Refuses the rows from `first_row` on as overloaded, unless they have an answer.
-  void refuse_rows(size_t first_row);
+  /// Refuses the rows from `first_row` on for `reason`, unless they have an answer.
+  void refuse_rows(size_t first_row, RefusalReason reason);
 
   using NonceStateLookup = std::function<NonceState(const TransactionKey&)>;
   /// Returns true if a row has a final nonce, and neither a receipt nor a refusal yet.

@@ -59,8 +59,11 @@ void RequestGate::filter_transactions(NodeId client, std::vector<Transaction>& t
 
   if (!grant.submissions_per_second) return;
   TokenBucket& bucket = usage_by_token_[grant.token_id.value()].submissions;
-  const size_t count = bucket.take_up_to(transactions.size(), *grant.submissions_per_second, scheduler_.get_time());
-  bucket.charge_units(sum_weights(std::span(transactions).first(count)) - count);
+  const TimePoint now = scheduler_.get_time();
+  size_t count = 0;
+  while (count < transactions.size() && bucket.take_up_to(1, *grant.submissions_per_second, now) == 1) {
+    bucket.charge_units(get_weight(transactions[count++].operation) - 1);
+  }
   sessions_.send_refusals(client, std::span(transactions).subspan(count), RefusalReason::quota_exceeded);
   transactions.resize(count);
 }
@@ -75,11 +78,17 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
   if (const Status status = check_query_scope(grant, scope); !status) {
     return QueryError{status.error().code, status.error().message};
   }
-  if (grant.queries_per_second && !usage_by_token_[grant.token_id.value()].queries.take_all(
-                                      scope.cost, *grant.queries_per_second, scheduler_.get_time())) {
-    return make_retryable_error("quota_exceeded", "the token exceeds its quota of {} queries a second",
-                                *grant.queries_per_second);
+  if (!grant.queries_per_second) return {};
+  TokenBucket& bucket = usage_by_token_[grant.token_id.value()].queries;
+  bool& is_admitted_request = sessions_.get_identity(client).is_admitted_request;
+  if (!bucket.take_all(scope.cost, *grant.queries_per_second, scheduler_.get_time())) {
+    if (!is_admitted_request) {
+      return make_retryable_error("quota_exceeded", "the token exceeds its quota of {} queries a second",
+                                  *grant.queries_per_second);
+    }
+    bucket.charge_units(scope.cost);
   }
+  is_admitted_request = sessions_.is_local(client);
   return {};
 }
 

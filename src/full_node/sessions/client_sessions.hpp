@@ -14,6 +14,8 @@ struct SessionIdentity {
   /// The error says why the session is unauthenticated.
   Result<GrantPtr> grant;
   bool has_token = false;
+  /// True for an HTTP request whose first query was within the quota. Its later queries are charged, but not refused.
+  bool is_admitted_request = false;
 };
 
 /// The connected clients and their outgoing messages. A message for a closed session is discarded. Otherwise it is
@@ -37,6 +39,8 @@ class ClientSessions {
   QuotaOwnerLookup get_owner_lookup() const;
 
   bool is_open(NodeId client) const { return sessions_.contains(client); }
+  /// The session must be open.
+  bool is_local(NodeId client) const { return static_cast<bool>(sessions_.at(client).on_response); }
   /// Returns true if the client reads too slowly for the transport's queue.
   bool is_congested(NodeId client) const;
 
