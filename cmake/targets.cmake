@@ -51,5 +51,6 @@ function(add_module_tests name)
     return()
   endif()
   add_dependencies(test_programs ${name}_tests)
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS unit)
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "-LongRunning*"
+    PROPERTIES LABELS unit)
 endfunction()

@@ -55,19 +55,28 @@ class Command:
     def wait_for_json(self, expected_exit_code=0):
         return json.loads(self.wait_for_text(expected_exit_code))
 
+    def wait_for_result(self):
+        """Returns the JSON output, whatever the exit code is."""
+        return json.loads(self.process.communicate(timeout=TIMEOUT_SECONDS)[0])
+
 
 def run_command(*arguments, expected_exit_code=0, **options):
     """Runs a command with --json, checks its exit code, and returns the one object that it printed."""
     return Command(*arguments, json=True, **options).wait_for_json(expected_exit_code)
 
 
+def poll_until(get_value, timeout_seconds, poll_interval_seconds=0.1):
+    """Returns the first true value of `get_value()`, or its last value after `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := get_value()) and time.monotonic() <= deadline:
+        time.sleep(poll_interval_seconds)
+    return value
+
+
 def wait_until(description, get_value, poll_interval_seconds=0.1):
     """Returns the first true value of `get_value()`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := get_value()):
-        if time.monotonic() > deadline:
-            raise AssertionError(f"timeout after {TIMEOUT_SECONDS} s, waiting until {description}")
-        time.sleep(poll_interval_seconds)
+    if not (value := poll_until(get_value, TIMEOUT_SECONDS, poll_interval_seconds)):
+        raise AssertionError(f"timeout after {TIMEOUT_SECONDS} s, waiting until {description}")
     return value
 
 

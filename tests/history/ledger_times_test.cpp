@@ -4,6 +4,7 @@
 
 #include "history/timestamp_index.hpp"
 #include "simulator/simulated_file_system.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -74,6 +75,23 @@ TEST(LedgerTimesTest, NewestBlockBeforeTheGenesisKeepsTheEarlierDates) {
 TEST(LedgerTimesTest, GenesisFromAWrongClockMovesNoBlock) {
   const Seconds timestamps{-day, 1 - day, day};
   EXPECT_EQ(date_blocks(timestamps), timestamps);
+}
+
+TEST(LedgerTimesTest, OutageMovesNoCheckedBlockAfterAGenesisFromAFastClock) {
+  Seconds timestamps{-120, -90, -60};
+  ASSERT_EQ(compute_dates(timestamps, 1).estimates, timestamps);
+  timestamps.push_back(10);
+  const Seconds estimates = compute_dates(timestamps, 1).estimates;
+  expect_known_failure("an outage redates the blocks before a genesis from a fast clock",
+                       [&] { EXPECT_EQ(estimates, timestamps); });
+}
+
+TEST(LedgerTimesTest, BoundsIncludeTheTrueTimeAfterAllClocksAreCorrected) {
+  // The genesis and the first two blocks are from clocks that were a day ahead.
+  const Seconds timestamps{1, 2, 20 - day, 21 - day};
+  const Dates dates = compute_dates(timestamps, 1);
+  expect_known_failure("blocks after a correction of the clocks get bounds that exclude their true time",
+                       [&] { EXPECT_LE(dates.earliest.back(), timestamps.back()); });
 }
 
 TEST(LedgerTimesTest, TimeNeverDecreases) {

@@ -3,6 +3,7 @@
 
 #include "history/outcome_index.hpp"
 #include "storage/record_log.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
 
@@ -39,6 +40,20 @@ TEST(OutcomeIndexVersionTest, NewerVersionIsRefusedAndNotDiscarded) {
   write_metadata(directory.get_path(), chain_id, /*version=*/1000, /*height=*/0);
   EXPECT_EQ(get_error_code(open_outcome_index(directory.get_path(), chain_id)), "format_version_unsupported");
   EXPECT_EQ(get_error_code(open_outcome_index(directory.get_path(), chain_id)), "format_version_unsupported");
+}
+
+// Version 0.1.0 reads index version 2, but takes the blocks that later versions append for corrupt.
+TEST(OutcomeIndexVersionTest, FirstStartMakesTheIndexUnreadableForVersion010) {
+  const TemporaryDirectory directory;
+  write_metadata(directory.get_path(), make_test_hash(1), /*version=*/2, /*height=*/5);
+  ASSERT_TRUE(open_outcome_index(directory.get_path(), make_test_hash(1)));
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::OpenForReadOnly({}, directory.get_path(), &opened).ok());
+  std::string metadata;
+  ASSERT_TRUE(std::unique_ptr<rocksdb::DB>(opened)->Get({}, "m", &metadata).ok());
+  const auto identity = Reader(as_byte_span(metadata)).read<FileIdentity>();
+  expect_known_failure("a producer of 0.1.0 opens an upgraded data directory",
+                       [&] { EXPECT_GT(identity.format.version, 2); });
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "ingress/ingress_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -77,6 +78,21 @@ TEST_F(SenderFairnessTest, BurstLeavesRoomInTheVerificationQueueForOtherSenders)
   EXPECT_THAT(take_refusals(first_client), IsEmpty());
   submit(first_client, {make_transfer()});
   EXPECT_THAT(take_refusals(first_client), SizeIs(1));
+}
+
+// Each wallet of the busy client is as light a sender as that of the other client.
+TEST_F(SenderFairnessTest, ClientWithManyWalletsLeavesAShareToAnotherClient) {
+  window_size = 0;
+  std::vector<Transaction> transfers;
+  for (AccountId sender = 1; sender < accounts.size(); ++sender) transfers.push_back(make_transfer({.sender = sender}));
+  submit(first_client, transfers);
+  submit(second_client, {make_transfer()});
+  window_size = 4;
+  run_for(5s);
+  ASSERT_THAT(lane, SizeIs(window_size));
+  const std::vector<RefusalReason> reasons = take_refusal_reasons(second_client);
+  expect_known_failure("one client's overload refuses the single transfer of another",
+                       [&] { EXPECT_THAT(reasons, IsEmpty()); });
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -60,6 +62,8 @@ TEST(AdmissionWindowTest, ServiceTimeOfLargeBlocksIsNotTakenForAQueue) {
   const auto report = cluster.run_load(1'200'000, 60s);
   EXPECT_GE(report.completed_count, 59 * cluster.capacity);
   EXPECT_LE(report.backlog_max, cluster.capacity);
+  expect_known_failure("the backlog of large blocks exceeds its target of 900 ms",
+                       [&] { EXPECT_LE(report.backlog_max, cluster.capacity * 9 / 10); });
 }
 
 TEST(AdmissionWindowTest, BurstIsBoundedByTheProversBeforeAnyMeasurement) {
@@ -76,9 +80,23 @@ TEST(AdmissionWindowTest, FollowsTheCapacityDownAndUp) {
     const auto report = cluster.run_load(2 * capacity, 60s);
     EXPECT_GE(report.completed_count, 59 * capacity);
     EXPECT_LE(report.backlog_max, capacity * backlog_ms_max / 1000);
+    if (backlog_ms_max == 600) continue;
+    expect_known_failure("the backlog at a high capacity exceeds its target of 600 ms",
+                         [&, limit = capacity * 6 / 10] { EXPECT_LE(report.backlog_max, limit); });
   }
   cluster.run_load(100'000, 1s);
   EXPECT_EQ(cluster.run_load(100'000, 10s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, FollowsALowerCapacityWithinFourSeconds) {
+  ModelledCluster cluster{.capacity = 100'000};
+  cluster.run_load(2 * cluster.capacity, 64s);
+  cluster.capacity = 30'000;
+  cluster.run_load(2 * cluster.capacity, 4s);
+  const auto report = cluster.run_load(2 * cluster.capacity, 60s);
+  EXPECT_GE(report.completed_count, 59 * cluster.capacity);
+  expect_known_failure("the window takes over 4 s to follow a lower capacity",
+                       [&] { EXPECT_LE(report.backlog_max, cluster.capacity * 6 / 10); });
 }
 
 TEST(AdmissionWindowTest, StallIsNotTakenForALowCapacity) {
@@ -132,6 +150,28 @@ TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderALightLoad) {
   ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
   cluster.run_load(100, 15s);
   EXPECT_EQ(cluster.run_load(50'000, 60s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedWithinThreeSeconds) {
+  ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
+  cluster.run_load(100, 3s);
+  EXPECT_EQ(cluster.run_load(50'000, 60s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderLoad) {
+  ModelledCluster cluster{.capacity = 100'000, .fixed_delay = 800ms};
+  cluster.run_load(50'000, 120s);
+  EXPECT_EQ(cluster.run_load(50'000, 60s).refused_count, 0);
+}
+
+TEST(AdmissionWindowTest, FixedDelayThatBeginsUnderLoadKeepsMostOfTheGoodput) {
+  constexpr uint64_t rate = 10'000;
+  ModelledCluster cluster{.capacity = 100'000};
+  ASSERT_EQ(cluster.run_load(rate, 8s).refused_count, 0);
+  cluster.fixed_delay += 1s;
+  const auto report = cluster.run_load(rate, 30s);
+  expect_known_failure("a constant delay is taken for a queue, and cuts the goodput",
+                       [&] { EXPECT_GE(report.completed_count / 30, rate * 6 / 10); });
 }
 
 }  // namespace

@@ -150,7 +150,9 @@ Result<std::unique_ptr<Node>> ClusterMember::create_node(const Runtime& runtime)
 }
 
 ValidatorOptions ClusterMember::make_validator_options() const {
-  return {get_id().index, key_seed_, data_directory, deployment_.settings.consensus};
+  ValidatorOptions options{get_id().index, key_seed_, data_directory, deployment_.settings.consensus};
+  if (keeps_all_headers) options.consensus.header_retention_count = 0;
+  return options;
 }
 
 // The genesis is configuration, which the operator provides again after a disk fault.

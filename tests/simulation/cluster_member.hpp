@@ -86,6 +86,8 @@ class ClusterMember {
   bool forges_attestations = false;
   /// True if the holder's next processes have sharding turned off.
   bool keeps_all_blocks = false;
+  /// True if the validator's next processes have a header_retention_count of 0.
+  bool keeps_all_headers = false;
   /// How often the disk was restored, erased or corrupted.
   uint64_t data_loss_count = 0;
 

@@ -104,6 +104,25 @@ void draw_validator_latencies(SimulatedCluster& cluster, SeededRandom& random) {
   }
 }
 
+/// The ClusterChecker accepts a gap of headers in a node that has skipped ahead. No such gap may remain.
+void wait_for_complete_headers(SimulatedCluster& cluster) {
+  const Height last_height = cluster.get_finalized_height();
+  for (const ClusterMember& member : cluster.get_members()) {
+    // Only scrubbing finds a flipped bit.
+    if (!member.host.is_running() || !member.is_member_of(cluster.get_plan().get_last_chain()) ||
+        member.has_flipped_bits())
+      continue;
+    Height height = 0;
+    cluster.wait_until(format_node_id(member.get_id()) + " has every header that it has not pruned", [&] {
+      const HeaderStore* store = member.get_header_store();
+      if (store == nullptr) return true;
+      height = std::max(height, store->get_pruned_height());
+      while (height < last_height && store->read_header(height + 1)) ++height;
+      return height >= last_height;
+    });
+  }
+}
+
 }  // namespace
 
 ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
@@ -148,6 +167,7 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     phases.at(phase_index)(cluster, random);
     cluster.finish();
   }
+  wait_for_complete_headers(cluster);
   return {.trace_hash = cluster.get_simulator().get_trace_hash(),
           .event_count = cluster.get_simulator().get_event_count(),
           .fault_count = fault_count,

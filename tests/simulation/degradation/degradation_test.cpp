@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/degradation/reference_cluster.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -88,15 +89,24 @@ const std::vector<HostFault> leader_lies{make_lie("idle", "send-only-heartbeats"
 
 const Victims leader{"leader", {0}};
 const Victims successor{"successor", {1}};
+const Victims leader_and_successor{"leader_and_successor", {0, 1}};
 const Victims leader_domain{"leader_domain", {0, 4, 8, 12}};
 const Victims successor_domain{"successor_domain", {1, 5, 9, 13}};
 
-class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFault>> {};
+/// The defaults are the targets.
+struct Latencies {
+  int64_t gap_ms = 1000;
+  int64_t slowest_ms = 2000;
+  int64_t late_p99_ms = 1000;
 
-TEST_P(DegradationTest, TransfersStayFast) {
-  const auto& [victims, fault] = GetParam();
+  bool is_within(const Latencies& limits) const {
+    return gap_ms <= limits.gap_ms && slowest_ms <= limits.slowest_ms && late_p99_ms <= limits.late_p99_ms;
+  }
+};
+
+Latencies measure_latencies(const Victims& victims, const HostFault& fault) {
   ReferenceCluster cluster(fault.behavior, victims.indexes, victims.scale);
-  ASSERT_EQ(cluster.get_view(), 1);
+  EXPECT_EQ(cluster.get_view(), 1);
   TimePoint fault_time;
   const auto inject_fault = [&] {
     fault_time = cluster.get_simulator().get_time();
@@ -115,9 +125,39 @@ TEST_P(DegradationTest, TransfersStayFast) {
   const int64_t late_p99_ms = load.get_latency(99, fault_time + 5s) / 1ms;
   fmt::print("{} {}: gap {} ms, slowest {} ms, p99 after 5 s {} ms, view {}\n", victims.name, fault.name, gap_ms,
              slowest_ms, late_p99_ms, cluster.get_view());
-  EXPECT_LE(gap_ms, 1000);
-  EXPECT_LE(slowest_ms, 2000);
-  EXPECT_LE(late_p99_ms, 1000);
+  return {gap_ms, slowest_ms, late_p99_ms};
+}
+
+class DegradationTest : public testing::TestWithParam<std::tuple<Victims, HostFault>> {};
+
+TEST_P(DegradationTest, TransfersStayFast) {
+  EXPECT_TRUE(std::apply(measure_latencies, GetParam()).is_within({}));
+}
+
+class MissedTargetTest : public DegradationTest {};
+
+// Some of these cases meet the targets with some seeds.
+TEST_P(MissedTargetTest, TransfersStayFast) {
+  auto [victims, fault] = GetParam();
+  bool meets_targets = true;
+  for (; meets_targets && victims.scale.seed_offset < 20; ++victims.scale.seed_offset) {
+    const Latencies latencies = measure_latencies(victims, fault);
+    EXPECT_TRUE(latencies.is_within({.gap_ms = 2000, .slowest_ms = 5000}));
+    meets_targets = latencies.is_within({});
+  }
+  expect_known_failure("the failover misses its latency targets", [&] { EXPECT_TRUE(meets_targets); });
+}
+
+/// Leaves out the case that MissedTargetTest runs.
+std::vector<DegradationTest::ParamType> list_peak_cases() {
+  std::vector<DegradationTest::ParamType> cases;
+  for (const Victims& victims : {leader, successor, leader_domain, successor_domain}) {
+    for (const HostFault& fault : host_faults) {
+      if (victims.name == leader_domain.name && fault.name == withholding.name) continue;
+      cases.emplace_back(make_peak_victims(victims), fault);
+    }
+  }
+  return cases;
 }
 
 std::string get_test_name(const testing::TestParamInfo<DegradationTest::ParamType>& test) {
@@ -131,25 +171,23 @@ INSTANTIATE_TEST_SUITE_P(Regression, DegradationTest,
                                          std::tuple(leader, head_splitting), std::tuple(successor_domain, isolation),
                                          std::tuple(successor_domain, make_disk_fault(5s))),
                          get_test_name);
-// These take ten minutes of CPU time. Run them with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Benchmark, DegradationTest,
+INSTANTIATE_TEST_SUITE_P(Regression, MissedTargetTest,
+                         testing::Values(std::tuple(make_peak_victims(leader_domain), withholding),
+                                         std::tuple(leader_and_successor, make_link_fault(50)),
+                                         std::tuple(leader_and_successor,
+                                                    make_lie("colluding", "collude-withholding"))),
+                         get_test_name);
+// These take ten minutes of CPU time, so ctest leaves them out. Run them with --gtest_filter='LongRunning*'.
+INSTANTIATE_TEST_SUITE_P(LongRunning, MissedTargetTest, testing::Values(std::tuple(leader_and_successor, throttling)),
+                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(LongRunningBenchmark, DegradationTest,
                          testing::Combine(testing::Values(leader, successor, leader_domain, successor_domain),
                                           testing::ValuesIn(host_faults)),
                          get_test_name);
-INSTANTIATE_TEST_SUITE_P(DISABLED_Peak, DegradationTest,
-                         testing::Combine(testing::Values(make_peak_victims(leader), make_peak_victims(successor),
-                                                          make_peak_victims(leader_domain),
-                                                          make_peak_victims(successor_domain)),
-                                          testing::ValuesIn(host_faults)),
-                         get_test_name);
-INSTANTIATE_TEST_SUITE_P(DISABLED_LeaderLies, DegradationTest,
+INSTANTIATE_TEST_SUITE_P(LongRunningPeak, DegradationTest, testing::ValuesIn(list_peak_cases()), get_test_name);
+INSTANTIATE_TEST_SUITE_P(LongRunningLeaderLies, DegradationTest,
                          testing::Combine(testing::Values(leader, leader_domain, make_peak_victims(leader)),
                                           testing::ValuesIn(leader_lies)),
-                         get_test_name);
-INSTANTIATE_TEST_SUITE_P(DISABLED_ConsecutiveLeaders, DegradationTest,
-                         testing::Combine(testing::Values(Victims{"leader_and_successor", {0, 1}}),
-                                          testing::Values(make_link_fault(50), throttling,
-                                                          make_lie("colluding", "collude-withholding"))),
                          get_test_name);
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr const char* trigger_directory = "/fault-trigger";
 
 ClusterOptions make_options(const LoadScale& scale) {
   const char* seed = std::getenv("PROOFLEDGER_SIMULATOR_SEED");  // NOLINT(concurrency-mt-unsafe): never modified.
-  ClusterOptions options{.seed = seed != nullptr ? std::stoull(seed) : 1,
+  ClusterOptions options{.seed = (seed != nullptr ? std::stoull(seed) : 1) + scale.seed_offset,
                          .chain = {.producer_count = 16,
                                    .prover_count = 16,
                                    .validator_count = 24,

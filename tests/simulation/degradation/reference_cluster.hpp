@@ -12,6 +12,8 @@ struct LoadScale {
   uint32_t transfer_cpu_us = 12000;
   uint32_t prover_thread_count = 1;
   void (*modify_options)(ClusterOptions&) = nullptr;
+  /// Is added to the seed.
+  uint64_t seed_offset = 0;
 };
 
 /// As at peak, the provers are two-thirds busy, and a client's budget for hedges covers few of its transfers.

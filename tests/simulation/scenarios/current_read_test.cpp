@@ -1,5 +1,7 @@
+#include "availability/messages.hpp"
 #include "chain/vote_tips.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -10,8 +12,10 @@ using testing::Optional;
 /// A client that looks up an unused nonce at the producers of the genesis.
 class LookupClient final : public TransportHandler {
  public:
+  static constexpr NodeId id{NodeRole::client, 1000};
+
   static LookupClient& start(SimulatedCluster& cluster) {
-    SimulatedHost& host = cluster.get_simulator().add_host({NodeRole::client, 1000});
+    SimulatedHost& host = cluster.get_simulator().add_host(id);
     host.start([&cluster](Runtime& runtime) { return std::make_unique<LookupClient>(runtime, cluster); });
     cluster.run_for(500ms);
     return host.get_node<LookupClient>();
@@ -51,11 +55,12 @@ class CurrentReadTest : public LoadedClusterTest {
       : LoadedClusterTest({.chain = {.producer_count = producer_count, .governance_key_count = 1},
                            .links = {.latency = {10ms, 10ms}}}) {}
 
-  /// Cuts `side` off from all other members, but not from clients.
-  void partition_members(const HostList& side) {
+  /// Cuts `side` off from all other members except `reachable_hosts`, but not from clients.
+  void partition_members(const HostList& side, const HostList& reachable_hosts = {}) {
     HostList others;
     for (ClusterMember& member : cluster.get_members()) {
-      if (std::ranges::count(side, &member.host) == 0) others.push_back(&member.host);
+      if (std::ranges::count(side, &member.host) + std::ranges::count(reachable_hosts, &member.host) == 0)
+        others.push_back(&member.host);
     }
     cluster.get_network().partition(side, others);
   }
@@ -204,6 +209,73 @@ TEST_F(SixteenHolderReadTest, ReadsAndReceiptsContinueWithoutFiveHolders) {
   for (View offset = 1; offset <= 5; ++offset) get_successor(offset).host.crash();
   wait_for_progress();
   expect_current_read(get_successor(6));
+}
+
+TEST_F(CurrentReadTest, FiveHoldersWithThreeSignersTolerateOneLiar) {
+  ClusterMember& liar = get_successor(1);
+  const ClusterMember& producer = get_successor(2);
+  apply_change({.producers = {{4, cluster.get_plan().create_producer(4)}}});
+  liar.restart("understate-heights");
+  cluster.wait_until_ready();
+  while (&cluster.get_leader() == &liar || &cluster.get_leader() == &producer ||
+         cluster.get_leader().get_id().index == 4) {
+    const View view = cluster.get_view();
+    cluster.get_leader().host.restart();
+    cluster.wait_until("another producer leads", [&] { return cluster.get_view() > view; });
+    cluster.wait_until_ready();
+  }
+  cluster.finish();
+  cluster.run_for(500ms);
+  partition_members({&producer.host, &cluster.get_member(make_producer_id(4)).host}, {&liar.host});
+  const Height height = cluster.get_finalized_height() + 1;
+  cluster.start_load();
+  cluster.wait_until("the leader releases a block",
+                     [&] { return cluster.get_leader().get_number("finalized_height") >= height; });
+  const Height read_height = client.read_height(producer).value_or(height);
+  expect_known_failure("one liar among five holders with three signers causes stale reads",
+                       [&] { EXPECT_GE(read_height, height); });
+}
+
+class EightHolderReadTest : public CurrentReadTest {
+ protected:
+  EightHolderReadTest() : CurrentReadTest(8) {}
+};
+
+TEST_F(EightHolderReadTest, TwoLiarsDoNotConfirmAProducerThatMissedAHandover) {
+  cluster.finish();
+  const auto get_holder = [&](uint32_t index) -> auto& { return cluster.get_member(make_producer_id(index)); };
+  ASSERT_LT(cluster.get_leader().get_id().index, 3);
+  // Each liar has one process on each side of the partition.
+  const HostList liars{&get_holder(3).host, &get_holder(4).host};
+  const HostList minority{&get_holder(5).host, &get_holder(6).host, &get_holder(7).host};
+  cluster.get_network().partition({&cluster.add_twin(get_holder(3)).host, &cluster.add_twin(get_holder(4)).host},
+                                  minority);
+  partition_members(liars, minority);
+  cluster.run_for(8s);
+
+  bool is_partitioned = false;
+  cluster.schedule_after_message(
+      [](const SentMessage& message) {
+        return message.channel == Channel::bulk && has_alternative_tag<BulkMessage, LaneBatch>(*message.bytes);
+      },
+      [&] {
+        partition_members(minority, liars);
+        is_partitioned = true;
+      });
+  // The change must enter the lane of a producer in the majority.
+  for (SimulatedHost* host : cluster.get_simulator().get_hosts()) {
+    if (host->get_id().role != NodeRole::client || host->get_id() == LookupClient::id) continue;
+    for (const HostList& side : {minority, liars}) cluster.get_network().partition({host}, side);
+  }
+  const Submission& change = cluster.change_membership({.producers = {{.index = 7}}});
+  cluster.wait_until("the change has a receipt", [&] { return change.record.has_value(); });
+  ASSERT_TRUE(is_partitioned);
+  wait_for_progress();
+  cluster.run_for(5s);
+  ASSERT_EQ(get_holder(5).get_number("epoch"), 0);
+  const Height read_height = client.read_height(get_holder(5)).value_or(change.height);
+  expect_known_failure("two liars among eight holders keep a producer serving the state before a hand-over",
+                       [&] { EXPECT_GE(read_height, change.height); });
 }
 
 }  // namespace

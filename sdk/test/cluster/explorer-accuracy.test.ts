@@ -1,0 +1,191 @@
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+
+import type { Browser, BrowserContextOptions, Page } from "playwright-core";
+
+import { formatAddress } from "../../src/index.js";
+import { launchBrowser, openCheckedPage, submitForm, waitForResult } from "../support/browser.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
+
+const temporaryErrorPattern = /Service Unavailable|did not respond|is not final/;
+
+async function fetchStatusNumber(url: string, name: string) {
+  const status = (await (await fetch(`${url}/v1/status`)).json()) as Record<string, number>;
+  return status[name] ?? assert.fail(`the status has no ${name}`);
+}
+
+async function readResult(page: Page, heading: string) {
+  await waitForResult(page, heading);
+  return page.locator("#result").innerText();
+}
+
+async function readFinalHeight(page: Page) {
+  return Number((await page.locator("#pipeline .value").nth(3).innerText()).replaceAll(",", ""));
+}
+
+/** Waits until the dashboard has shown three successive final heights above `height`. */
+async function waitForUpdatesAbove(page: Page, height: number) {
+  for (let count = 0; count < 3; count++) {
+    await waitUntil(async () => (await readFinalHeight(page)) > height);
+    height = await readFinalHeight(page);
+  }
+}
+
+/** Reloads the page while the look-up ends with a temporary error of a busy producer. */
+async function readSettledResult(page: Page, heading: string) {
+  await waitUntil(async () => {
+    if (!temporaryErrorPattern.test(await readResult(page, heading))) return true;
+    await page.reload();
+    return false;
+  });
+  return readResult(page, heading);
+}
+
+void describe("the explorer's answers", () => {
+  const cluster = new Cluster();
+  let browser: Browser;
+
+  before(async () => {
+    await cluster.start("--set", "producer.idle_block_interval_ms=500");
+    browser = await launchBrowser();
+  });
+  after(() => Promise.all([cluster.stop(), browser.close()]));
+
+  const openRoute = (context: TestContext, route: string, options?: BrowserContextOptions) =>
+    openCheckedPage(browser, context, `${cluster.listUrls()[0]}/#/${route}`, options);
+  const sendTransfer = (sender: number, ...options: string[]) =>
+    cluster.runCommand("transfer", "--from", String(sender), "--to", "8", "--amount", "1", ...options);
+
+  test("an open account page follows a payment", async (context) => {
+    const page = await openRoute(context, "account/10");
+    assert.match(await readSettledResult(page, "Account"), /1,000,000\.00 USD/);
+    await waitForUpdatesAbove(page, Number((await sendTransfer(10)).height));
+    const text = await readResult(page, "Account");
+    expectKnownFailure("an open account page keeps its old balance", () => {
+      assert.match(text, /999,999\.00 USD/);
+    });
+  });
+
+  test("the latest blocks advance while the pointer rests on one", async (context) => {
+    const page = await openRoute(context, "");
+    const newestBlock = page.locator("#blocks a").first();
+    await waitUntil(async () => {
+      await newestBlock.hover();
+      return (await page.locator("#blocks a:hover").count()) === 1;
+    });
+    const initialHeight = await newestBlock.innerText();
+    await waitForUpdatesAbove(page, await readFinalHeight(page));
+    const height = await newestBlock.innerText();
+    expectKnownFailure("the latest blocks freeze under the pointer", () => {
+      assert.notEqual(height, initialHeight);
+    });
+  });
+
+  test("a block lists a failed issuance to a missing account", async (context) => {
+    await cluster.runCommand("registry", "apply", "--add-issuer=USD:1");
+    const issuer = await cluster.createWallet(1);
+    const { height, outcome } = await issuer.issue({ idempotencyKey: "a", account: 999_999, minorUnits: 1n });
+    assert.equal(outcome, "unknown_recipient");
+    const text = await readSettledResult(await openRoute(context, `block/${height}`), "Block");
+    expectKnownFailure("a failed issuance hides every outcome of its block", () => {
+      assert.match(text, /Unknown recipient/);
+    });
+  });
+
+  test("the filter matches a hexadecimal reference, and refuses a mistyped address", async (context) => {
+    await sendTransfer(11, "--reference", "invoice");
+    const readMatches = async (text: string) =>
+      readSettledResult(await openRoute(context, `account/11///${text}`), "Account");
+    assert.match(await readMatches("invoice"), /1 of 1 entries match/);
+    const referenceResult = await readMatches(Buffer.from("invoice").toString("hex").padEnd(32, "0"));
+    expectKnownFailure("the filter misses the hexadecimal form of a text reference", () => {
+      assert.match(referenceResult, /1 of 1 entries match/);
+    });
+    const addressResult = await readMatches(formatAddress(8).replace(/\d{4}$/, "0000"));
+    expectKnownFailure("the filter reports no match for wrong check digits", () => {
+      assert.match(addressResult, /check digits/);
+    });
+  });
+
+  test("an account opens at its current balance on a phone", async (context) => {
+    for (let count = 0; count < 8; count++) await sendTransfer(12);
+    const viewport = { width: 390, height: 664 };
+    let page: Page;
+    do {
+      page = await openRoute(context, "", { viewport, isMobile: true });
+      await page.locator("#blocks a").first().waitFor();
+      await submitForm(page, "account", "12");
+    } while (temporaryErrorPattern.test(await readResult(page, "Account")));
+    const { y } = (await page.getByText("Final balance").boundingBox()) ?? assert.fail();
+    expectKnownFailure("a phone opens an account scrolled past its current balance", () => {
+      assert.ok(y >= 0 && y < viewport.height, `the balance is at y = ${y}`);
+    });
+  });
+
+  test("a restarted producer reports no false cause", async () => {
+    const { name, url } = cluster.listNodes("producer")[3] ?? assert.fail();
+    const diagnoses: string[] = [];
+    const findFalseCause = () => diagnoses.find((text) => text.includes("_down"));
+    // The false causes last only until the producer's links are up, so one restart may not show them.
+    for (let attempt = 0; attempt < 30 && findFalseCause() === undefined; attempt++) {
+      const restart = { isComplete: false };
+      const pollDiagnosis = async () => {
+        while (!restart.isComplete) {
+          diagnoses.push(
+            await fetch(`${url}/v1/diagnosis`)
+              .then((response) => response.text())
+              .catch(() => ""),
+          );
+        }
+      };
+      await Promise.all([
+        pollDiagnosis(),
+        cluster.runCommand("cluster", "restart", name).finally(() => (restart.isComplete = true)),
+      ]);
+      await waitUntil(() =>
+        fetch(`${url}/readyz`).then(
+          ({ ok }) => ok,
+          () => false,
+        ),
+      );
+    }
+    expectKnownFailure("a restarted producer reports running nodes as down", () => {
+      assert.equal(findFalseCause(), undefined);
+    });
+  });
+});
+
+test("the explorer of a pruning producer shows its own entries, and names the archives' pages", async (context) => {
+  const cluster = new Cluster();
+  // Under load, short block intervals fill a segment of 1,024 blocks in seconds.
+  const settings = [
+    "retention_block_count=16",
+    "snapshot_interval_transactions=2000",
+    "block_interval_ms=2",
+    "batch_interval_ms=2",
+  ];
+  await cluster.start("--archives", "4", ...settings.map((setting) => `--set=producer.${setting}`));
+  context.after(() => cluster.stop());
+  const [url] = cluster.listUrls();
+  await waitUntil(async () => {
+    await cluster.runCommand("bench", "--rate", "500", "--seconds", "3", "--wallets", "100");
+    return (await fetchStatusNumber(url, "pruned_height")) > 0;
+  });
+  await cluster.runCommand("transfer", "--from", "500", "--to", "8", "--amount", "1", "--reference", "recent");
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const text = await readSettledResult(await openCheckedPage(browser, context, `${url}/#/account/500`), "Account");
+  assert.match(text, /999,999\.00 USD/);
+  expectKnownFailure("a pruning producer shows no statement", () => {
+    assert.match(text, /recent/);
+  });
+  const archiveHosts = cluster.listNodes("archive").map((archive) => new URL(archive.url).host);
+  assert.equal(archiveHosts.length, 4);
+  expectKnownFailure("a pruning producer names archives by their peer ports", () => {
+    assert.ok(
+      archiveHosts.some((host) => text.includes(host)),
+      text.slice(-200),
+    );
+  });
+});

@@ -1,0 +1,49 @@
+"""A configuration is either refused by `--check`, or works."""
+
+import subprocess
+
+from daemon_case import DaemonTestCase
+from harness import TIMEOUT_SECONDS
+from known_failure import expect_known_failure
+
+
+class ConfigurationCheckTest(DaemonTestCase):
+    def run_daemon(self, *flags):
+        return self.start_daemon(*flags, stderr=subprocess.DEVNULL).wait(TIMEOUT_SECONDS)
+
+    def add_producer_settings(self, *lines):
+        self.config_file.write_text("\n".join([self.config_file.read_text(), "[producer]", *lines]))
+
+    def test_check_refuses_what_the_start_refuses(self):
+        self.prepare_node("producer-3")
+        original_text = self.config_file.read_text()
+        for edit_config, *arguments in (
+                (self.add_producer_settings, "merge_arity = 1"),
+                (self.add_producer_settings, "merge_arity = 32"),
+                (self.add_producer_settings, "retention_archive_count = 2"),
+                (self.add_producer_settings, "retention_block_count = 100", "unsharded_block_count = 100"),
+                (self.set_config_value, "genesis_accounts_file", self.get_path("missing")),
+                (self.set_config_value, "token_registry_file", self.cluster.directory / "ca.pem"),
+                (self.set_config_value, "log_file", self.workspace.directory)):
+            with self.subTest(arguments):
+                self.config_file.write_text(original_text)
+                edit_config(*arguments)
+                self.assertEqual(self.run_daemon(), 1)
+                exit_code = self.run_daemon("--check")
+                with expect_known_failure("--check accepts a configuration that cannot start"):
+                    self.assertEqual(exit_code, 1)
+
+    def test_lowest_limits_are_refused_or_work(self):
+        for setting in ("consensus.leader_timeout_ms=0", "consensus.progress_timeout_ms=0",
+                        "ingress.subscription_count_max=0", "ingress.subscription_count_max=1"):
+            with self.subTest(setting):
+                cluster = self.workspace.add_cluster(setting)
+                start = cluster.start_command("cluster", "up", validators=4, provers=1, wallets=10, no_wait=True,
+                                              set=setting).wait_for_result()
+                if not start["ok"]:
+                    self.assertIn(setting.partition("=")[0], start["error"]["message"])
+                is_refused_or_working = not start["ok"] or cluster.start_command(
+                    "transfer", **{"from": 1}, to=2, amount=1, timeout=5).wait_for_result()["ok"]
+                self.workspace.stop_clusters()
+                with expect_known_failure("an accepted setting stops all payments"):
+                    self.assertTrue(is_refused_or_working)

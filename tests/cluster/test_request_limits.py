@@ -1,0 +1,77 @@
+"""Requests within the documented limits succeed, and the limits hold."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from api_client import sign_transactions
+from failure_case import read_process_status
+from harness import SMALL_CLUSTER, ClusterTestCase, send_http_request, wait_until
+from known_failure import expect_known_failure
+from test_access import AccessTestCase
+
+
+class RequestLimitTest(AccessTestCase):
+    shared_cluster_options = SMALL_CLUSTER
+
+    def issue_loaded_token(self, name, **options):
+        """Returns once the producer accepts the token. It reads the registry as a whole, so no quota is used."""
+        token = self.issue_token(name, accounts=7, **options)
+        probe_file, _ = self.issue_token(f"{name}-probe", accounts=7)
+        wait_until("the producer has read the tokens",
+                   lambda: self.get_status_code("/v1/accounts/7", probe_file) == 200)
+        return token
+
+    def test_first_request_of_a_token_is_within_its_query_quota(self):
+        keys = json.dumps({"transactions": [{"sender": 7, "nonce": str(nonce)} for nonce in range(1100)]})
+        for path, body, quota in (("/v1/accounts/7", None, 1), ("/v1/transactions/status", keys, 100)):
+            with self.subTest(path):
+                token_file, _ = self.issue_loaded_token(f"quota-{quota}", queries_per_second=quota)
+                self.assertNotEqual(self.get_status_code(path, token_file, body=body), 429)
+
+    def test_revocation_ends_a_long_poll(self):
+        token_file, token_id = self.issue_loaded_token("poller")
+
+        def wait_for_session_count(count):
+            wait_until(f"the producer has {count} sessions",
+                       lambda: self.cluster.fetch_node_status("producer-0")["ingress_sessions"] == count)
+
+        wait_for_session_count(0)
+        with ThreadPoolExecutor() as executor:
+            response = executor.submit(self.get_status_code, "/v1/outcomes?account=7&timeout_ms=15000", token_file)
+            wait_for_session_count(1)
+            self.cluster.run_command("token", "revoke", token_id)
+            status_code = response.result()
+        with expect_known_failure("a long poll outlives its revoked token, and ends with a retryable 503"):
+            self.assertEqual(status_code, 401)
+
+    def test_batch_of_atomic_transfers_within_the_limits_is_accepted(self):
+        legs = [{"sender": 8, "recipient": recipient, "amount": "1"} for recipient in range(10, 26)]
+        operation = {"kind": "atomic_transfer", "legs": legs, "reference": "00" * 16, "cosignatures": []}
+        body = json.dumps({"transactions": sign_transactions(self.cluster, [(8, 0, operation)]) * 3200})
+        self.assertLess(len(body), 16 << 20)
+        status_code = self.get_status_code("/v1/transactions/batch?timeout_ms=0", body=body)
+        with expect_known_failure("a batch below 15,000 rows and 16 MiB is refused as too large"):
+            self.assertNotEqual(status_code, 413)
+
+
+class TailMemoryTest(ClusterTestCase):
+    def test_tail_of_salt_transactions_stays_near_the_memory_limit(self):
+        memory_max_mib, wallet_count, salted_count = 8, 4096, 32
+        cluster = self.workspace.start_cluster(validators=4, wallets=wallet_count,
+                                               set=f"producer.tail_memory_max_mib={memory_max_mib}")
+        self.assert_payment_applies(cluster)
+        for name in ("validator-2", "validator-3"):
+            cluster.kill_node(name)
+        node = cluster.get_node("producer-0")
+        initial_memory_kib = read_process_status(node["pid"], "RssAnon")
+        tail_size_max = cluster.fetch_node_status(node["name"])["unproven_transfers_max"]
+        first_accounts = range(0, wallet_count, salted_count)
+        for nonce in range(tail_size_max // len(first_accounts)):
+            rows = [(first, nonce, {"kind": "salt_accounts", "first_account": first,
+                                    "last_account": first + salted_count - 1}) for first in first_accounts]
+            status_code, answer = send_http_request(node["url"] + "/v1/transactions/batch?timeout_ms=2000",
+                                                    json.dumps({"transactions": sign_transactions(cluster, rows)}))
+            self.assertEqual(status_code, 200, answer)
+        growth_mib = (read_process_status(node["pid"], "RssAnon") - initial_memory_kib) / 1024
+        with expect_known_failure("salt_accounts takes ten times the memory that the tail limit assumes"):
+            self.assertLess(growth_mib, 3 * memory_max_mib)

@@ -1,0 +1,53 @@
+// The ages from which `diagnose` and the alerts detect a stall.
+
+#include "diagnosis/diagnosis.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint64_t stall_ms = default_stall_duration / 1ms;
+
+class StallReportingTest : public LoadedClusterTest {
+ protected:
+  StallReportingTest() : LoadedClusterTest({.chain = {.producer_count = 8}}) {}
+
+  ClusterMember& producer = get_successor();
+};
+
+TEST_F(StallReportingTest, FinalityAgeGrowsWithoutAReleaseQuorum) {
+  cluster.stop_load();
+  for (const View offset : {2, 3, 4}) get_successor(offset).host.crash();
+  cluster.run_for(3s);
+  const Height height = producer.get_number("finalized_height");
+  cluster.run_for(2 * default_stall_duration);
+  ASSERT_EQ(producer.get_number("finalized_height"), height);
+  expect_known_failure("a producer that gives no receipts reports recent finality",
+                       [&] { EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms); });
+}
+
+TEST_F(StallReportingTest, FinalityAgeGrowsAfterARestartWithASlowClock) {
+  cluster.finish();
+  for (const uint32_t index : {0, 1}) get_validator(index).host.crash();
+  expect_finality_halt(1s);
+  producer.host.settings.wall_clock_offset = -1h;
+  producer.restart();
+  expect_finality_halt(2 * default_stall_duration);
+  expect_known_failure("one slow clock silences the stall alert",
+                       [&] { EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms); });
+}
+
+TEST_F(StallReportingTest, FastClockDoesNotAgeUnprovenBlocks) {
+  producer.host.settings.wall_clock_offset = 30s;
+  uint64_t age_ms_max = 0;
+  for (int count = 0; count < 500; ++count) {
+    cluster.run_for(1ms);
+    age_ms_max = std::max(age_ms_max, producer.get_number("unproven_age_ms"));
+  }
+  cluster.finish(5s);
+  expect_known_failure("a fast clock reports proving_behind", [&] { EXPECT_LT(age_ms_max, stall_ms); });
+}
+
+}  // namespace
+}  // namespace proofledger

@@ -1,0 +1,93 @@
+// Validators after an absence, a partition, a halt or the loss of their relays.
+
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
+
+namespace proofledger {
+namespace {
+
+class ValidatorReconnectionTest : public LoadedClusterTest {
+ protected:
+  ValidatorReconnectionTest() : LoadedClusterTest({.chain = {.validator_count = 7, .relay_indexes = {0, 1}}}) {
+    cluster.start_load({.transactions_per_second = 2});
+  }
+};
+
+TEST_F(ValidatorReconnectionTest, ValidatorsWithALongRoundTripFallBackToProducers) {
+  for (const uint32_t index : {2, 3, 4}) {
+    for (const ClusterMember& peer : cluster.get_members()) {
+      cluster.get_network().set_link_settings(get_validator(index).host, peer.host, {.latency = {500ms, 500ms}});
+    }
+  }
+  wait_for_progress(120s);
+  for (const uint32_t index : {0, 1}) get_validator(index).host.crash();
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(120s);
+  expect_known_failure("a validator with a long round trip abandons every fallback",
+                       [&] { EXPECT_TRUE(submission.record); });
+}
+
+TEST_F(ValidatorReconnectionTest, MinorityVotesAgainAfterAPartitionAndARestart) {
+  const ClusterMember& validator = get_validator(2);
+  const HostList minority{&get_successor(2).host, &get_successor(3).host, &validator.host, &get_validator(3).host};
+  cluster.get_network().isolate(minority);
+  cluster.run_for(20s);
+  for (SimulatedHost* host : minority) host->restart();
+  cluster.get_network().heal();
+  cluster.wait_until_ready();
+  wait_for_progress(60s);
+  const uint64_t vote_count = validator.get_number("votes_total");
+  cluster.run_for(60s);
+  expect_known_failure("a validator that joined a higher view in a partition never votes again",
+                       [&] { EXPECT_GT(validator.get_number("votes_total"), vote_count); });
+}
+
+class RelayedHaltTest : public LoadedClusterTest {
+ protected:
+  static constexpr uint32_t validator_count = 40;
+
+  RelayedHaltTest()
+      : LoadedClusterTest(
+            {.chain = {.prover_count = 1, .validator_count = validator_count, .relay_indexes = {0, 1, 2, 3}}}) {}
+
+  uint64_t count_producer_subscribers() {
+    uint64_t count = 0;
+    for (uint32_t index = 0; index < 4; ++index)
+      count += cluster.get_member(make_producer_id(index)).get_number("subscriber_count");
+    return count;
+  }
+};
+
+TEST_F(RelayedHaltTest, ValidatorsStayWithWorkingRelays) {
+  cluster.finish();
+  cluster.get_member(make_prover_id(0)).host.pause();
+  cluster.run_for(20s);
+  ASSERT_LT(count_producer_subscribers(), validator_count / 2);
+  cluster.run_for(140s);
+  expect_known_failure("a long halt moves the validators to the producers",
+                       [&] { EXPECT_LT(count_producer_subscribers(), validator_count / 2); });
+}
+
+TEST(FullHistoryValidatorTest, FetchesTheHeadersThatItsRelaysHavePruned) {
+  ClusterOptions options{.chain = {.validator_count = 7, .relay_indexes = {0, 1}}};
+  options.settings.consensus.header_segment_height_count = 16;
+  options.settings.consensus.header_retention_count = 32;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  ClusterMember& validator = cluster.get_member(make_validator_id(6));
+  validator.host.crash();
+  const Height missed_height = cluster.get_finalized_height() + 10;
+  cluster.start_load();
+  cluster.wait_until("the relays have pruned", [&] { return cluster.get_finalized_height() > missed_height + 100; });
+  cluster.finish();
+  validator.keeps_all_headers = true;
+  validator.restart();
+  cluster.wait_until_ready();
+  cluster.run_for(60s);
+  expect_known_failure("a validator that keeps all headers has a permanent gap", [&] {
+    EXPECT_EQ(get_error_code(validator.get_header_store()->read_header(missed_height)), "ok");
+  });
+}
+
+}  // namespace
+}  // namespace proofledger
