@@ -18,3 +18,5 @@ that an ordinary payroll needs no override. On 0.2.0, 51 of the first 54 seeds f
 
 Pending transactions, concurrent runs and restores need exact timing or their own cluster, and have fixed tests in
 `test_payout_identity.py` and `test_payout_cache.py`.
+
+With the fixes, seeds 0 to 101 passed.

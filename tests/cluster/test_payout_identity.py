@@ -56,11 +56,15 @@ class PayoutIdentityTest(PayoutTestCase):
 
     def test_leg_under_the_nonce_of_another_wallet_is_compared(self):
         self.transfer_legs([(9, self.sender, "0.05"), (self.sender, 1, "1.00")], "INV-1")
-        process = self.start_payout(self.write_rows(INVOICES)).process
-        process.communicate()
-        received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]
-        with expect_known_failure("payout repeats a leg that the wallet only cosigned"):
-            self.assertEqual(received_amount, 100)
+        file = self.write_rows(INVOICES)
+        for options in {}, {"name": "invoices"}, {"skip_paid": True, "allow_repeats": True}:
+            self.assert_error(self.run_payout(file, 1, **options), "payout_similar", "of wallet 9")
+        file = self.write_rows(INVOICES[1:])
+        self.register_file(file)
+        self.transfer_legs([(8, self.sender, "0.05"), (self.sender, 2, "2.00")], "INV-2")
+        self.assert_error(self.run_payout(file, 1), "payout_similar", "of wallet 8")
+        self.run_payout(self.write_rows(INVOICES[2:]), amend=True, payout_nonce=ROW_FIRST_NONCE)
+        self.assert_paid_exactly(INVOICES + [(8, -5, ""), (9, -5, "")])
 
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))

@@ -102,14 +102,14 @@ TEST(LogCache, IsUsedOnlyIfTheChainHasItsAnchor) {
   const TemporaryDirectory directory;
   const LogCache cache{.directory = directory.get_path() / "cache", .sender = 1};
   const auto verify_anchor = [](const CacheAnchor& anchor) { return anchor.height == 7; };
-  EXPECT_THAT(cache.load_log(verify_anchor)->batches, ElementsAre());
+  EXPECT_THAT(cache.load_value(verify_anchor)->batches, ElementsAre());
   PayoutLog log;
   log.add_transaction(make_entry({log_nonce, log_nonce, {}, row_nonce, 5}), 1);
-  cache.save_log(log, {7});
-  EXPECT_EQ(cache.load_log(verify_anchor)->batches, log.batches);
-  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_log(verify_anchor)->batches, ElementsAre());
-  cache.save_log(log, {8});
-  EXPECT_THAT(cache.load_log(verify_anchor)->batches, ElementsAre());
+  cache.save_value(log, {7});
+  EXPECT_EQ(cache.load_value(verify_anchor)->batches, log.batches);
+  EXPECT_THAT((LogCache{.directory = cache.directory, .sender = 2}).load_value(verify_anchor)->batches, ElementsAre());
+  cache.save_value(log, {8});
+  EXPECT_THAT(cache.load_value(verify_anchor)->batches, ElementsAre());
 }
 
 }  // namespace

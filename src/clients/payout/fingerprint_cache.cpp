@@ -2,7 +2,7 @@
 
 #include "base/hex.hpp"
 #include "files/text_file.hpp"
-#include "payout/log_cache.hpp"
+#include "payout/anchored_file.hpp"
 #include "payout/ordered_pipeline.hpp"
 #include "runtime/file_system.hpp"
 

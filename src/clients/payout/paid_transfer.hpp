@@ -6,13 +6,17 @@
 
 namespace proofledger {
 
-/// An applied transfer, or a leg of an applied atomic transfer, from a verified receipt.
+/// An applied transfer, or a leg of an applied atomic transfer.
 struct PaidTransfer {
   Transfer transfer;
   Nonce nonce = 0;
   Height height = 0;
   /// 0 for a plain transfer.
   uint16_t leg_index = 0;
+  /// The wallet that `nonce` belongs to, for a cosigned leg. Only such a payment has no verified receipt.
+  std::optional<AccountId> foreign_sender;
+
+  bool operator==(const PaidTransfer&) const = default;
 };
 
 using PaidTransfers = boost::container::small_vector<PaidTransfer, 1>;

@@ -13,10 +13,12 @@ PaymentHistory::PaymentHistory(Wallet& wallet, AnchorSource& anchors, const std:
     : wallet_(wallet),
       anchors_(anchors),
       cache_(cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id(), anchors.get_verifier()),
+      cosigned_legs_(wallet, anchors, cache_directory),
       on_fetch_(std::move(on_fetch)) {}
 
 Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, const MatchHandler& on_match) {
-  for (size_t chunk_index = 0; chunk_index < rows.get_chunk_count() && !search.payments.is_empty();) {
+  for (size_t chunk_index = 0;
+       chunk_index < rows.get_chunk_count() && (!search.payments.is_empty() || !search.cosigned_legs.empty());) {
     std::vector<Transfer> transfers;
     std::vector<uint64_t> line_numbers;
     for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
@@ -31,14 +33,18 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
     PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search));
     for (const auto& [row_index, paid] : std::move(table).take_matches()) {
       on_match(line_numbers[row_index], paid);
-      if (search.rule == MatchRule::equal) search.payments.remove_payment(paid);
+      if (search.rule == MatchRule::equal) search.remove_payment(paid);
     }
   }
   return {};
 }
 
 Status PaymentHistory::search_table(RowTable& table, const HistorySearch& search) {
+  for (const PaidTransfer& paid : search.cosigned_legs) {
+    if (paid.height >= search.first_height) table.match_transfer(paid);
+  }
   NonceSet nonces = search.payments.collect_nonces();
+  if (nonces.empty()) return {};
   const auto match_transaction = [&](const FinalTransaction& consumer) {
     for (const PaidTransfer& paid : list_paid_transfers(consumer)) {
       if (paid.height >= search.first_height && search.payments.has_payment(paid)) table.match_transfer(paid);

@@ -2,6 +2,7 @@
 
 // Searches everything that a wallet has paid for the transfers that rows of a file may repeat.
 
+#include "payout/cosigned_legs.hpp"
 #include "payout/fingerprint_cache.hpp"
 #include "payout/payment_set.hpp"
 #include "payout/row_store.hpp"
@@ -22,6 +23,16 @@ struct HistorySearch {
   Height first_height = 0;
   MatchRule rule = MatchRule::similar;
   RowSelector selects_row = is_row_unpaid;
+  /// Searched in addition to `payments`.
+  std::vector<PaidTransfer> cosigned_legs;
+
+  void remove_payment(const PaidTransfer& paid) {
+    if (paid.foreign_sender) {
+      std::erase(cosigned_legs, paid);
+    } else {
+      payments.remove_payment(paid);
+    }
+  }
 };
 
 class PaymentHistory {
@@ -37,6 +48,9 @@ class PaymentHistory {
   Status search_rows(const RowStore& rows, HistorySearch search, const MatchHandler& on_match);
   /// Returns those of the used `nonces` that paid nothing.
   Result<NonceSet> find_unpaid_nonces(NonceSet nonces);
+  Result<std::vector<PaidTransfer>> fetch_cosigned_legs(Height first_height) {
+    return cosigned_legs_.fetch_legs(first_height);
+  }
   /// Caches the results of the rows that have one of `nonces`, so that no later search fetches them.
   void record_rows(const RowStore& rows, const NonceSet& nonces);
 
@@ -47,6 +61,7 @@ class PaymentHistory {
   Wallet& wallet_;
   AnchorSource& anchors_;
   FingerprintCache cache_;
+  CosignedLegs cosigned_legs_;
   FetchHandler on_fetch_;
 };
 

@@ -320,7 +320,7 @@ class PayoutRun {
   }
 
   void save_log() {
-    if (const Result<CacheAnchor> anchor = anchors_.create_anchor()) cache_.save_log(log_, *anchor);
+    if (const Result<CacheAnchor> anchor = anchors_.create_anchor()) cache_.save_value(log_, *anchor);
   }
 
   bool is_open(const PayoutBatch& batch) const { return !open_nonces_.empty() && batch == log_.batches.back(); }
@@ -340,7 +340,7 @@ class PayoutRun {
   Status read_log() {
     if (log_.next_entry_nonce == payout_log_nonces.first) {
       PROOFLEDGER_RETURN_IF_ERROR(
-          cache_.load_log(anchors_.get_verifier()).map([&](PayoutLog log) { log_ = std::move(log); }));
+          cache_.load_value(anchors_.get_verifier()).map([&](PayoutLog log) { log_ = std::move(log); }));
     }
     const Result<NonceSet> used = wallet_.prove_used_nonces(payout_log_nonces);
     PROOFLEDGER_RETURN_IF_ERROR(used);

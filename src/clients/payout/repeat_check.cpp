@@ -30,7 +30,11 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
                     .first_height = boundary ? boundary->checked_height + 1 : 0,
                     .has_new_rows = has_new_rows};
   for (const PaidTransfer& paid : surplus_transfers) set.separate_payments.add_payment(paid);
-  return set;
+  if (options_.allows_repeats && !options_.skips_paid_rows) return set;
+  return history_.fetch_cosigned_legs(set.first_height).map([&](std::vector<PaidTransfer> legs) {
+    set.cosigned_legs = std::move(legs);
+    return set;
+  });
 }
 
 Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) const {
@@ -44,22 +48,29 @@ Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) 
                              skipped_lines.push_back(line_number);
                              skipped_payments.add_payment(paid);
                            }));
-  const HistorySearch search{set.payout_payments, 0, MatchRule::equal, [&](const PayoutRow& row) {
-                               return set.selects_row(row) &&
-                                      !std::ranges::binary_search(skipped_lines, row.line_number);
-                             }};
+  const RowSelector selects_remaining_row = [&](const PayoutRow& row) {
+    return set.selects_row(row) && !std::ranges::binary_search(skipped_lines, row.line_number);
+  };
+  // A row that equals a payment is skipped or refused, so that --allow-repeats does not pay it.
+  std::vector<AdvisedSearch> refusals{make_cosigned_search(set, MatchRule::equal)};
+  refusals.front().search.selects_row = selects_remaining_row;
+  const HistorySearch search{set.payout_payments, 0, MatchRule::equal, selects_remaining_row};
   if (is_identified_by_rows(file_, options_)) {
     PROOFLEDGER_RETURN_IF_ERROR(history_.search_rows(
         file_.rows, search, [&](uint64_t, const PaidTransfer& paid) { skipped_payments.add_payment(paid); }));
-    return skipped_payments;
+  } else {
+    refusals.push_back({search,
+                        "Other payouts made these payments, and --skip-paid does not count them for a file with a name "
+                        "or extra columns, which may be that of another period. For each row that is paid, " +
+                            format_removal_advice() + " without --skip-paid"});
   }
-  return refuse_matches(
-             "payout_similar",
-             {{search,
-               "Other payouts made these payments, and --skip-paid does not count them for a file with a name "
-               "or extra columns, which may be that of another period. For each row that is paid, " +
-                   format_removal_advice() + " without --skip-paid"}})
-      .map([&] { return skipped_payments; });
+  return refuse_matches("payout_similar", refusals).map([&] { return skipped_payments; });
+}
+
+RepeatCheck::AdvisedSearch RepeatCheck::make_cosigned_search(const ComparisonSet& set, MatchRule rule) const {
+  return {{{}, set.first_height, rule, set.selects_row, set.cosigned_legs},
+          "These are legs that the wallet has cosigned, which --skip-paid cannot count. For each row that is paid, " +
+              format_removal_advice()};
 }
 
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
@@ -81,7 +92,8 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
       {{set.separate_payments, set.first_height, MatchRule::similar, set.selects_row},
        "No payout counts these payments. If each has paid its row and equals it in all fields, add --skip-paid. "
        "Otherwise, for each row that is paid, " +
-           removal_advice}};
+           removal_advice},
+      make_cosigned_search(set, MatchRule::similar)};
   // check_new_name() has searched these for a new name.
   if (!selection_.payout.empty() || options_.name.empty()) {
     searches.push_back(
@@ -127,13 +139,18 @@ Status RepeatCheck::check_changed_rows(const RowMatch& match) const {
 
 Result<bool> RepeatCheck::has_concurrent_repeat() {
   const NonceSet compared_nonces = separate_nonces_;
+  const Height first_height = checked_height_ + 1;
   PROOFLEDGER_RETURN_IF_ERROR(prove_separate_nonces());
+  if (options_.allows_repeats) return false;
+  Result<std::vector<PaidTransfer>> legs = history_.fetch_cosigned_legs(first_height);
+  PROOFLEDGER_RETURN_IF_ERROR(legs);
   bool has_match = false;
-  if (!options_.allows_repeats) {
-    PROOFLEDGER_RETURN_IF_ERROR(
-        history_.search_rows(file_.rows, {.payments = PaymentSet::from_nonces(separate_nonces_ - compared_nonces)},
-                             [&](uint64_t, const PaidTransfer&) { has_match = true; }));
-  }
+  PROOFLEDGER_RETURN_IF_ERROR(
+      history_.search_rows(file_.rows,
+                           {.payments = PaymentSet::from_nonces(separate_nonces_ - compared_nonces),
+                            .first_height = first_height,
+                            .cosigned_legs = std::move(*legs)},
+                           [&](uint64_t, const PaidTransfer&) { has_match = true; }));
   return has_match;
 }
 
@@ -187,7 +204,7 @@ Result<std::map<uint64_t, std::string>> RepeatCheck::describe_matches(HistorySea
         if (listed_lines.size() == listed_transfer_count_max) return;
         description = "may repeat " + describe_transfer(paid);
         listed_lines.insert(line_number);
-        search.payments.remove_payment(paid);
+        search.remove_payment(paid);
       }));
   for (size_t match_count = 0; match_count <= further_match_count_max && !listed_lines.empty(); ++match_count) {
     search.selects_row = [lines = std::exchange(listed_lines, {})](const PayoutRow& row) {
@@ -198,16 +215,17 @@ Result<std::map<uint64_t, std::string>> RepeatCheck::describe_matches(HistorySea
           descriptions[line_number] +=
               ", or " + (match_count < further_match_count_max ? describe_transfer(paid) : "further payments");
           listed_lines.insert(line_number);
-          search.payments.remove_payment(paid);
+          search.remove_payment(paid);
         }));
   }
   return descriptions;
 }
 
 std::string RepeatCheck::describe_transfer(const PaidTransfer& paid) const {
-  return fmt::format("the payment of {} to wallet {} with the reference \"{}\" (height {}, nonce {})",
+  return fmt::format("the payment of {} to wallet {} with the reference \"{}\" (height {}, nonce {}{})",
                      format_amount(paid.transfer.amount, currency_.decimal_count), paid.transfer.recipient,
-                     format_reference(paid.transfer.reference), paid.height, paid.nonce);
+                     format_reference(paid.transfer.reference), paid.height, paid.nonce,
+                     paid.foreign_sender ? fmt::format(" of wallet {}", *paid.foreign_sender) : "");
 }
 
 std::string RepeatCheck::format_removal_advice() const {

@@ -15,6 +15,8 @@ struct ComparisonSet {
   /// The payments that no payout counts, from first_height on.
   PaymentSet separate_payments;
   Height first_height = 0;
+  /// No payout can count these, since a skip entry has only the wallet's own nonces.
+  std::vector<PaidTransfer> cosigned_legs;
   RowSelector selects_row = is_row_unpaid;
   /// False if an entry has accepted the same rows.
   bool has_new_rows = true;
@@ -62,6 +64,7 @@ class RepeatCheck {
   Status prove_separate_nonces();
   /// Returns the payments of the other payouts that have made any of `counted_payments`, apart from those.
   PaymentSet collect_omitted_payments(const PaymentSet& counted_payments) const;
+  AdvisedSearch make_cosigned_search(const ComparisonSet& set, MatchRule rule) const;
   Status check_new_name(const ComparisonSet& set) const;
   /// Fails with `code` if any search has a match, and lists the matches of each search with its advice.
   Status refuse_matches(const ErrorCode& code, const std::vector<AdvisedSearch>& searches) const;

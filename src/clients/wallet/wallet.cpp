@@ -7,6 +7,7 @@
 #include "base/hex.hpp"
 #include "client/payment.hpp"
 #include "ledger/nonce_growth.hpp"
+#include "wallet/statement_check.hpp"
 
 namespace proofledger {
 namespace {
@@ -198,6 +199,27 @@ Status Wallet::scan_transactions(const NonceSet& nonces, const std::function<voi
       next_nonce = last_nonce + 1;
     }
   }
+  return {};
+}
+
+Status Wallet::scan_statement(Height first_height, Height last_height,
+                              const std::function<void(const OutcomeEntry&)>& visit) {
+  StatementQuery query{.account_id = account_id_,
+                       .from = RangeBound{.value = first_height},
+                       .to = RangeBound{.value = last_height},
+                       .entry_count_max = page_entry_count_max};
+  StatementCheck check(account_id_);
+  do {
+    Result<StatementAnswer> page;
+    PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("the statement", [&] {
+      page = client_.fetch_statement(query);
+      return page || page.error().code != "not_found";
+    }));
+    PROOFLEDGER_RETURN_IF_ERROR(page);
+    PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
+    for (const StatementEntry& entry : page->entries) visit(entry.entry);
+    query.cursor = page->next_cursor;
+  } while (query.cursor);
   return {};
 }
 

@@ -53,6 +53,8 @@ class Wallet {
   Result<std::vector<FinalTransaction>> fetch_transactions(std::span<const Nonce> nonces);
   /// Calls `visit` once for each transaction that consumed any of `nonces`, which must all be used, in order.
   Status scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
+  /// Calls `visit` for each entry of the statement of a final, inclusive range. The entries are claims that add up.
+  Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit);
 
   /// Asks a producer at most every 30 s.
   Result<Height> choose_expiry_height();
