@@ -58,6 +58,8 @@ struct HolderStatus {
   Height snapshot_height = 0;
   /// The sender serves the results of the blocks up to this height.
   Height indexed_height = 0;
+  /// The sender's index has skipped some of these heights.
+  HeightRange index_gap;
   /// The sender has neither blocks nor results up to this height.
   Height pruned_height = 0;
   HistoryClaim history;

@@ -555,6 +555,7 @@ void ProducerNode::broadcast_status() {
   ordering_.broadcast_status({.prover_thread_count = is_draining ? 0 : proving_.count_preferred_threads(),
                               .snapshot_height = recovery_.get_served_height(),
                               .indexed_height = outcome_index_.get_indexed_height(),
+                              .index_gap = recovery_.get_index_gap(),
                               .pruned_height = header_store_->get_pruned_height(),
                               .history = recovery_.get_history_claim(),
                               .is_draining = is_draining});

@@ -1,10 +1,16 @@
 #include "recovery/history_pruner.hpp"
 
+#include "recovery/copy_map.hpp"
+
 namespace proofledger {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
 constexpr Duration failure_delay = 2s;
+
+HeightSet make_height_set(const HeightRange& range) {
+  return HeightSet(HeightInterval(range.begin, range.end));
+}
 
 }  // namespace
 
@@ -18,8 +24,15 @@ HistoryPruner::HistoryPruner(RecoveryContext& context, JobQueue& queue, const Re
 }
 
 std::set<uint32_t> HistoryPruner::list_archives(Height last_height) const {
-  auto indexes = context_.list_claiming_holders(context_.header_store.get_pruned_height() + 1, last_height);
-  std::erase_if(indexes, [&](uint32_t index) { return !context_.get_holder(index).is_archive; });
+  const Height first_height = context_.header_store.get_pruned_height() + 1;
+  auto indexes = context_.list_claiming_holders(first_height, last_height);
+  const HeightSet own_heights =
+      HeightSet(HeightInterval(first_height, last_height + 1)) - make_height_set(context_.get_index_gap());
+  // Custody checks cover blocks, but a receipt also needs results, which cannot be recomputed after a lost block.
+  std::erase_if(indexes, [&](uint32_t index) {
+    return !context_.get_holder(index).is_archive ||
+           boost::icl::intersects(own_heights, make_height_set(context_.holder.peers.get_status(index).index_gap));
+  });
   return indexes;
 }
 

@@ -17,6 +17,8 @@ class HolderMonitor {
   /// `pruned_domain_count_min` failure domains, counting that of one new archive. A copy that its holder may delete
   /// does not count.
   bool removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const;
+  /// Returns the own finalized height of 5 to 6 s ago.
+  Height get_settled_height() const { return sampled_heights_.front(); }
   void add_status(NodeStatus& status) const;
 
  private:

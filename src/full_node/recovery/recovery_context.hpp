@@ -54,6 +54,11 @@ struct RecoveryContext {
 
   const ProducerMember& get_holder(uint32_t index) const { return holder.chain->membership.producers[index]; }
 
+  HeightRange get_index_gap() const {
+    const IndexGap gap = outcome_index.get_gap();
+    return gap.first_height == 0 ? HeightRange() : HeightRange{gap.first_height, gap.last_height + 1};
+  }
+
   /// Returns true if holders of `epoch` may have left the membership, or be about to.
   bool is_membership_changing(Epoch epoch) const {
     const Height height = pipeline.get_executed_height();

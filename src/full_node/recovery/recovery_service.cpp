@@ -64,6 +64,11 @@ bool RecoveryService::is_unrecoverable(Height height) const {
 }
 
 bool RecoveryService::has_obtainable_history() const {
+  // A producer that has become an archive fetches what it has pruned only after its node is created again.
+  if (context_.get_holder(context_.holder.self_index).is_archive && context_.header_store.get_pruned_height() != 0)
+    return false;
+  // The history cursor counts a live block once it is queued for the index.
+  if (context_.outcome_index.get_indexed_height() < holder_monitor_.get_settled_height()) return false;
   return (restorer_.get_needed_heights() - restorer_.get_lost_heights()).empty() && history_.is_index_complete() &&
          history_.is_verified();
 }

@@ -49,6 +49,7 @@ class RecoveryService {
   bool is_syncing() const { return sync_.is_active(); }
   /// Returns the height of the snapshot that this holder offers, or 0.
   Height get_served_height() const { return sync_.get_served_height(); }
+  HeightRange get_index_gap() const { return context_.get_index_gap(); }
   HistoryState get_history_state() const;
   HistoryClaim get_history_claim() const;
   const HolderMonitor& get_holder_monitor() const { return holder_monitor_; }

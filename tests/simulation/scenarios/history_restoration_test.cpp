@@ -130,6 +130,13 @@ TEST_F(HistoryRestorationTest, ReplacedDisksKeepTheReceiptsOfTheBlocksAfterALost
     replace_disk(get_producer(index));
   }
   cluster.wait_until_ready();
+  const auto gap = std::make_shared<HeightRange>();
+  cluster.get_network().add_observer([this, gap](const SentMessage& message) {
+    if (&message.sender != &target.host || message.channel != Channel::ordering) return;
+    if (const auto status = decode_alternative<OrderingMessage, HolderStatus>(*message.bytes)) *gap = status->index_gap;
+  });
+  cluster.run_for(1s);
+  EXPECT_EQ(std::pair(gap->begin, gap->end), std::pair(lost_height, lost_height + 1));
   std::set<Height> checked_heights{0, lost_height};
   for (const Submission* submission : cluster.get_workload().get_submissions()) {
     if (submission->height > height || !checked_heights.insert(submission->height).second) continue;

@@ -1,3 +1,4 @@
+#include "availability/messages.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
 #include "storage/record_log.hpp"
 
@@ -40,6 +41,49 @@ TEST_F(RetentionTest, ArchiveThatGuessesAnswersSuspendsPruning) {
   EXPECT_GT(producer.get_number("failed_custody_challenges_total"), 0);
   EXPECT_EQ(producer.get_number("block_copy_count"), 7);
   cluster.finish();
+}
+
+/// Reports a gap in its index, as version 0.2.0 could leave one.
+class GapReporter final : public ForwardingTransport {
+ public:
+  GapReporter(Transport& transport, const HeightRange& gap) : ForwardingTransport(transport), gap_(gap) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
+    if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message)) {
+      status->index_gap = gap_;
+      message = encode_shared<OrderingMessage>(std::move(*status));
+    }
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+
+ private:
+  HeightRange gap_;
+};
+
+TEST_F(RetentionTest, PruningStopsBeforeAGapInAnArchivesIndex) {
+  const Height gap_height = cluster.get_finalized_height() + 40;
+  archive.host.settings.decorate_transport = [gap_height](Runtime& runtime) {
+    return std::make_unique<GapReporter>(runtime.transport, HeightRange{gap_height, gap_height + 1});
+  };
+  archive.host.restart();
+  wait_until_pruned(producer, gap_height - 16);
+  cluster.run_for(10s);
+  EXPECT_LT(producer.get_number("pruned_height"), gap_height);
+}
+
+TEST_F(RetentionTest, ProducerThatBecomesAnArchiveIsReadyOnlyWithItsPrunedBlocks) {
+  ProducerMember member = cluster.get_chain().membership.producers[producer.get_id().index];
+  member.is_archive = true;
+  const Height height = producer.get_number("pruned_height");
+  ProverMember prover = cluster.get_chain().membership.provers[producer.get_id().index];
+  prover.home_producer = 0;
+  cluster.change_membership(
+      {.producers = {{producer.get_id().index, member}}, .provers = {{producer.get_id().index, prover}}});
+  cluster.wait_until("the archive is ready",
+                     [&] { return producer.get_number("epoch") == 1 && producer.get_status().is_ready; });
+  producer.scan_durable_blocks();
+  EXPECT_EQ(count_stored_blocks(cluster, producer, height), height);
 }
 
 TEST_F(RetentionTest, ErasedArchiveRestoresWhatProducersPruned) {
