@@ -28,12 +28,13 @@ Of two stores with one key, the one with the higher window therefore has the oth
 
 `sdk/test/cluster/obligations.test.ts` runs seeded sequences of payments, races, kills, delayed deliveries, copies, restores and
 transfers without a store. Each obligation's amount is its hidden id. With the SDK of 0.2.0, 11 of its 12 seeds execute an obligation
-more than once. `old-stores.test.ts` replays stores that the SDKs of 0.1.0 and 0.2.0 wrote, with interrupted payments.
+more than once. With 0.2.1, seeds 1 to 112 pass.
+`old-stores.test.ts` replays stores that the SDKs of 0.1.0 and 0.2.0 wrote, with interrupted payments.
 
 ## Cost
 
 A process's first new payment waits for a claim and a fence. Each batch takes two account proofs instead of one status request, and two
-commits instead of one, or three with a caller's reference. If every other producer hangs, it waits `attemptTimeoutMs` for each of them.
+commits instead of one, or three with a caller's reference. If every other producer hangs, it waits about `attemptTimeoutMs` longer.
 A store of an older version reads the wallet's history once. `npm run bench`, one run each, at load averages of 86 to 128:
 
 | CPU time for each payment | 0.2.0 | 0.2.1 |

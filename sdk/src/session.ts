@@ -44,6 +44,8 @@ export interface Timeouts {
 /** A producer charges a query quota for each 1,024 rows. */
 export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
+/** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
+const accountHedgeDelayMs = 250;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
@@ -89,7 +91,9 @@ export class Session {
     };
     const { verifiedHeight } = this;
     const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
-    const second = (await this.pool.runSecondQuery(first.producer, (producer) => queryProducer(producer, 0))) ?? first;
+    const second =
+      (await this.pool.runSecondQuery(first.producer, (producer) => queryProducer(producer, 0), accountHedgeDelayMs)) ??
+      first;
     const { account } = second.account.height > first.account.height ? second : first;
     return { account, pendingStates: [first.report.pending, second.report.pending] };
   }

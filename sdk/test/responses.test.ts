@@ -4,6 +4,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 
 import { Client, Verifier } from "../src/index.js";
+import { ProducerPool } from "../src/transport/producer-pool.js";
 import { type MockRequest, startMockProducer } from "./support/mock-producer.js";
 import { vectors } from "./support/vectors.js";
 
@@ -93,4 +94,20 @@ test("streams, statements and statuses shrink their pages until a response arriv
     client.getStatuses(Array.from({ length: 1000 }, (_, nonce) => ({ sender: 1, nonce: BigInt(nonce) }))),
   ]);
   assert.deepEqual([stream.done, statement.done, statuses.length], [true, false, 1000]);
+});
+
+test("a hedged second query passes producers that never answer, and stays at one that does", async () => {
+  const pool = new ProducerPool(
+    [1, 2, 3, 4].map((port) => `http://127.0.0.1:${port}`),
+    {},
+  );
+  const urls: string[] = [];
+  const query = ({ url }: { url: string }) =>
+    urls.push(url) < 3 ? new Promise<never>(() => undefined) : Promise.resolve({ url });
+  const answers = [
+    await pool.runSecondQuery(pool.getProducer(), query, 1),
+    await pool.runSecondQuery(pool.getProducer(), query, 1),
+  ];
+  assert.deepEqual(answers, Array(2).fill({ url: urls[2] }));
+  assert.ok(!urls.includes(pool.getProducer().url));
 });

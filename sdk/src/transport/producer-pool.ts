@@ -2,10 +2,7 @@ import { randomInt } from "node:crypto";
 
 import { LedgerError, toError } from "../errors.js";
 import { type ConnectionOptions, Producer } from "./producer.js";
-import { RetryState } from "./retry.js";
-
-/** A producer that takes longer for a second query does not get the next one. */
-const secondLatencyMaxMs = 1000;
+import { limitTime, RetryState } from "./retry.js";
 
 /** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
@@ -68,24 +65,27 @@ export class ProducerPool {
 
   /**
    * Checks an answer of `firstProducer` that has no proof, such as the absence of a transaction. Tries each other
-   * producer once, and returns undefined if none satisfies `query`.
+   * producer once, and returns undefined if none satisfies `query`. With `hedgeDelayMs`, the next attempt starts after
+   * that time even if the previous ones are still running.
    */
-  async runSecondQuery<Value>(
+  async runSecondQuery<Value extends object>(
     firstProducer: Producer,
     query: (producer: Producer) => Promise<Value>,
+    hedgeDelayMs?: number,
   ): Promise<Value | undefined> {
     const producers = [...this.#producers.slice(this.#secondIndex), ...this.#producers.slice(0, this.#secondIndex)];
-    for (const producer of producers.filter((candidate) => candidate !== firstProducer)) {
+    const others = producers.filter((producer) => producer !== firstProducer);
+    const attempts: Promise<Value>[] = [];
+    for (const producer of others) {
       this.#checkOpen();
       this.#secondIndex = this.#producers.indexOf(producer);
-      try {
-        const startTimeMs = performance.now();
-        const value = await query(producer);
-        if (performance.now() - startTimeMs > secondLatencyMaxMs) this.reportFailure(producer);
-        return value;
-      } catch {
-        this.reportFailure(producer);
+      attempts.push(query(producer));
+      let pendingAnswer = Promise.any(attempts);
+      if (hedgeDelayMs !== undefined && attempts.length < others.length) {
+        pendingAnswer = limitTime(pendingAnswer, hedgeDelayMs, () => new Error(`${producer.url} is late`));
       }
+      const answer = await pendingAnswer.catch(() => undefined);
+      if (answer !== undefined) return answer;
     }
     this.#checkOpen();
     return undefined;
