@@ -82,7 +82,10 @@ export class ChangeInjector {
     });
   }
 
-  /** Adds a running node with `cluster add`, and removes it again with `cluster remove`. */
+  /**
+   * Adds a running node with `cluster add`, and removes it again with `cluster remove`. A fifth holder stays: it raises
+   * the signer count to four for good, so four holders could no longer lose or replace one.
+   */
   async startJoin(role: string, name: string): Promise<() => Promise<void>> {
     const knownNames = new Set(this.cluster.listNodes().map((node) => node.name));
     const options = [...this.writeGovernanceKeys(), `--accept=${HALT_WARNINGS}`];
@@ -92,8 +95,11 @@ export class ChangeInjector {
     const startMs = getTimeMs();
     await runChange(["add", role]);
     return async () => {
-      for (const node of this.cluster.listNodes())
-        if (!knownNames.has(node.name)) await runChange(["remove", node.name]);
+      const nodes = this.cluster.listNodes();
+      const holders = nodes.filter((node) => ["producer", "archive"].includes(node.role));
+      const retainedNodes = holders.length <= 5 ? holders : [];
+      for (const node of nodes)
+        if (!knownNames.has(node.name) && !retainedNodes.includes(node)) await runChange(["remove", node.name]);
       this.writeEvent({ kind: "fault", name, start_ms: startMs, end_ms: getTimeMs() });
     };
   }
