@@ -2,6 +2,7 @@
 
 #include "availability/messages.hpp"
 #include "simulation/degradation/reference_cluster.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,9 +23,73 @@ struct OverloadLimits {
   int64_t light_refusal_count_max = 0;
 };
 
+struct OverloadFigures {
+  /// The lower of the rates during the overload and during its drain.
+  int64_t goodput = 0;
+  int64_t light_p99_ms = 0;
+  int64_t light_refusal_count = 0;
+  bool has_few_duplicates = false;
+  int64_t final_p99_ms = 0;
+  uint64_t view_change_count = 0;
+
+  bool is_within(const OverloadLimits& limits) const {
+    return goodput >= capacity * limits.goodput_percent_min / 100 && light_p99_ms <= limits.light_p99_ms_max &&
+           light_refusal_count <= limits.light_refusal_count_max && has_few_duplicates && final_p99_ms <= 650 &&
+           view_change_count == 0;
+  }
+};
+
 /// A reference cluster of 8 producers, whose load doubles after one resource was limited to `capacity`. The environment
 /// variable PROOFLEDGER_OVERLOAD_SECONDS selects the duration of the overload.
-class OverloadTest : public testing::Test {
+class OverloadScenario {
+ public:
+  explicit OverloadScenario(uint64_t offset = 0) : seed_offset(offset) {}
+
+  OverloadFigures saturate_provers() {
+    start_cluster(producer_count * 1'000'000 / capacity);
+    return measure_overload();
+  }
+
+  OverloadFigures saturate_protocol_threads() {
+    start_cluster();
+    for (SimulatedHost* host : producers) {
+      host->settings.job_duration = {1us, 1us};
+      consume_cpu_time(*host);
+    }
+    // A refusal costs as much as an execution.
+    cluster->get_network().add_observer([this](const SentMessage& message) {
+      size_t count = 0;
+      if (message.channel == Channel::bulk) {
+        const auto sent = decode_alternative<BulkMessage, LaneBatch>(*message.bytes);
+        if (sent) count = sent->batch.transactions.size();
+      } else if (message.channel == Channel::client && message.sender.get_id().role == NodeRole::client) {
+        const auto sent = decode_alternative<ClientRequest, SubmitRequest>(*message.bytes);
+        if (sent) count = sent->transactions.size();
+      }
+      due_cpu_times[&message.receiver] += Duration(count * Duration::period::den / capacity);
+    });
+    return measure_overload();
+  }
+
+  OverloadFigures saturate_uplinks() {
+    start_cluster();
+    LinkBottleneck bottleneck(cluster->get_simulator());
+    run_load(capacity, calibration_duration);
+    for (const SimulatedHost* host : producers) bottleneck.limit_uplink(*host, 100);
+    return measure_overload();
+  }
+
+  OverloadFigures saturate_disks() {
+    start_cluster();
+    const SimulatedFileSystem& disk = producers.front()->get_file_system();
+    run_load(capacity, 200ms);
+    const uint64_t initial_size = disk.get_used_size();
+    run_load(capacity, calibration_duration);
+    for (SimulatedHost* host : producers)
+      host->settings.disk_bytes_per_second = (disk.get_used_size() - initial_size) / (calibration_duration / 1s);
+    return measure_overload();
+  }
+
  protected:
   void start_cluster(uint32_t transfer_cpu_us = 100) {
     const auto modify_options = [](ClusterOptions& options) {
@@ -35,7 +100,8 @@ class OverloadTest : public testing::Test {
       options.settings.producer.batch_interval = 20ms;
     };
     cluster = std::make_unique<ReferenceCluster>(
-        "", std::vector<uint32_t>(), LoadScale{.transfer_cpu_us = transfer_cpu_us, .modify_options = modify_options});
+        "", std::vector<uint32_t>(),
+        LoadScale{.transfer_cpu_us = transfer_cpu_us, .modify_options = modify_options, .seed_offset = seed_offset});
     cluster->get_load().set_sender_distribution([&random = cluster->get_simulator().get_random()] {
       const size_t first_sender = size_t{1} << random.draw_index(sender_bit_width_max);
       return static_cast<AccountId>(random.draw_chance(50) ? 0 : first_sender + random.draw_index(first_sender));
@@ -69,7 +135,7 @@ class OverloadTest : public testing::Test {
     return latencies.at(latencies.size() * 99 / 100) / 1ms;
   }
 
-  void check_overload(const OverloadLimits& limits = {}) {
+  OverloadFigures measure_overload() {
     const char* seconds =
         std::getenv("PROOFLEDGER_OVERLOAD_SECONDS");  // NOLINT(concurrency-mt-unsafe): never modified.
     const Duration duration = (seconds != nullptr ? std::stoi(seconds) : 6) * 1s;
@@ -110,63 +176,61 @@ class OverloadTest : public testing::Test {
         "changes; p99 after the drain {} ms\n",
         goodput, drain_goodput, light_p99_ms, light_refusal_count, transfers.size(), ordered_count,
         cluster->get_load().count_resends(), cluster->get_view() - view, final_p99_ms);
-    EXPECT_GE(std::min(goodput, drain_goodput), capacity * limits.goodput_percent_min / 100);
-    EXPECT_LE(light_p99_ms, limits.light_p99_ms_max);
-    EXPECT_LE(light_refusal_count, limits.light_refusal_count_max);
-    EXPECT_LT(ordered_count, transfers.size() * 101 / 100);
-    EXPECT_LE(final_p99_ms, 650);
-    EXPECT_EQ(cluster->get_view(), view);
+    return {.goodput = std::min(goodput, drain_goodput),
+            .light_p99_ms = light_p99_ms,
+            .light_refusal_count = light_refusal_count,
+            .has_few_duplicates = ordered_count < transfers.size() * 101 / 100,
+            .final_p99_ms = final_p99_ms,
+            .view_change_count = cluster->get_view() - view};
   }
 
+  uint64_t seed_offset;
   std::map<const SimulatedHost*, Duration> due_cpu_times;
   std::unique_ptr<ReferenceCluster> cluster;
   HostList producers;
 };
 
-TEST_F(OverloadTest, ProversAreTheLimit) {
-  start_cluster(producer_count * 1'000'000 / capacity);
-  check_overload();
+// These miss the goals in the first seconds; see journal/admission.md. The wider limits only rule out a collapse.
+constexpr OverloadLimits protocol_thread_limits{
+    .goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200};
+constexpr OverloadLimits disk_limits{.goodput_percent_min = 85, .light_p99_ms_max = 2000};
+
+void expect_missed_goals(const OverloadFigures& figures) {
+  expect_known_failure("an overload misses the goals for goodput or light senders",
+                       [&] { EXPECT_TRUE(figures.is_within({})); });
 }
 
-// The next three miss the goals in the first seconds; see journal/admission.md. Wider limits only rule out a collapse.
-TEST_F(OverloadTest, SaturatedProtocolThreadsCauseNoCollapse) {
-  start_cluster();
-  for (SimulatedHost* host : producers) {
-    host->settings.job_duration = {1us, 1us};
-    consume_cpu_time(*host);
-  }
-  // A refusal costs as much as an execution.
-  cluster->get_network().add_observer([this](const SentMessage& message) {
-    size_t count = 0;
-    if (message.channel == Channel::bulk) {
-      const auto sent = decode_alternative<BulkMessage, LaneBatch>(*message.bytes);
-      if (sent) count = sent->batch.transactions.size();
-    } else if (message.channel == Channel::client && message.sender.get_id().role == NodeRole::client) {
-      const auto sent = decode_alternative<ClientRequest, SubmitRequest>(*message.bytes);
-      if (sent) count = sent->transactions.size();
+TEST(OverloadTest, ProversAreTheLimit) {
+  EXPECT_TRUE(OverloadScenario().saturate_provers().is_within({}));
+}
+
+TEST(OverloadTest, SaturatedProtocolThreadsCauseNoCollapse) {
+  const OverloadFigures figures = OverloadScenario().saturate_protocol_threads();
+  EXPECT_TRUE(figures.is_within(protocol_thread_limits));
+  expect_missed_goals(figures);
+}
+
+TEST(OverloadTest, UplinksAreTheLimit) {
+  expect_missed_goals(OverloadScenario().saturate_uplinks());
+}
+
+TEST(OverloadTest, SaturatedDisksCauseNoCollapse) {
+  const OverloadFigures figures = OverloadScenario().saturate_disks();
+  EXPECT_TRUE(figures.is_within(disk_limits));
+  expect_missed_goals(figures);
+}
+
+TEST(LongRunningOverloadTest, LimitsHoldWithOtherSeeds) {
+  for (const auto& [saturate_resource, limits] :
+       {std::pair(&OverloadScenario::saturate_provers, OverloadLimits()),
+        std::pair(&OverloadScenario::saturate_protocol_threads, protocol_thread_limits),
+        std::pair(&OverloadScenario::saturate_disks, disk_limits)}) {
+    bool is_within_limits = true;
+    for (uint64_t seed_offset = 1; is_within_limits && seed_offset < 20; ++seed_offset) {
+      is_within_limits = std::invoke(saturate_resource, OverloadScenario(seed_offset)).is_within(limits);
     }
-    due_cpu_times[&message.receiver] += Duration(count * Duration::period::den / capacity);
-  });
-  check_overload({.goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200});
-}
-
-TEST_F(OverloadTest, DISABLED_UplinksAreTheLimit) {
-  start_cluster();
-  LinkBottleneck bottleneck(cluster->get_simulator());
-  run_load(capacity, calibration_duration);
-  for (const SimulatedHost* host : producers) bottleneck.limit_uplink(*host, 100);
-  check_overload();
-}
-
-TEST_F(OverloadTest, SaturatedDisksCauseNoCollapse) {
-  start_cluster();
-  const SimulatedFileSystem& disk = producers.front()->get_file_system();
-  run_load(capacity, 200ms);
-  const uint64_t initial_size = disk.get_used_size();
-  run_load(capacity, calibration_duration);
-  for (SimulatedHost* host : producers)
-    host->settings.disk_bytes_per_second = (disk.get_used_size() - initial_size) / (calibration_duration / 1s);
-  check_overload({.goodput_percent_min = 85, .light_p99_ms_max = 2000});
+    expect_known_failure("an overload exceeds its limits with some seeds", [&] { EXPECT_TRUE(is_within_limits); });
+  }
 }
 
 }  // namespace
