@@ -98,13 +98,28 @@ class BackupContentTest(ClusterTestCase):
         self.assertEqual(len(first["corrupt_files"]), 1)
         self.assertEqual((second["copied_bytes"], second["corrupt_files"]), (0, first["corrupt_files"]))
 
-    def assert_backup_fails(self, change_source):
+    def start_backup_and_change_source(self, change_source):
         output = self.directory / "backup"
         backup = Command("backup", data_directory=self.source, output=output, rate=1, json=True)
         wait_until("the backup copies the snapshot", (output / "data/snapshots").exists, 0.001)
         backup.process.send_signal(signal.SIGSTOP)
         change_source()
         backup.process.send_signal(signal.SIGCONT)
+        return backup, output
+
+    def test_pass_is_repeated_if_blocks_above_its_snapshot_are_removed(self):
+        newest = max(self.source.rglob("*.snapshot"))
+        newest.rename(self.directory / "next.snapshot")
+
+        def take_snapshot_and_remove_blocks():
+            (self.directory / "next.snapshot").rename(newest)
+            shutil.rmtree(next(self.source.glob("blocks/0*")))
+
+        backup, _ = self.start_backup_and_change_source(take_snapshot_and_remove_blocks)
+        self.assertEqual(backup.wait_for_json()["snapshot_height"], int(newest.stem))
+
+    def assert_backup_fails(self, change_source):
+        backup, output = self.start_backup_and_change_source(change_source)
         self.assert_error(backup.wait_for_json(1), "data_directory_invalid")
         self.assert_error(run_command("restore", output, verify_only=True, expected_exit_code=1), "backup_incomplete")
 

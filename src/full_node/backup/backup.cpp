@@ -6,6 +6,7 @@
 
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
+#include "history/block_store.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "node/data_directory_monitor.hpp"
@@ -100,8 +101,24 @@ class BackupWriter {
     copy_segments("headers", ".headers", ".certificates");
     copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");
+    if (has_lost_replayed_segment()) return false;
     return !copy_file(fs::path("headers") / pruned_height_file_name) || snapshot_height_ == 0 ||
            read_stored_pruned_height(options_.output_directory / get_backup_path("headers")) < snapshot_height_;
+  }
+
+  /// Returns true if the pass lacks a block segment that a start from its snapshot replays, and the node has a newer
+  /// snapshot, below which sharding may have removed it. Without one, the source lacks the segment for good.
+  bool has_lost_replayed_segment() const {
+    const std::vector<Height> heights = list_snapshots(file_system_, options_.data_directory / "snapshots");
+    if (heights.empty() || heights.front() <= snapshot_height_) return false;
+    const fs::path directory = options_.output_directory / backup_data_name;
+    Height next_height = snapshot_height_ + 1;
+    for (const auto& [first_height, path] : list_segment_files(file_system_, directory / "blocks", ".blocks")) {
+      if (first_height <= next_height && current_paths_.contains(get_backup_path(path.lexically_relative(directory)))) {
+        next_height = std::max(next_height, first_height + BlockStore::default_segment_height_count);
+      }
+    }
+    return next_height <= find_last_stored_header(file_system_, directory / "headers").value_or(BlockHeader{}).height;
   }
 
   /// Copies the newest snapshot and, while the copy is corrupt, the one before it.
