@@ -37,3 +37,10 @@ class UnsafeChangeTest(MembershipTestCase):
             name = self.add_node(role)
             self.assertEqual(self.cluster.fetch_node_status(name)["custody_signer_count_min"], signer_count)
         self.assert_payment_applies(self.cluster)
+
+    def test_overlapping_additions_run_in_turn(self):
+        self.start_cluster(validators=4, provers=1)
+        commands = [self.cluster.start_command("cluster", "add", "validator") for _ in range(2)]
+        self.assertCountEqual([command.wait_for_json()["name"] for command in commands], ["validator-4", "validator-5"])
+        for name in ("validator-4", "validator-5"):
+            self.assertEqual(self.cluster.fetch_node_status(name)["is_member"], 1)

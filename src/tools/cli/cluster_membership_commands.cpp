@@ -3,6 +3,7 @@
 #include "cli/membership_options.hpp"
 #include "cli/wallet_session.hpp"
 #include "deployment/node_state.hpp"
+#include "files/directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "governance/local_membership.hpp"
 
@@ -19,6 +20,10 @@ struct LocalChangeOptions {
 
 Result<CommandOutput> run_change(const LocalChangeOptions& options, bool is_addition) {
   auto cluster = load_cluster(options.sender.connection.cluster_directory);
+  PROOFLEDGER_RETURN_IF_ERROR(cluster);
+  // Two changes of one epoch would take the same vacant slot. Their steps lock the cluster directory itself.
+  const DirectoryLock lock(cluster->layout.get_key_file({}).parent_path());
+  cluster = load_cluster(options.sender.connection.cluster_directory);
   PROOFLEDGER_RETURN_IF_ERROR(cluster);
   std::vector<KeySeed> governance_keys;
   for (const std::filesystem::path& path : options.governance_key_files.empty()
