@@ -6,7 +6,7 @@
 namespace proofledger {
 
 AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverStore> store, NodeRole role,
-                             const PublicKey& identity_key)
+                             const PublicKey& identity_key, std::optional<Duration> timeout)
     : store_(std::move(store)),
       last_header_(find_last_stored_header(runtime.file_system, store_->get_data_directory() / "headers")),
       tracker_({.runtime = runtime,
@@ -14,6 +14,12 @@ AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverSto
                 .role = role,
                 .identity_key = identity_key,
                 .on_handovers = [this](std::span<const Handover>) { tracker_.start_epoch(); }}) {
+  if (timeout) {
+    runtime.logger.warn("cannot listen at the address of epoch {}: looking for a later one for {} s",
+                        tracker_.get_chain()->membership.epoch, *timeout / 1s);
+    runtime.scheduler.schedule(*timeout, [this] { has_timed_out_ = true; });
+    return;
+  }
   runtime.logger.warn("key {} is not a {} in epoch {}: waiting until a membership change admits it",
                       format_hex(identity_key), get_role_name(role), tracker_.get_chain()->membership.epoch);
 }

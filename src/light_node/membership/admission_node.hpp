@@ -6,10 +6,13 @@ namespace proofledger {
 
 /// Runs in place of a producer, prover or validator whose key is not a member. It follows the hand-overs through
 /// `bootstrap_peer`, needs no listening address, and reports an outdated slot once the key is admitted.
+///
+/// With a `timeout`, it runs in place of a member whose stored entry may be outdated, until that changes or the
+/// timeout.
 class AdmissionNode final : public Node {
  public:
   AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverStore> store, NodeRole role,
-                const PublicKey& identity_key);
+                const PublicKey& identity_key, std::optional<Duration> timeout = {});
 
   void on_connected(NodeId peer) override { tracker_.on_connected(peer); }
   void on_disconnected(NodeId peer) override { tracker_.on_disconnected(peer); }
@@ -17,13 +20,14 @@ class AdmissionNode final : public Node {
     return tracker_.on_message(peer, channel, message);
   }
   NodeStatus get_status() const override;
-  bool is_slot_outdated() const override { return tracker_.is_slot_outdated(); }
+  bool is_slot_outdated() const override { return has_timed_out_ || tracker_.is_slot_outdated(); }
 
  private:
   std::unique_ptr<HandoverStore> store_;
   /// A former member has one, and so has a member that lost the hand-over which admitted it.
   std::optional<BlockHeader> last_header_;
   EpochTracker tracker_;
+  bool has_timed_out_ = false;
 };
 
 }  // namespace proofledger

@@ -14,6 +14,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration slot_check_interval = 100ms;
+/// How long a member that cannot bind its address looks for a hand-over that has moved it.
+constexpr Duration address_update_timeout = 15s;
 
 enum class RunEnd : uint8_t { stopped, slot_outdated, disk_full, data_deleted };
 
@@ -110,12 +112,13 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   return end;
 }
 
-DaemonDefinition make_admission_definition(NodeRole role) {
-  const auto create_node = [role](const Runtime& runtime, const NodeEnvironment& environment) {
+DaemonDefinition make_admission_definition(NodeRole role, std::optional<Duration> timeout = {}) {
+  const auto create_node = [role, timeout](const Runtime& runtime, const NodeEnvironment& environment) {
     return HandoverStore::open(runtime.file_system, environment.config.data_directory, environment.chain)
         .map([&](std::unique_ptr<HandoverStore> store) {
           const PublicKey identity_key = SigningKey(environment.key_seed).get_public_key();
-          return DaemonNode{.node = std::make_unique<AdmissionNode>(runtime, std::move(store), role, identity_key)};
+          return DaemonNode{
+              .node = std::make_unique<AdmissionNode>(runtime, std::move(store), role, identity_key, timeout)};
         });
   };
   return {.role = role, .create_node = create_node};
@@ -175,6 +178,7 @@ Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environme
 Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& environment,
                  const HttpsContext& https_context) {
   DataDirectoryMonitor monitor(environment.config.data_directory);
+  std::optional<MemberSlot> unbound_slot;
   while (true) {
     const auto slot =
         HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
@@ -188,8 +192,17 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
     } else {
       config.listen_address.clear();
     }
-    const auto end = run_node_or_halt(*slot ? definition : make_admission_definition(definition.role),
-                                      {config, environment.chain, environment.key_seed}, https_context, monitor);
+    auto end = run_node_or_halt(*slot ? definition : make_admission_definition(definition.role),
+                                {config, environment.chain, environment.key_seed}, https_context, monitor);
+    // An empty or restored disk has the address of an earlier epoch, which this machine may no longer own.
+    if (!end && end.error().code == "listen_failed" && *slot && environment.config.listen_address.empty() &&
+        std::exchange(unbound_slot, *slot) != *slot) {
+      config.listen_address.clear();
+      const auto update_end =
+          run_node_or_halt(make_admission_definition(definition.role, address_update_timeout),
+                           {config, environment.chain, environment.key_seed}, https_context, monitor);
+      if (update_end) end = update_end;
+    }
     PROOFLEDGER_RETURN_IF_ERROR(end);
     if (*end == RunEnd::stopped) return {};
   }
