@@ -49,6 +49,10 @@ std::unique_ptr<File> open_source(const fs::path& path) {
   }
 }
 
+Height read_last_header_height(const fs::path& data_directory) {
+  return find_last_stored_header(get_native_file_system(), data_directory / "headers").value_or(BlockHeader{}).height;
+}
+
 /// Repeats passes over the data directory until the node has removed nothing that one of them needs. A pass copies only
 /// what changed since the previous one, so passes get shorter.
 class BackupWriter {
@@ -58,8 +62,7 @@ class BackupWriter {
 
   Result<BackupReport> write_backup() && {
     DataDirectoryMonitor monitor(options_.data_directory);
-    const Height source_height =
-        find_last_stored_header(file_system_, options_.data_directory / "headers").value_or(BlockHeader{}).height;
+    const Height source_height = read_last_header_height(options_.data_directory);
     for (unsigned pass_count = 1;; ++pass_count) {
       const bool is_consistent = run_pass();
       if (const auto directory = monitor.find_deleted_directory()) {
@@ -80,10 +83,11 @@ class BackupWriter {
       PROOFLEDGER_RETURN_IF_ERROR(verify_backup_file(options_.output_directory / path, report_.manifest[path]));
     }
     report_.inventory = read_backup_inventory(options_.output_directory, report_.manifest);
-    if (report_.inventory.final_height < source_height) {
+    if (const Height height = read_last_header_height(options_.output_directory / backup_data_name);
+        height < source_height) {
       return make_error("data_directory_invalid",
                         "{} had the final height {} when the backup started, but its copy has only {}",
-                        options_.data_directory.string(), source_height, report_.inventory.final_height);
+                        options_.data_directory.string(), source_height, height);
     }
     write_backup_manifest(file_system_, options_.output_directory, report_.manifest);
     report_.copied_size = copier_.get_copied_size();
@@ -118,7 +122,7 @@ class BackupWriter {
         next_height = std::max(next_height, first_height + BlockStore::default_segment_height_count);
       }
     }
-    return next_height <= find_last_stored_header(file_system_, directory / "headers").value_or(BlockHeader{}).height;
+    return next_height <= read_last_header_height(directory);
   }
 
   /// Copies the newest snapshot and, while the copy is corrupt, the one before it.

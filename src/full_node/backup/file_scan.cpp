@@ -54,7 +54,8 @@ bool scan_copied_file(const std::filesystem::path& path, bool allows_truncated_e
   }
   if (path.extension() == ".sst") {
     rocksdb::SstFileReader reader{rocksdb::Options()};
-    return reader.Open(path).ok() && reader.VerifyChecksum().ok();
+    // The output of a running compaction has no footer yet.
+    return reader.Open(path).ok() ? reader.VerifyChecksum().ok() : allows_truncated_end;
   }
   const auto file = file_system.open_file(path, OpenMode::read_only);
   if (const auto log = open_record_file(file_system, path))
