@@ -72,6 +72,27 @@ TEST_F(PaymentTest, ReportsOtherFieldsWithAUsedNonceAsAConflict) {
   EXPECT_EQ(get_paid_amount(), 5);
 }
 
+TEST_F(PaymentTest, PaysOnceIfItsRetryArrivesFirst) {
+  for (const auto& reference : {std::optional<ClientReference>(), std::optional(ClientReference{{1}})}) {
+    const Amount initial_amount = get_paid_amount();
+    Payment retry{.recipient = 1, .amount = 5, .reference = reference};
+    Payment original = retry;
+    original.on_signed = [&](const Transaction& transaction) {
+      if (!std::exchange(retry.nonce, transaction.nonce)) pay(retry);
+    };
+    // With one producer, the nonce could also be that of an earlier equal payment.
+    EXPECT_EQ(get_error_code(send_payment(*client, key, original)), "possible_duplicate");
+    EXPECT_EQ(get_paid_amount(), initial_amount + 5);
+  }
+}
+
+TEST_F(PaymentTest, DoesNotAdoptAPaymentThatHasItsCallersReference) {
+  pay({.recipient = 1, .amount = 5, .reference = ClientReference{{1}}});
+  EXPECT_EQ(get_error_code(send_payment(*client, key, {.recipient = 1, .amount = 5, .nonce = 0})),
+            "reference_required");
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
 TEST_F(PaymentTest, KeepsItsNonceAfterATimeout) {
   producer.run_on_producer([](FakeLedger& ledger, ProducerBehavior&) { ledger.is_halted = true; });
   const auto short_timeout_client = producer.create_client({.submission_timeout = 100ms});

@@ -86,7 +86,36 @@ TEST(ClientQueries, ReturnsNegativeAnswers) {
   EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{999})), "unknown_account");
   EXPECT_FALSE(std::get<LookupAnswer>(client.run_query(LookupQuery{}).value()).receipt);
   for (uint32_t index = 1; index < SimulatedClient::producer_count; ++index) client.get_producer_host(index).crash();
-  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{999})), "unknown_account");
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{999}, 0)), "unknown_account");
+  for (const Query& query : std::vector<Query>{AccountProofQuery{999}, AccountsQuery{{999}}, LookupQuery{}})
+    EXPECT_EQ(get_error_code(client.run_query(query)), "answer_unconfirmed");
+}
+
+TEST(ClientQueries, DoesNotTakeARefusalAsConfirmationOfAMissingReceipt) {
+  SimulatedClient client;
+  for (uint32_t index = 1; index < SimulatedClient::producer_count; ++index) {
+    client.behaviors[index].modify_response =
+        make_answer_modifier<LookupAnswer>([](Answer& answer) { answer = QueryError{"forbidden", "no"}; });
+  }
+  for (size_t repetition = 0; repetition < repetition_count; ++repetition)
+    EXPECT_EQ(get_error_code(client.run_query(LookupQuery{})), "forbidden");
+}
+
+TEST(ClientQueries, RejectsAStatementOfOtherHeights) {
+  const SimulatedClient client;
+  FinalityVerifier verifier(client.chain.get_context());
+  StatementQuery query{.to = RangeBound{RangeBound::Unit::height, 9}};
+  const auto is_accepted = [&](Height first_height, Height last_height) {
+    return verify_answer(query, StatementAnswer{.first_height = first_height, .last_height = last_height}, verifier)
+        .has_value();
+  };
+  EXPECT_TRUE(is_accepted(1, 9));
+  EXPECT_FALSE(is_accepted(1, 10));
+  EXPECT_FALSE(is_accepted(1, 8));
+  EXPECT_FALSE(is_accepted(4, 9));
+  query.from = RangeBound{RangeBound::Unit::height, 4};
+  EXPECT_TRUE(is_accepted(4, 9));
+  EXPECT_FALSE(is_accepted(5, 9));
 }
 
 TEST(ClientQueries, NamesTheCauseOfAFailure) {

@@ -142,9 +142,9 @@ class InstalledNodeTest(PackageTestCase):
                 (other_cluster, "prover-0", "0", "is never replaced"),
                 (self.cluster, "validator-0", "second", "already has the key"),
                 (other_cluster, "validator-0", "moved", "data_directory_not_empty"),
-                (other_cluster, "prover-0", "a/b", "instance_name_invalid"),
-                (other_cluster, "prover-0", "", "instance_name_invalid")]:
+                (other_cluster, "prover-0", "a/b", "instance_name_invalid")]:
             self.assertIn(message, self.install_node(cluster, name, instance_name, expected_exit_code=1))
+        self.assertIn("the value is empty", self.install_node(other_cluster, "prover-0", "", expected_exit_code=2))
         self.assertEqual(read_files(self.config_root), files)
 
     def test_purge_keeps_keys_and_data(self):

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "api/bulk_lookup.hpp"
@@ -207,6 +209,36 @@ void Client::start_query(Query query, std::optional<uint32_t> producer_index, An
       [&core = *state_->core, query = std::move(query), producer_index, on_answer = std::move(on_answer)]() mutable {
         core.start_query(std::move(query), producer_index, std::move(on_answer));
       });
+}
+
+std::vector<Answer> Client::collect_answers(const Query& query,
+                                            const std::function<bool(std::span<const Answer>)>& is_sufficient) {
+  constexpr size_t target_count_max = 3;
+  auto targets = state_->wait_for_callback<std::vector<uint32_t>>(
+      [&](const auto& on_targets) { on_targets(state_->core->list_candidates()); });
+  std::ranges::shuffle(targets, std::mt19937_64(get_native_random_source().draw_uint64()));
+  targets.resize(std::min(targets.size(), target_count_max));
+
+  struct Responses {
+    std::mutex mutex;
+    std::condition_variable condition;
+    std::vector<Answer> answers;
+    size_t count = 0;
+  };
+  const auto responses = std::make_shared<Responses>();
+  for (const uint32_t target : targets) {
+    start_query(query, target, [responses](Result<Answer> answer) {
+      const std::scoped_lock lock(responses->mutex);
+      if (answer) responses->answers.push_back(std::move(*answer));
+      ++responses->count;
+      responses->condition.notify_one();
+    });
+  }
+  std::unique_lock lock(responses->mutex);
+  responses->condition.wait_for(lock, state_->settings.attempt_timeout, [&] {
+    return responses->count == targets.size() || is_sufficient(responses->answers);
+  });
+  return responses->answers;
 }
 
 Result<Height> Client::choose_expiry_height(Duration validity) {

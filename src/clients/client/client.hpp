@@ -25,7 +25,7 @@ struct ClientOptions {
 ///
 /// A query goes to any connected producer, and moves to the next after a timeout, an error or an answer that fails
 /// verification. With `producer_index`, only that producer is asked. Errors have the code of the last QueryError, or
-/// "cluster_unreachable", "query_timeout" or "answer_invalid".
+/// "cluster_unreachable", "query_timeout", "answer_invalid" or "answer_unconfirmed".
 class Client {
  public:
   /// Returns without waiting for a connection.
@@ -76,6 +76,11 @@ class Client {
 
   /// The non-blocking form of the queries above, with the same verification.
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
+
+  /// Sends `query` to up to three connected producers. Returns their answers, without the errors, once `is_sufficient`
+  /// accepts them, all have answered, or attempt_timeout has passed.
+  std::vector<Answer> collect_answers(const Query& query,
+                                      const std::function<bool(std::span<const Answer>)>& is_sufficient);
 
   /// Returns an expiry height that the chain reaches no sooner than `validity` from now, and up to 40 times later if
   /// it is idle. It is based on the median of the producers' executed heights.

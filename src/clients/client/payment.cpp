@@ -1,57 +1,49 @@
 #include "client/payment.hpp"
 
-#include "client/nonce_allocator.hpp"
-#include "net/host.hpp"
+#include "base/hex.hpp"
+#include "client/nonce_choice.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr unsigned conflict_count_max = 64;
 
-Result<SubmissionResult> send_transfer(Client& client, const SigningKey& key, const Payment& payment, Nonce nonce,
-                                       const ClientReference& reference) {
-  const Result<Height> expiry_height = client.choose_expiry_height(payment.validity);
-  PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
-  const Transaction transaction{.sender = payment.sender,
-                                .nonce = nonce,
-                                .expiry_height = *expiry_height,
-                                .operation = Transfer{payment.recipient, payment.amount, reference}};
-  return sign_and_submit(client, key, transaction, payment.on_signed);
+/// Calls `send` with unused nonces until the result is not a conflict.
+Result<SubmissionResult> retry_conflicts(Client& client, AccountId sender,
+                                         const std::function<Result<SubmissionResult>(const NonceChoice&)>& send) {
+  for (unsigned conflict_count = 0; conflict_count < conflict_count_max; ++conflict_count) {
+    Result<SubmissionResult> result = choose_nonce(client, sender, conflict_count).and_then(send);
+    if (!result || result->status != SubmissionStatus::conflict) return result;
+  }
+  return make_error("nonce_contention",
+                    "other transactions of sender {} took {} nonces in a row; this one had no effect", sender,
+                    conflict_count_max);
 }
 
-Result<SubmissionResult> send_with_nonce(Client& client, const SigningKey& key, const Payment& payment) {
-  auto result = send_transfer(client, key, payment, *payment.nonce, payment.reference.value_or(ClientReference{}));
-  if (result && result->status == SubmissionStatus::conflict && !payment.reference) {
-    const auto* transfer = std::get_if<Transfer>(&result->transaction.operation);
-    if (transfer != nullptr && transfer->recipient == payment.recipient && transfer->amount == payment.amount) {
-      result->status = SubmissionStatus::finalized;
-      result->is_repeat = true;
-    }
-  }
+SubmissionResult mark_repeat(SubmissionResult result) {
+  result.status = SubmissionStatus::finalized;
+  result.is_repeat = true;
   return result;
 }
 
-/// `conflict_count` is the number of nonces that the caller has lost to other transactions in a row.
-Result<Nonce> choose_nonce(Client& client, AccountId sender, unsigned conflict_count) {
-  const Result<AccountsAnswer> answer = client.fetch_accounts({sender});
-  PROOFLEDGER_RETURN_IF_ERROR(answer);
-  if (!answer->accounts.front()) return make_error("unknown_account", "sender {} does not exist", sender);
-  Account account = *answer->accounts.front();
-  if (conflict_count != 0) {
-    if (const Result<AccountProofAnswer> proven = client.prove_account(sender))
-      account.next_nonce = std::max(account.next_nonce, proven->proof.account.next_nonce);
+/// Decides what the receipt for a nonce that the client chose means for `transaction`.
+Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, const NonceChoice& choice,
+                                              SubmissionResult result) {
+  if (!result.proof || result.transaction == transaction) return result;
+  const bool has_same_generated_reference =
+      !has_caller_reference(transaction.operation) &&
+      find_reference(transaction.operation).value_or(ClientReference()) != ClientReference() &&
+      is_same_payment(transaction, result.transaction);
+  if (has_same_generated_reference) return mark_repeat(std::move(result));
+  if (!is_retry_of(result.transaction, transaction)) {
+    result.status = SubmissionStatus::conflict;
+    return result;
   }
-
-  // Of the senders that race for the lowest nonce, only one wins in each round, so repeated losers spread over up to
-  // 256 nonces. Later payments fill the gaps.
-  const uint64_t candidate_count = uint64_t{1} << (2 * (std::clamp(conflict_count, 1U, 5U) - 1));
-  NonceAllocator allocator(account);
-  std::optional<Nonce> nonce = allocator.allocate_nonce();
-  if (!nonce) return make_error("nonces_exhausted", "sender {} has no unused nonce", sender);
-  for (uint64_t skip_count = get_native_random_source().draw_uint64() % candidate_count; skip_count > 0; --skip_count) {
-    nonce = allocator.allocate_nonce().value_or(*nonce);
-  }
-  return *nonce;
+  if (choice.is_confirmed) return mark_repeat(std::move(result));
+  return make_error(ErrorCode::from_name("possible_duplicate"),
+                    "an equal transaction used nonce {} of wallet {} at height {}, and only one producer had reported "
+                    "that nonce as unused; this one had no effect, so send it again only if that one was not its retry",
+                    transaction.nonce, transaction.sender, result.get_height());
 }
 
 }  // namespace
@@ -68,27 +60,62 @@ Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, 
 
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender, bool requires_own_effect,
                                                 const std::function<Result<SubmissionResult>(Nonce)>& send) {
-  for (unsigned conflict_count = 0; conflict_count < conflict_count_max; ++conflict_count) {
-    Result<SubmissionResult> result = choose_nonce(client, sender, conflict_count).and_then(send);
-    const bool is_nonce_lost =
-        result && (result->status == SubmissionStatus::conflict || (requires_own_effect && result->is_repeat));
-    if (!is_nonce_lost) return result;
+  return retry_conflicts(client, sender, [&](const NonceChoice& choice) {
+    Result<SubmissionResult> result = send(choice.nonce);
+    if (result && requires_own_effect && result->is_repeat) result->status = SubmissionStatus::conflict;
+    return result;
+  });
+}
+
+Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, SubmissionResult result) {
+  if (!result.proof || result.transaction == transaction) return result;
+  if (is_retry_of(transaction, result.transaction) || is_retry_of(result.transaction, transaction)) {
+    return mark_repeat(std::move(result));
   }
-  return make_error("nonce_contention",
-                    "other transactions of sender {} took {} nonces in a row; this one had no effect", sender,
-                    conflict_count_max);
+  const Operation& earlier = result.transaction.operation;
+  if (!has_caller_reference(earlier) || !is_same_operation(transaction.operation, replace_reference(earlier, {}))) {
+    return result;
+  }
+  return make_error(ErrorCode::from_name("reference_required"),
+                    "an equal transaction with the reference {} used nonce {} of wallet {} at height {}, and this one "
+                    "had no effect; if this is its retry, give that reference, and otherwise use another nonce",
+                    format_hex(find_reference(earlier).value()), transaction.nonce, transaction.sender,
+                    result.get_height());
+}
+
+Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
+  Transaction transaction{.sender = request.sender, .operation = request.operation};
+  const auto send = [&](Nonce nonce, NonceOrigin origin) {
+    return client.choose_expiry_height(request.validity).and_then([&](Height expiry_height) {
+      transaction.nonce = nonce;
+      transaction.expiry_height = encode_nonce_origin(expiry_height, origin);
+      if (request.add_cosignatures) request.add_cosignatures(transaction);
+      return sign_and_submit(client, key, transaction, [&](const Transaction& signed_transaction) {
+        transaction = signed_transaction;
+        if (request.on_signed) request.on_signed(transaction);
+      });
+    });
+  };
+  if (request.nonce) {
+    return send(*request.nonce, NonceOrigin::caller)
+        .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+  }
+  if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
+  return retry_conflicts(client, request.sender, [&](const NonceChoice& choice) {
+    return send(choice.nonce, NonceOrigin::client)
+        .and_then(std::bind_front(resolve_chosen_nonce, std::cref(transaction), choice));
+  });
 }
 
 Result<SubmissionResult> send_payment(Client& client, const SigningKey& key, const Payment& payment) {
-  if (payment.nonce) return send_with_nonce(client, key, payment);
-
-  ClientReference random_reference;
-  get_native_random_source().fill_bytes(random_reference.bytes);
-  const ClientReference reference = payment.reference.value_or(random_reference);
-  // Only a retry of this payment can have its random reference.
-  const bool requires_own_effect = payment.reference.has_value();
-  return send_with_unused_nonce(client, payment.sender, requires_own_effect,
-                                [&](Nonce nonce) { return send_transfer(client, key, payment, nonce, reference); });
+  const Transfer transfer{payment.recipient, payment.amount, payment.reference.value_or(ClientReference())};
+  return send_operation_once(client, key,
+                             {.sender = payment.sender,
+                              .operation = transfer,
+                              .nonce = payment.nonce,
+                              .generates_reference = !payment.reference,
+                              .validity = payment.validity,
+                              .on_signed = payment.on_signed});
 }
 
 }  // namespace proofledger

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.hpp"
+#include "client/retry_identity.hpp"
 
 namespace proofledger {
 
@@ -10,7 +11,7 @@ struct Payment {
   Amount amount = 0;
   /// The idempotency key. Without it the payment is a new one, and takes an unused nonce.
   std::optional<Nonce> nonce;
-  /// Without it, a new payment gets a random reference, and a payment with a nonce matches any reference.
+  /// Without it, a new payment gets a random reference, which a retry with its nonce may omit.
   std::optional<ClientReference> reference;
   /// See Client::choose_expiry_height().
   Duration validity = 10min;
@@ -22,14 +23,34 @@ struct Payment {
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
                                          const std::function<void(const Transaction&)>& on_signed = {});
 
-/// Calls `send` with unused nonces of `sender`, by the claim of a producer, until the result is not a conflict. A false
-/// claim causes only another attempt or a gap. If `requires_own_effect` is true, a repeat counts as a conflict.
+/// Calls `send` with unused nonces of `sender`, until the result is not a conflict. If `requires_own_effect` is true, a
+/// repeat counts as a conflict.
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender, bool requires_own_effect,
                                                 const std::function<Result<SubmissionResult>(Nonce)>& send);
 
+/// Turns `result` into a repeat if its transaction and `transaction` are attempts of one operation. Fails with
+/// "reference_required" if `transaction` lacks only the reference that the other's caller gave.
+Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, SubmissionResult result);
+
+/// Like Payment, for any operation.
+struct OperationRequest {
+  AccountId sender = 0;
+  Operation operation;
+  std::optional<Nonce> nonce;
+  /// Replaces the reference by a random one if there is no nonce.
+  bool generates_reference = false;
+  Duration validity = 10min;
+  /// Called before the sender signs each transaction.
+  std::function<void(Transaction&)> add_cosignatures;
+  std::function<void(const Transaction&)> on_signed;
+};
+
+/// The form of send_payment() for any operation.
+Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request);
+
 /// Signs and submits a transfer, and waits for its result. A new payment moves to another nonce only on a verified
-/// receipt of a different transaction, so it pays at most once and never ends as a conflict. An error means that
-/// nothing was paid. After `timed_out` or `rejected`, retry only with the nonce and reference of the result.
+/// receipt of a transaction that is not its retry, so it pays at most once and never ends as a conflict. An error means
+/// that this call paid nothing. After `timed_out` or `rejected`, retry only with the nonce and reference of the result.
 Result<SubmissionResult> send_payment(Client& client, const SigningKey& key, const Payment& payment);
 
 }  // namespace proofledger

@@ -34,6 +34,27 @@ Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& ve
   return verifier.verify_outcomes(receipts.proof);
 }
 
+Status verify_statement(const StatementQuery& query, const StatementAnswer& answer) {
+  using enum RangeBound::Unit;
+  if (query.to && query.to->unit == height) {
+    const Height last_height = query.cursor ? std::min(query.to->value, query.cursor->last_height) : query.to->value;
+    PROOFLEDGER_RETURN_IF_ERROR(expect_subject(answer.last_height == last_height, "last height"));
+  }
+  if (!query.from || query.from->unit == height) {
+    const Height first_height = std::max<Height>(query.from ? query.from->value : 1, 1);
+    PROOFLEDGER_RETURN_IF_ERROR(
+        expect_subject(answer.first_height - 1 == std::min(first_height - 1, answer.last_height), "first height"));
+  }
+  if (!answer.next_cursor || (query.is_descending && !query.cursor)) return {};
+  const auto order = answer.next_cursor->position <=> query.cursor.value_or(StatementCursor()).position;
+  return expect_subject(query.is_descending ? std::is_lt(order) : std::is_gt(order), "cursor");
+}
+
+/// Returns true if a negative answer denies a receipt or an account, and false if it only refuses the request.
+bool denies_existence(const Result<Answer>& answer) {
+  return answer || answer.error().code == "unknown_account";
+}
+
 bool is_negative(const Answer& answer) {
   if (const auto* error = std::get_if<QueryError>(&answer))
     return !error->is_retryable || error->code == "unknown_account";
@@ -75,9 +96,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
           },
           [&](const BulkLookupQuery&, const BulkLookupAnswer& result) { return verify_all_receipts(result.receipts); },
           [](const StatementQuery& statement, const StatementAnswer& result) {
-            if (!result.next_cursor || (statement.is_descending && !statement.cursor)) return Status();
-            const auto order = result.next_cursor->position <=> statement.cursor.value_or(StatementCursor()).position;
-            return expect_subject(statement.is_descending ? std::is_lt(order) : std::is_gt(order), "cursor");
+            return verify_statement(statement, result);
           },
           [&](const OutcomesQuery& outcomes, const OutcomesAnswer& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(verify_all_receipts(result.receipts));
@@ -120,7 +139,7 @@ std::vector<uint32_t> QueryDispatcher::list_targets(const PendingQuery& pending)
   const auto remove_unsuitable = [&](std::vector<uint32_t> indexes) {
     std::erase_if(indexes, [&](uint32_t index) {
       return pending.asked_producers.contains(index) || pending.pinned_producer.value_or(index) != index ||
-             (pending.negative_answer && pending.negative_producer == index);
+             pending.negative_answers.contains(index);
     });
     return indexes;
   };
@@ -178,12 +197,14 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
 
 void QueryDispatcher::handle_negative_answer(QueryMap::iterator entry, uint32_t producer_index, Result<Answer> answer) {
   PendingQuery& pending = entry->second;
-  if (pending.negative_answer || pending.pinned_producer || pool_.get_indexes().size() == 1) {
+  const bool is_confirmed = std::ranges::any_of(pending.negative_answers, [&](const auto& earlier) {
+    return earlier.second ? answer.has_value() : !answer && answer.error().code == earlier.second.error().code;
+  });
+  if (is_confirmed || pending.pinned_producer || pool_.get_indexes().size() == 1) {
     finish_query(entry, std::move(answer));
     return;
   }
-  pending.negative_answer = std::move(answer);
-  pending.negative_producer = producer_index;
+  pending.negative_answers.emplace(producer_index, std::move(answer));
   send_attempt(entry->first, pending);
 }
 
@@ -199,7 +220,7 @@ void QueryDispatcher::handle_tick() {
     const auto entry = next++;
     PendingQuery& pending = entry->second;
     const Duration age = now - pending.start_time;
-    const bool is_unconfirmable = pending.negative_answer && age >= settings_.attempt_timeout &&
+    const bool is_unconfirmable = pending.find_refusal() && age >= settings_.attempt_timeout &&
                                   pending.asked_producers.empty() && list_targets(pending).empty();
     // A token's debt from one large query can outlast query_timeout.
     const bool is_throttled =
@@ -212,8 +233,20 @@ void QueryDispatcher::handle_tick() {
   }
 }
 
+std::optional<Error> QueryDispatcher::PendingQuery::find_refusal() const {
+  for (const auto& [producer_index, answer] : negative_answers) {
+    if (!denies_existence(answer)) return answer.error();
+  }
+  return std::nullopt;
+}
+
 Result<Answer> QueryDispatcher::make_timeout_result(PendingQuery& pending) const {
-  if (pending.negative_answer) return std::move(*pending.negative_answer);
+  if (const std::optional<Error> refusal = pending.find_refusal()) return tl::unexpected(*refusal);
+  if (!pending.negative_answers.empty()) {
+    return make_error(ErrorCode::from_name("answer_unconfirmed"),
+                      "producer-{} has no such receipt or account, but no second producer confirmed that; retry later",
+                      pending.negative_answers.begin()->first);
+  }
   if (pending.last_error) return tl::unexpected(*pending.last_error);
   const auto timeout_ms = settings_.query_timeout / 1ms;
   const std::string target =

@@ -16,7 +16,8 @@ using AnswerHandler = std::function<void(Result<Answer>)>;
 Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier& verifier);
 
 /// Sends queries, with failover. A negative answer (a permanent error, a missing receipt or a missing account) cannot
-/// be verified, so it is returned only after a second producer gave one too, or if no second producer is connected.
+/// be verified, so it is returned once a second producer gives the same one. Without that, a missing receipt or account
+/// is the error "answer_unconfirmed".
 class QueryDispatcher {
  public:
   QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier);
@@ -41,11 +42,14 @@ class QueryDispatcher {
     size_t attempt_count = 0;
     /// The producers that were asked and have not answered. A late answer is still accepted.
     std::set<uint32_t> asked_producers;
-    std::optional<Result<Answer>> negative_answer;
-    uint32_t negative_producer = 0;
+    /// By producer index. No two are of the same kind.
+    std::map<uint32_t, Result<Answer>> negative_answers;
     /// The last answer was "pruned". It directs only one attempt, because it may be a lie.
     bool prefers_archive = false;
     std::optional<Error> last_error;
+
+    /// Returns a negative answer that says nothing about the ledger, such as "forbidden".
+    std::optional<Error> find_refusal() const;
   };
   using QueryMap = std::map<uint64_t, PendingQuery>;
 

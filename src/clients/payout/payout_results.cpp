@@ -1,8 +1,7 @@
 #include "payout/payout_results.hpp"
 
-#include <fstream>
-
 #include "csv/spreadsheet_row.hpp"
+#include "files/output_file.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
 
@@ -44,17 +43,17 @@ PayoutTotals compute_totals(const RowStore& rows, Height initial_height) {
 
 Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file, const PayoutTotals& totals,
                             const Currency& currency) {
-  std::ofstream output(path, std::ios::binary);
-  // Some CSV libraries take the mark for a part of the first name, so it is written only where Excel needs it.
-  if (totals.has_non_ascii_reference) output << utf8_byte_order_mark;
-  output << "line,recipient,amount,reference,outcome,height,nonce\n";
-  OrderedPipeline<std::string> pipeline([&](const std::string& text) { output << text; });
-  for (size_t index = 0; index < file.rows.get_chunk_count(); ++index) {
-    pipeline.start_task([&, index] { return format_results(file.rows.read_chunk(index), currency); });
-  }
-  pipeline.finish_tasks();
-  if (output.flush()) return {};
-  return make_error("file_unwritable", "cannot write {}: {}", path.string(), std::generic_category().message(errno));
+  return write_output_file(path, [&](std::ostream& output) {
+    // Some CSV libraries take the mark for a part of the first name, so it is written only where Excel needs it.
+    if (totals.has_non_ascii_reference) output << utf8_byte_order_mark;
+    output << "line,recipient,amount,reference,outcome,height,nonce\n";
+    OrderedPipeline<std::string> pipeline([&](const std::string& text) { output << text; });
+    for (size_t index = 0; index < file.rows.get_chunk_count(); ++index) {
+      pipeline.start_task([&, index] { return format_results(file.rows.read_chunk(index), currency); });
+    }
+    pipeline.finish_tasks();
+    return Status();
+  });
 }
 
 }  // namespace proofledger

@@ -50,15 +50,4 @@ std::string format_reference(const ClientReference& reference) {
   return is_printable_utf8(text, "") ? std::string(text) : format_hex(reference);
 }
 
-std::optional<ClientReference> find_reference(const Operation& operation) {
-  return visit_operation(
-      operation,
-      [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen> auto& kind) {
-        return std::optional(kind.reference);
-      },
-      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry> auto&) {
-        return std::optional<ClientReference>();
-      });
-}
-
 }  // namespace proofledger

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/transaction.hpp"
+#include "client/retry_identity.hpp"
 
 namespace proofledger {
 
@@ -11,8 +11,5 @@ Result<ClientReference> encode_reference(std::string_view text);
 /// Returns the text of a reference that is printable UTF-8 padded with zeros, and otherwise its hexadecimal digits.
 /// encode_reference() is its inverse.
 std::string format_reference(const ClientReference& reference);
-
-/// Returns nothing for a kind that has no reference.
-std::optional<ClientReference> find_reference(const Operation& operation);
 
 }  // namespace proofledger

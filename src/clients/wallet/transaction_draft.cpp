@@ -5,16 +5,11 @@
 #include "chain/json_codec.hpp"
 #include "ledger/cosigner_message.hpp"
 #include "ledger/effects.hpp"
-#include "net/host.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr uint32_t format_version = 1;
-/// Above the nonces of payouts. The range is small enough to occupy at most an eighth of a nonce tree's leaves.
-constexpr Nonce first_draft_nonce = Nonce{3} << 62;
-constexpr Nonce draft_nonce_count = Nonce{1} << 22;
-constexpr int nonce_attempt_count_max = 64;
 
 bool has_sender_signature(const Transaction& transaction) {
   return transaction.signature != Signature();
@@ -75,6 +70,11 @@ Status TransactionDraft::merge_signatures(const TransactionDraft& other) {
   if (compute_cosigned_digest(other.transaction, other.chain_id) != compute_cosigned_digest(transaction, chain_id)) {
     return make_error("draft_mismatch", "the transaction differs from that of the first file");
   }
+  const std::map<AccountId, PublicKey> keys = list_signer_keys();
+  for (const auto& [account_id, key] : other.list_signer_keys()) {
+    if (!keys.contains(account_id) || keys.at(account_id) == key) continue;
+    return make_error("draft_mismatch", "another file has a signature of wallet {} by a different key", account_id);
+  }
   if (has_sender_signature(other.transaction)) transaction = other.transaction;
   if (has_sender_signature(transaction)) return {};
   std::vector<Cosignature> merged;
@@ -84,14 +84,20 @@ Status TransactionDraft::merge_signatures(const TransactionDraft& other) {
   return {};
 }
 
-Result<Nonce> choose_draft_nonce(Wallet& sender) {
-  for (int attempt = 0; attempt < nonce_attempt_count_max; ++attempt) {
-    const Nonce nonce = first_draft_nonce + (get_native_random_source().draw_uint64() % draft_nonce_count);
-    const Result<NonceSet> used = sender.prove_used_nonces({nonce, nonce});
-    PROOFLEDGER_RETURN_IF_ERROR(used);
-    if (used->empty()) return nonce;
-  }
-  return make_error("nonces_exhausted", "wallet {} has used most nonces for drafts; give --nonce", sender.get_id());
+std::map<AccountId, PublicKey> TransactionDraft::list_signer_keys() const {
+  std::map<AccountId, PublicKey> keys;
+  for (const Cosignature& cosignature : get_cosignatures(transaction.operation))
+    keys.emplace(cosignature.account_id, cosignature.public_key);
+  if (has_sender_signature(transaction)) keys.emplace(transaction.sender, transaction.public_key);
+  return keys;
+}
+
+void TransactionDraft::remove_signature(AccountId account_id) {
+  std::vector<Cosignature> others;
+  std::ranges::remove_copy(get_cosignatures(transaction.operation), std::back_inserter(others), account_id,
+                           &Cosignature::account_id);
+  transaction = {transaction.sender, transaction.nonce, transaction.expiry_height,
+                 replace_cosignatures(transaction.operation, others)};
 }
 
 std::string format_draft_file(const TransactionDraft& draft) {

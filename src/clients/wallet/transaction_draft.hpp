@@ -2,7 +2,10 @@
 
 // A transaction that travels between its signers as a file.
 
-#include "wallet/wallet.hpp"
+#include <map>
+
+#include "base/result.hpp"
+#include "ledger/transaction.hpp"
 
 namespace proofledger {
 
@@ -15,12 +18,13 @@ struct TransactionDraft {
   std::vector<AccountId> list_missing_signers() const;
   /// Fails with "not_a_signer", or with "cosignature_missing" if the sender signs before a cosigner.
   Status add_signature(AccountId account_id, const SigningKey& key);
-  /// Takes the signatures of another copy.
+  /// Takes the signatures of another copy. Fails if the copies have different keys for one account.
   Status merge_signatures(const TransactionDraft& other);
+  /// Returns the public key of each signature that is present.
+  std::map<AccountId, PublicKey> list_signer_keys() const;
+  /// Also removes the sender's signature, which covers the cosignatures.
+  void remove_signature(AccountId account_id);
 };
-
-/// Returns an unused nonce that no other command takes while the draft collects its signatures.
-Result<Nonce> choose_draft_nonce(Wallet& sender);
 
 std::string format_draft_file(const TransactionDraft& draft);
 /// Checks the chain id and each signature that is present, but not that the keys are those of the accounts.

@@ -104,6 +104,17 @@ Result<FinalAccount> Wallet::prove_account(Nonce first_nonce) {
   return state;
 }
 
+Result<FinalAccount> Wallet::prove_current_account() {
+  const auto has_two_answers = [](std::span<const Answer> answers) { return answers.size() >= 2; };
+  PROOFLEDGER_RETURN_IF_ERROR(retry_until_timeout("a second proof", [&]() -> Result<bool> {
+    const std::vector<Answer> answers = client_.collect_answers(AccountProofQuery{account_id_}, has_two_answers);
+    for (const Answer& answer : answers)
+      observe_final_height(std::get<AccountProofAnswer>(answer).finality.headers.front().height);
+    return has_two_answers(answers);
+  }));
+  return prove_account();
+}
+
 Result<NonceSet> Wallet::prove_used_nonces(NonceRange bounds) {
   NonceSet nonces;
   while (bounds.first <= bounds.last) {
@@ -259,8 +270,7 @@ Result<SubmissionResult> Wallet::send_operation(const Operation& operation, Nonc
 }
 
 Result<SubmissionResult> Wallet::send_new_operation(const Operation& operation) {
-  const bool is_idempotent = std::holds_alternative<RotateKey>(operation) || is_governance_change(operation);
-  return send_with_unused_nonce(client_, account_id_, !is_idempotent,
+  return send_with_unused_nonce(client_, account_id_, /*requires_own_effect=*/!is_governance_change(operation),
                                 [&](Nonce nonce) { return send_operation(operation, nonce); });
 }
 

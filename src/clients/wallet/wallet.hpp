@@ -37,6 +37,8 @@ class Wallet {
 
   /// Returns the account at or above every height that this object has seen. It may omit any nonce but `first_nonce`.
   Result<FinalAccount> prove_account(Nonce first_nonce = 0);
+  /// The same, at or above the proofs of two producers, so that one cannot pass off an old state as the current one.
+  Result<FinalAccount> prove_current_account();
   /// Return the used and the unused nonces within `bounds`, at or above every height that this object has seen.
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);
@@ -64,7 +66,7 @@ class Wallet {
   Result<SubmissionResult> send_operation(const Operation& operation, Nonce nonce,
                                           std::optional<Height> expiry_height = {});
   /// Sends `operation` with an unused nonce, and moves to another only on a verified receipt of another transaction.
-  /// An equal key rotation or governance change of another call counts as this one, since it has the same effect.
+  /// An equal governance change of another call counts as this one, since a change can execute only once.
   Result<SubmissionResult> send_new_operation(const Operation& operation);
   /// Returns a final height at which the account has `new_key`.
   Result<Height> rotate_key(const PublicKey& new_key);

@@ -1,11 +1,7 @@
 #include "files/key_file.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <cerrno>
-
 #include "base/hex.hpp"
+#include "files/output_file.hpp"
 #include "files/text_file.hpp"
 #include "net/host.hpp"
 
@@ -40,22 +36,9 @@ Status write_key_file(const fs::path& path, const KeySeed& seed) {
 }
 
 Status write_secret_file(const fs::path& path, std::string_view kind, std::string_view text) {
-  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (descriptor < 0) {
-    return make_error("file_unwritable", "cannot create {} file {}: {}", kind, path.string(),
-                      std::generic_category().message(errno));
-  }
-  ::close(descriptor);
-  try {
-    FileSystem& file_system = get_native_file_system();
-    const auto file = file_system.open_file(path, OpenMode::read_write_create);
-    file->write_at(0, as_byte_span(text));
-    file->sync();
-    file_system.sync_directory(fs::absolute(path).parent_path());
-    return {};
-  } catch (const IoError& error) {
-    return make_error("file_unwritable", "{}", error.what());
-  }
+  return create_private_file(path, text).map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("cannot create the {} file: {}", kind, error.message)};
+  });
 }
 
 Result<std::shared_ptr<const ChainContext>> load_genesis_file(const fs::path& path) {

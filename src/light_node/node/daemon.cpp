@@ -11,6 +11,7 @@
 #include "files/key_file.hpp"
 #include "files/permissions.hpp"
 #include "node/abort_handler.hpp"
+#include "node/argument_parsing.hpp"
 #include "node/client_access.hpp"
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
@@ -89,7 +90,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
         ->needs("--initialize");
   }
   try {
-    app.parse(argc, argv);
+    parse_arguments(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }

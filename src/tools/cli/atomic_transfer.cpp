@@ -1,4 +1,5 @@
 #include "cli/operation_command.hpp"
+#include "ledger/effects.hpp"
 #include "payout/legs_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
@@ -23,6 +24,27 @@ Result<Currency> find_leg_currency(const WalletConnection& connection, const Leg
                     "the token may read neither wallet, so a column \"currency\" must name a currency of the registry");
 }
 
+/// A nonce belongs to one wallet, and the default one changes if the rows are reordered.
+Status check_other_senders(const WalletConnection& connection, const AtomicTransfer& transfer, Nonce nonce) {
+  for (const AccountId account_id : list_cosigners(transfer.legs.front().sender, transfer)) {
+    const Result<LookupAnswer> answer = connection.make_wallet(account_id).look_up_nonce(nonce);
+    if (!answer) {
+      return make_error(answer.error().code, "{}; give --from, the wallet that --nonce belongs to",
+                        answer.error().message);
+    }
+    if (!answer->receipt && !answer->pending) continue;
+    const Transaction& earlier = answer->receipt ? answer->receipt->transaction : answer->pending->transaction;
+    const auto* earlier_transfer = find_kind<AtomicTransfer>(earlier.operation);
+    if (earlier_transfer != nullptr && std::ranges::is_permutation(earlier_transfer->legs, transfer.legs)) {
+      return make_error(ErrorCode::from_name("possible_duplicate"),
+                        "wallet {0} has sent these legs with nonce {1}, so nothing was sent now; for the outcome, run "
+                        "\"wallet status --wallet {0} --nonce {1}\"",
+                        account_id, nonce);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,
@@ -37,7 +59,10 @@ Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const
   const Result<std::vector<Leg>> legs =
       convert_legs(legs_file, *rows, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
   PROOFLEDGER_RETURN_IF_ERROR(legs);
-  return run_operation(options, *connection, sender.value_or(legs->front().sender), AtomicTransfer{*legs, *reference});
+  const AtomicTransfer transfer{*legs, *reference};
+  if (sender) return run_operation(options, *connection, *sender, transfer);
+  if (options.nonce) PROOFLEDGER_RETURN_IF_ERROR(check_other_senders(*connection, transfer, *options.nonce));
+  return run_operation(options, *connection, legs->front().sender, transfer, "--from");
 }
 
 }  // namespace proofledger

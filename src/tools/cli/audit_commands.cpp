@@ -69,6 +69,14 @@ Result<AuditOptions> complete_options(AuditOptions options) {
   return options;
 }
 
+/// Returns a final height at or above that of every receipt so far. Unlike a status, a proof needs a read quorum.
+Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& chain, const ClientOptions& options) {
+  const auto client = Client::create(chain, options);
+  PROOFLEDGER_RETURN_IF_ERROR(client);
+  return (*client)->prove_registry().map(
+      [](const RegistryAnswer& answer) { return answer.finality.headers.front().height; });
+}
+
 /// Replays every block that a holder or validator reports as final now, and compares the validators' headers. Only an
 /// audit verifies signatures and needs a validator.
 Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
@@ -93,6 +101,11 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
                       options->validator_urls.size());
   }
   Height last_height = std::max(*holder_height, reports.get_highest_height());
+  if (!is_audit) {
+    const Result<Height> current_height = fetch_current_height(*chain, *client_options);
+    PROOFLEDGER_RETURN_IF_ERROR(current_height);
+    last_height = std::max(last_height, *current_height);
+  }
 
   auto replay = Replay::create(**chain, get_native_file_system(), options->genesis_accounts_file);
   PROOFLEDGER_RETURN_IF_ERROR(replay);

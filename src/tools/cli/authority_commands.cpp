@@ -15,6 +15,7 @@ struct AuthorityOptions {
   std::string amount;
 
   bool changes_supply() const { return action == Action::issue || action == Action::redeem; }
+  const char* get_sender_option() const { return changes_supply() ? "--issuer" : "--authority"; }
 };
 
 Result<Operation> make_operation(const AuthorityOptions& options, const Currency& currency) {
@@ -42,7 +43,8 @@ Result<CommandOutput> run_action(const AuthorityOptions& options) {
                  : find_role_holder(*connection, options.operation, Role::compliance_authority, {});
   }
   PROOFLEDGER_RETURN_IF_ERROR(sender);
-  return run_operation(options.operation, *connection, *sender, *operation);
+  return run_operation(options.operation, *connection, *sender, *operation,
+                       options.authority ? "" : options.get_sender_option());
 }
 
 void add_action_command(CommandLine& command_line, CLI::App& group, Action action, const char* name,
@@ -57,7 +59,7 @@ void add_action_command(CommandLine& command_line, CLI::App& group, Action actio
         ->type_name("DECIMAL");
   }
   command
-      .add_option(options->changes_supply() ? "--issuer" : "--authority", options->authority,
+      .add_option(options->get_sender_option(), options->authority,
                   "The wallet that sends it (default: the only one that has the role)")
       ->transform(make_address_parser())
       ->type_name("ID");

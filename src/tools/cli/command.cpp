@@ -8,6 +8,7 @@
 #include "base/version.hpp"
 #include "cli/json_text.hpp"
 #include "files/permissions.hpp"
+#include "node/argument_parsing.hpp"
 
 namespace proofledger {
 namespace {
@@ -64,7 +65,7 @@ int CommandLine::run(int argument_count, const char* const* arguments) {
   prints_json_ = std::ranges::any_of(std::span(arguments, argument_count),
                                      [](std::string_view argument) { return argument == json_flag; });
   try {
-    root_.parse(argument_count, arguments);
+    parse_arguments(root_, argument_count, arguments);
   } catch (const CLI::CallForVersion&) {
     return print_output({.json = {{"version", get_version()}}, .text = root_.version() + '\n'}, prints_json_);
   } catch (const CLI::Success&) {

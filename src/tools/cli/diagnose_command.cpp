@@ -1,6 +1,7 @@
 #include <set>
 
 #include "cli/commands.hpp"
+#include "cli/integer_option.hpp"
 #include "cli/url_options.hpp"
 #include "deployment/cluster.hpp"
 #include "diagnosis/diagnosis_json.hpp"
@@ -72,7 +73,7 @@ void add_diagnose_command(CommandLine& command_line) {
       ->type_name("URL");
   add_ca_file_option(command, options->connection);
   command.add_option("--stall-seconds", options->stall_seconds, "Time without a final block that counts as a stall")
-      ->check(CLI::Range(1, 86400))
+      ->transform(make_decimal_range(1, 86400))
       ->capture_default_str();
 }
 

@@ -15,7 +15,10 @@ struct RotationOptions {
 /// The key is durable when this returns.
 Result<KeySeed> create_key_file(const std::filesystem::path& path) {
   KeySeed seed;
-  get_native_random_source().fill_bytes(seed.bytes);
+  // A secret that is given as a public key by mistake is then always refused.
+  do {
+    get_native_random_source().fill_bytes(seed.bytes);
+  } while (is_valid_public_key(PublicKey{seed.bytes}));
   return write_key_file(std::filesystem::absolute(path), seed).map([&] { return seed; });
 }
 
@@ -38,6 +41,8 @@ Result<CommandOutput> run_rotation(const RotationOptions& options) {
   Result<WalletSession> session =
       load_wallet_key(options.wallet).and_then([&](const KeySeed& seed) { return open_wallet(options.wallet, seed); });
   PROOFLEDGER_RETURN_IF_ERROR(session);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
   const Status key_status = session->wallet.check_key(session->state.account);
   const bool has_new_key_file = std::filesystem::exists(options.new_key_file);
   if (!has_new_key_file) PROOFLEDGER_RETURN_IF_ERROR(key_status);

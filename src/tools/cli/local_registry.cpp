@@ -45,6 +45,7 @@ Status change_local_registry(const WalletOptions& options, const RegistryDelta& 
 Result<AccountId> find_role_holder(const WalletConnection& connection, const OperationOptions& options, Role role,
                                    const std::optional<CurrencyCode>& currency) {
   const RoleAssignment default_assignment{role, 0, currency};
+  const char* sender_option = role == Role::issuer ? "--issuer" : "--authority";
   Status grant_status;
   for (int attempt = 0; attempt < grant_attempt_count_max; ++attempt) {
     Result<RegistryAnswer> answer = connection.client->prove_registry();
@@ -52,11 +53,18 @@ Result<AccountId> find_role_holder(const WalletConnection& connection, const Ope
     std::vector<RoleAssignment>& holders = answer->proof.registry.roles;
     std::erase_if(holders,
                   [&](const RoleAssignment& holder) { return holder.role != role || holder.currency != currency; });
+    // A nonce belongs to one sender, so a repeated command must not pick another. The genesis has no roles, so the
+    // second registry change is the first that can revoke one.
+    if (options.nonce && answer->proof.registry.sequence > 1) {
+      return make_error(usage_error_code,
+                        "--nonce needs {}, the wallet that the nonce belongs to, because the role {} may have moved; "
+                        "a retry must name the sender of its first attempt",
+                        sender_option, describe_role(default_assignment));
+    }
     if (holders.size() == 1) return holders.front().account_id;
-    // A nonce belongs to one sender, so a repeated command must not pick another.
     if (!holders.empty()) {
       return make_error(usage_error_code, "{} wallets have the role {}; choose one with {}", holders.size(),
-                        describe_role(default_assignment), role == Role::issuer ? "--issuer" : "--authority");
+                        describe_role(default_assignment), sender_option);
     }
     if (find_governance_key_file(options.wallet.connection).empty() || !options.draft_file.empty()) {
       return make_error("role_vacant", "no wallet has the role {}; see \"registry --help\"",

@@ -10,6 +10,7 @@
 #include "files/text_file.hpp"
 #include "ledger/amount.hpp"
 #include "ledger/effects.hpp"
+#include "wallet/draft_planning.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -21,15 +22,14 @@ Result<Value> require_valid_option(std::string_view option_name, Result<Value> r
   return make_error(usage_error_code, "{}: {}", option_name, result.error().message);
 }
 
-Result<CommandOutput> write_draft(const OperationOptions& options, const WalletConnection& connection, AccountId sender,
-                                  const Operation& operation) {
+Result<CommandOutput> write_draft(const OperationOptions& options, const WalletConnection& connection,
+                                  OperationRequest request) {
   PROOFLEDGER_RETURN_IF_ERROR(check_new_draft_file(options.draft_file));
-  Wallet wallet = connection.make_wallet(sender);
-  const Result<Nonce> nonce = options.nonce ? *options.nonce : choose_draft_nonce(wallet);
-  PROOFLEDGER_RETURN_IF_ERROR(nonce);
-  const Result<Height> expiry_height = connection.client->choose_expiry_height(options.validity_seconds * 1s);
-  PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
-  const TransactionDraft draft{connection.client->get_chain().chain_id, {sender, *nonce, *expiry_height, operation}};
+  Wallet wallet = connection.make_wallet(request.sender);
+  request.validity = options.validity_seconds * 1s;
+  const Result<Transaction> transaction = plan_draft(wallet, request);
+  PROOFLEDGER_RETURN_IF_ERROR(transaction);
+  const TransactionDraft draft{connection.client->get_chain().chain_id, *transaction};
   Result<CommandOutput> review = review_transaction(draft, &connection);
   if (review)
     replace_text_file(std::filesystem::absolute(options.draft_file), format_draft_file(draft), Durability::synced);
@@ -53,6 +53,27 @@ Result<KeySeed> find_signer_key(const WalletConnection& connection, const Operat
   return make_error("wrong_key",
                     "no --key-file has the public key {} of wallet {}; to sign on separate machines, use --draft",
                     format_hex(state->account.key), account_id);
+}
+
+Result<SubmissionResult> sign_and_send(const OperationOptions& options, const WalletConnection& connection,
+                                       OperationRequest request) {
+  std::vector<AccountId> signers = list_cosigners(request.sender, request.operation);
+  signers.insert(signers.begin(), request.sender);
+  std::map<AccountId, SigningKey> keys;
+  for (const AccountId account_id : signers) {
+    const Result<KeySeed> seed = find_signer_key(connection, options, account_id);
+    if (!seed && seed.error().code == "wrong_key" && request.nonce) {
+      Wallet sender = connection.make_wallet(request.sender);
+      return find_earlier_result(sender, {request.sender, *request.nonce, 0, request.operation}, seed.error());
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(seed);
+    keys.emplace(account_id, *seed);
+  }
+  request.add_cosignatures = [&](Transaction& transaction) {
+    for (const AccountId account_id : std::span(signers).subspan(1))
+      cosign_transaction(transaction, connection.client->get_chain().chain_id, account_id, keys.at(account_id));
+  };
+  return send_operation_once(*connection.client, keys.at(request.sender), request);
 }
 
 }  // namespace
@@ -90,32 +111,19 @@ Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_coun
 }
 
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
-                                    AccountId sender, const Operation& operation) {
-  if (!options.draft_file.empty()) return write_draft(options, connection, sender, operation);
+                                    AccountId sender, const Operation& operation, const std::string& sender_option) {
+  const OperationRequest request{.sender = sender,
+                                 .operation = operation,
+                                 .nonce = options.nonce,
+                                 .generates_reference = !options.reference,
+                                 .on_signed = std::bind_front(print_retry_options, sender_option)};
+  if (!options.draft_file.empty()) return write_draft(options, connection, request);
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
-  const Result<KeySeed> sender_seed = find_signer_key(connection, options, sender);
-  PROOFLEDGER_RETURN_IF_ERROR(sender_seed);
-  std::map<AccountId, SigningKey> cosigner_keys;
-  for (const AccountId account_id : list_cosigners(sender, operation)) {
-    PROOFLEDGER_RETURN_IF_ERROR(find_signer_key(connection, options, account_id).map([&](const KeySeed& seed) {
-      cosigner_keys.emplace(account_id, seed);
-    }));
-  }
-
-  Client& client = *connection.client;
-  Wallet wallet = connection.make_wallet(sender);
-  const auto send = [&](Nonce nonce) {
-    return wallet.choose_expiry_height().and_then([&](Height expiry_height) {
-      Transaction transaction{sender, nonce, expiry_height, operation};
-      for (const auto& [account_id, key] : cosigner_keys)
-        cosign_transaction(transaction, client.get_chain().chain_id, account_id, key);
-      return sign_and_submit(client, SigningKey(*sender_seed), transaction, print_retry_options);
-    });
-  };
-  const Result<SubmissionResult> result =
-      options.nonce ? send(*options.nonce) : send_with_unused_nonce(client, sender, /*requires_own_effect=*/true, send);
+  const Result<SubmissionResult> result = sign_and_send(options, connection, request);
   PROOFLEDGER_RETURN_IF_ERROR(result);
-  return report_submission({options.nonce, options.receipt_file}, client, *result);
+  return report_submission(
+      {.nonce = options.nonce, .receipt_file = options.receipt_file, .sender_option = sender_option},
+      *connection.client, *result);
 }
 
 }  // namespace proofledger

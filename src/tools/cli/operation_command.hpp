@@ -26,8 +26,10 @@ Result<ClientReference> parse_reference_option(const OperationOptions& options);
 Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_count);
 
 /// Signs `operation` for `sender` and each cosigner, sends it and reports its outcome. With --draft, only writes it.
+/// If the command chose `sender` itself, `sender_option` is the option with which a retry names it.
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
-                                    AccountId sender, const Operation& operation);
+                                    AccountId sender, const Operation& operation,
+                                    const std::string& sender_option = {});
 
 /// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to that of the first row.
 Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,

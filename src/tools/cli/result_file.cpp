@@ -1,28 +1,46 @@
 #include "cli/result_file.hpp"
 
-#include <fstream>
+#include <algorithm>
+#include <utility>
+
+#include "csv/record_parser.hpp"
+#include "csv/text_stream.hpp"
+#include "files/output_file.hpp"
 
 namespace proofledger {
 namespace {
 
-Status write_to_file(const std::filesystem::path& path, std::ios::openmode mode, std::string_view content) {
-  std::ofstream file(path, mode | std::ios::binary);
-  if (file << content << std::flush) return {};
-  return make_error("file_unwritable", "cannot write {}: {}", path.string(), std::generic_category().message(errno));
+bool has_credentials(std::string_view text) {
+  constexpr size_t key_digit_count = 64;
+  text = trim_white_space(text);
+  const size_t digit_count = std::min(text.find_first_not_of("0123456789abcdefABCDEF"), text.size());
+  const auto contains_text = [&](std::string_view part) { return text.find(part) != std::string_view::npos; };
+  return digit_count == key_digit_count || text.starts_with("plt_") ||
+         (text.starts_with("-----BEGIN") && contains_text("PRIVATE KEY-----")) ||
+         (text.starts_with('{') && contains_text("\"secret_hash\":"));
 }
 
 }  // namespace
 
+// Only the content decides, since a copy of a key can have any name and mode.
 Status check_result_file(const std::filesystem::path& path) {
   std::error_code ignored_error;
-  const bool exists = std::filesystem::exists(std::filesystem::symlink_status(path, ignored_error));
-  PROOFLEDGER_RETURN_IF_ERROR(write_to_file(path, std::ios::app, ""));
-  if (!exists) std::filesystem::remove(path, ignored_error);
-  return {};
+  if (std::filesystem::is_regular_file(path, ignored_error)) {
+    bool is_first_block = true;
+    PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(path, [&](std::string_view block) -> Status {
+      if (!std::exchange(is_first_block, false) || !has_credentials(block)) return {};
+      return make_error("usage_invalid", "the output {} would overwrite a key or a token", path.string());
+    }));
+  }
+  return check_output_access(path);
 }
 
 Status write_result_file(const std::filesystem::path& path, std::string_view content) {
-  return write_to_file(path, std::ios::trunc, content);
+  PROOFLEDGER_RETURN_IF_ERROR(check_result_file(path));
+  return write_output_file(path, [&](std::ostream& stream) {
+    stream << content;
+    return Status();
+  });
 }
 
 }  // namespace proofledger

@@ -8,10 +8,11 @@
 
 namespace proofledger {
 
-/// Fails with "file_unwritable" unless `path` can be opened for writing. Leaves the file system unchanged.
+/// Fails with "file_unwritable" unless `path` can be written, and with a usage error if its content is a key, a token
+/// or a token registry. Leaves the file system unchanged.
 Status check_result_file(const std::filesystem::path& path);
 
-/// Replaces the content of `path`, or fails with "file_unwritable".
+/// Calls check_result_file(), and atomically replaces the content of `path`.
 Status write_result_file(const std::filesystem::path& path, std::string_view content);
 
 }  // namespace proofledger

@@ -1,12 +1,13 @@
 #include <fmt/chrono.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "api/utc_time.hpp"
 #include "cli/commands.hpp"
 #include "cli/wallet_session.hpp"
 #include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
+#include "files/output_file.hpp"
 #include "ledger/effects.hpp"
 #include "payout/payout_log.hpp"
 #include "payout/spreadsheet_amount.hpp"
@@ -18,6 +19,9 @@ namespace {
 
 /// Standard output gets a statement only after all of it is checked, so it is held in memory.
 constexpr uint64_t printed_entry_count_max = 100'000;
+constexpr uint32_t first_page_entry_count = 500;
+/// Below ClientSettings::attempt_timeout, after which a second copy of the page would share the link.
+constexpr std::chrono::nanoseconds page_duration_target = 1s;
 constexpr uint64_t day_ms = 86'400'000;
 
 constexpr std::array<std::string_view, 11> column_names{
@@ -103,6 +107,12 @@ StatementRow format_entry(const StatementEntry& statement_entry, const WalletSes
   return row;
 }
 
+/// Returns the size of a page that takes page_duration_target, if one of `entry_count` entries took `duration`.
+uint32_t choose_page_size(uint32_t entry_count, std::chrono::nanoseconds duration) {
+  const int64_t scaled_count = entry_count * page_duration_target / std::max(duration, page_duration_target / 4);
+  return static_cast<uint32_t>(std::clamp<int64_t>(scaled_count, first_page_entry_count / 2, page_entry_count_max));
+}
+
 /// Passes each checked entry to `on_row`, and returns the summary.
 Result<boost::json::object> read_statement(const WalletSession& session, StatementQuery query,
                                            const RowHandler& on_row) {
@@ -111,8 +121,10 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
   std::optional<CoveringRange> covering_range;
   uint64_t estimated_time_count = 0;
   do {
+    const auto start_time = std::chrono::steady_clock::now();
     page = session.client->fetch_statement(query);
     PROOFLEDGER_RETURN_IF_ERROR(page);
+    query.entry_count_max = choose_page_size(query.entry_count_max, std::chrono::steady_clock::now() - start_time);
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
     for (const StatementEntry& entry : page->entries) PROOFLEDGER_RETURN_IF_ERROR(on_row(format_entry(entry, session)));
     if (page->covering_range) covering_range = page->covering_range;
@@ -149,21 +161,20 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
 
 Result<CommandOutput> write_csv_statement(const WalletSession& session, const StatementQuery& query,
                                           const std::filesystem::path& path) {
-  std::ofstream file(path, std::ios::binary);
-  const auto write_row = [&](const auto& fields) -> Status {
-    std::string text;
-    std::apply([&](const auto&... field) { append_spreadsheet_row(text, {field...}); }, fields);
-    if (file << text) return {};
-    return make_error("file_unwritable", "cannot write {}", path.string());
-  };
-  file << utf8_byte_order_mark;
-  Result<boost::json::object> summary =
-      write_row(column_names).and_then([&] { return read_statement(session, query, write_row); });
-  if (summary && file.flush()) return CommandOutput{.json = std::move(*summary)};
-  // A part of a statement must not pass for the whole.
-  file.close();
-  file.open(path, std::ios::trunc);
-  return summary ? make_error("file_unwritable", "cannot write {}", path.string()) : tl::unexpected(summary.error());
+  CommandOutput output;
+  PROOFLEDGER_RETURN_IF_ERROR(write_output_file(path, [&](std::ostream& file) {
+    const auto write_row = [&](const auto& fields) -> Status {
+      std::string text;
+      std::apply([&](const auto&... field) { append_spreadsheet_row(text, {field...}); }, fields);
+      if (file << text) return {};
+      return make_error("file_unwritable", "cannot write {}", path.string());
+    };
+    file << utf8_byte_order_mark;
+    return write_row(column_names)
+        .and_then([&] { return read_statement(session, query, write_row); })
+        .map([&](const boost::json::object& summary) { output.json = summary; });
+  }));
+  return output;
 }
 
 std::string format_table(std::span<const StatementRow> rows) {
@@ -179,6 +190,15 @@ std::string format_table(std::span<const StatementRow> rows) {
     text += '\n';
   }
   return text;
+}
+
+/// `account_ids` is the result of format_counterparties().
+void add_counterparties(const std::string& account_ids, boost::json::object& entry) {
+  boost::json::array counterparties;
+  std::istringstream stream(account_ids);
+  for (AccountId account_id = 0; stream >> account_id;) counterparties.emplace_back(account_id);
+  if (counterparties.size() == 1) entry["counterparty"] = counterparties.front();
+  entry["counterparties"] = std::move(counterparties);
 }
 
 Result<CommandOutput> print_statement(const WalletSession& session, const StatementQuery& query, bool prints_json) {
@@ -198,10 +218,14 @@ Result<CommandOutput> print_statement(const WalletSession& session, const Statem
   for (const StatementRow& row : std::span(rows).subspan(1)) {
     boost::json::object& entry = entries.emplace_back(boost::json::object_kind).get_object();
     for (size_t index = 0; index < row.size(); ++index) {
-      const bool is_number = column_names[index] == "height" || column_names[index] == "counterparty";
       if (row[index].empty()) continue;
-      entry[column_names[index]] =
-          is_number ? boost::json::value(std::stoull(row[index])) : boost::json::value(row[index]);
+      if (column_names[index] == "counterparty") {
+        add_counterparties(row[index], entry);
+      } else if (column_names[index] == "height") {
+        entry["height"] = std::stoull(row[index]);
+      } else {
+        entry[column_names[index]] = row[index];
+      }
     }
   }
   return CommandOutput{.json = std::move(*summary)};
@@ -218,7 +242,7 @@ Result<CommandOutput> run_statement(const StatementOptions& options, bool prints
   const StatementQuery query{.account_id = options.wallet.account_id,
                              .from = *from,
                              .to = to->value_or(RangeBound{RangeBound::Unit::height, session->state.height}),
-                             .entry_count_max = page_entry_count_max};
+                             .entry_count_max = first_page_entry_count};
   return options.csv_file.empty() ? print_statement(*session, query, prints_json)
                                   : write_csv_statement(*session, query, options.csv_file);
 }

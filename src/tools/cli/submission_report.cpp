@@ -11,10 +11,11 @@ namespace proofledger {
 namespace {
 
 /// Returns the options that make a repeated command the same payment as `transaction`.
-std::string format_retry_options(const Transaction& transaction) {
+std::string format_retry_options(const std::string& sender_option, const Transaction& transaction) {
   const ClientReference reference = find_reference(transaction.operation).value_or(ClientReference());
-  return fmt::format("--nonce {}{}", transaction.nonce,
-                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference));
+  return fmt::format("--nonce {}{}{}", transaction.nonce,
+                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference),
+                     sender_option.empty() ? "" : fmt::format(" {} {}", sender_option, transaction.sender));
 }
 
 CommandOutput report_final_result(const SubmissionRequest& request, const Client& client,
@@ -25,8 +26,9 @@ CommandOutput report_final_result(const SubmissionRequest& request, const Client
     if (const Status status = write_result_file(
             request.receipt_file, format_receipt_file(receipt, list_receipt_handovers(client.get_epochs(), receipt)));
         !status) {
-      const std::string message = fmt::format("the outcome is final, but {}; repeat with {} to fetch the receipt again",
-                                              status.error().message, format_retry_options(result.transaction));
+      const std::string message =
+          fmt::format("the outcome is final, but {}; repeat with {} to fetch the receipt again", status.error().message,
+                      format_retry_options(request.sender_option, result.transaction));
       return make_failure(std::move(summary), {status.error().code, message});
     }
   }
@@ -45,7 +47,7 @@ CommandOutput report_conflict(Nonce nonce, const SubmissionResult& result) {
                    result.transaction.sender, result.get_height())});
 }
 
-CommandOutput report_missing_receipt(const SubmissionResult& result) {
+CommandOutput report_missing_receipt(const SubmissionRequest& request, const SubmissionResult& result) {
   boost::json::object summary{{"status", get_submission_status_name(result.status)}};
   const boost::json::object transaction = summarize_transaction(result.transaction);
   summary.insert(transaction.begin(), transaction.end());
@@ -61,20 +63,20 @@ CommandOutput report_missing_receipt(const SubmissionResult& result) {
   return make_failure(std::move(summary),
                       {is_rejected ? ErrorCode::from_name(get_refusal_name(*result.refusal)) : ErrorCode("timeout"),
                        fmt::format("{}{}; to retry without paying twice, repeat the command with {}", cause, refusal,
-                                   format_retry_options(result.transaction))});
+                                   format_retry_options(request.sender_option, result.transaction))});
 }
 
 }  // namespace
 
-void print_retry_options(const Transaction& transaction) {
-  print_progress("sending with " + format_retry_options(transaction));
+void print_retry_options(const std::string& sender_option, const Transaction& transaction) {
+  print_progress("sending with " + format_retry_options(sender_option, transaction));
 }
 
 CommandOutput report_submission(const SubmissionRequest& request, const Client& client,
                                 const SubmissionResult& result) {
   report_repeat(result);
   if (result.status == SubmissionStatus::finalized) return report_final_result(request, client, result);
-  return result.proof ? report_conflict(request.nonce.value(), result) : report_missing_receipt(result);
+  return result.proof ? report_conflict(request.nonce.value(), result) : report_missing_receipt(request, result);
 }
 
 }  // namespace proofledger

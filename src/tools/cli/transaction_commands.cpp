@@ -1,9 +1,11 @@
 #include "base/hex.hpp"
 #include "cli/commands.hpp"
+#include "cli/integer_option.hpp"
 #include "cli/submission_report.hpp"
 #include "cli/transaction_review.hpp"
 #include "files/directory_lock.hpp"
 #include "governance/signed_file.hpp"
+#include "wallet/draft_planning.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -17,15 +19,36 @@ struct DraftOptions {
   std::vector<fs::path> draft_files;
   fs::path receipt_file;
   std::string expected_digest;
+  std::optional<Nonce> expected_nonce;
   bool is_offline = false;
 };
 
-Result<TransactionDraft> load_draft(const DraftOptions& options) {
+/// Removes each signature whose key is provably not that of its wallet.
+Status remove_foreign_signatures(TransactionDraft& draft, const WalletConnection& connection) {
+  for (const auto& [account_id, key] : draft.list_signer_keys()) {
+    const Result<std::optional<PublicKey>> account_key = find_readable_key(connection, account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(account_key);
+    if (account_key->value_or(key) == key) continue;
+    const Result<FinalAccount> state = connection.make_wallet(account_id).prove_current_account();
+    PROOFLEDGER_RETURN_IF_ERROR(state);
+    if (state->account.key == key) continue;
+    print_progress(
+        fmt::format("ignoring a signature by {}, which is not the key of wallet {}", format_hex(key), account_id));
+    draft.remove_signature(account_id);
+  }
+  return {};
+}
+
+/// Checks the signers' keys unless `connection` is null.
+Result<TransactionDraft> load_draft(const DraftOptions& options, const WalletConnection* connection) {
   const auto chain = load_client_chain(options.signer.connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
-  auto draft = load_signed_files<TransactionDraft>("draft", options.draft_files, [&](const std::string& text) {
-    return parse_draft_file(text, (*chain)->chain_id);
-  });
+  auto draft = load_signed_files<TransactionDraft>(
+      "draft", options.draft_files, [&](const std::string& text) -> Result<TransactionDraft> {
+        Result<TransactionDraft> copy = parse_draft_file(text, (*chain)->chain_id);
+        if (copy && connection != nullptr) PROOFLEDGER_RETURN_IF_ERROR(remove_foreign_signatures(*copy, *connection));
+        return copy;
+      });
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   // A counterparty must not pass off a key rotation as a payment.
   if (const Operation& operation = draft->transaction.operation; !find_reference(operation)) {
@@ -38,43 +61,93 @@ Result<TransactionDraft> load_draft(const DraftOptions& options) {
   return draft;
 }
 
-Result<CommandOutput> review_draft(const DraftOptions& options, const TransactionDraft& draft) {
-  if (options.is_offline) return review_transaction(draft, nullptr);
-  return connect_wallets(options.signer).and_then([&](const WalletConnection& connection) {
-    return review_transaction(draft, &connection);
-  });
+/// Returns null with --offline.
+Result<std::unique_ptr<WalletConnection>> connect_unless_offline(const DraftOptions& options) {
+  if (options.is_offline) return nullptr;
+  Result<WalletConnection> connection = connect_wallets(options.signer);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
+  return std::make_unique<WalletConnection>(std::move(*connection));
 }
 
 Result<CommandOutput> run_review(const DraftOptions& options) {
-  return load_draft(options).and_then(std::bind_front(review_draft, std::cref(options)));
+  const auto connection = connect_unless_offline(options);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
+  return load_draft(options, connection->get()).and_then([&](const TransactionDraft& draft) {
+    return review_transaction(draft, connection->get());
+  });
+}
+
+Status check_draft_nonce(const Transaction& transaction, std::optional<Nonce> expected_nonce) {
+  if (expected_nonce && *expected_nonce != transaction.nonce) {
+    return make_error("draft_mismatch", "the nonce is {}, expected --nonce {}", transaction.nonce, *expected_nonce);
+  }
+  if (expected_nonce || !may_repeat_deal(transaction)) return {};
+  return make_error(ErrorCode::from_name("possible_duplicate"),
+                    "nonce {} of wallet {} is not the default for this operation and reference, so another draft of "
+                    "them could execute too; confirm it with --nonce only if each other draft of this deal that you "
+                    "signed has this sender and nonce, has failed or has expired",
+                    transaction.nonce, transaction.sender);
 }
 
 Result<CommandOutput> run_sign(const DraftOptions& options) {
   const Result<KeySeed> seed = load_wallet_key(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(seed);
   if (!options.is_offline) PROOFLEDGER_RETURN_IF_ERROR(open_signing_wallet(options.signer));
+  const auto connection = connect_unless_offline(options);
+  PROOFLEDGER_RETURN_IF_ERROR(connection);
   const fs::path path = fs::canonical(options.draft_files.front());
   const DirectoryLock lock(path.parent_path());
-  Result<TransactionDraft> draft = load_draft(options);
+  Result<TransactionDraft> draft = load_draft(options, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(draft);
+  PROOFLEDGER_RETURN_IF_ERROR(check_draft_nonce(draft->transaction, options.expected_nonce));
   PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(options.signer.account_id, SigningKey(*seed)));
-  Result<CommandOutput> review = review_draft(options, *draft);
+  Result<CommandOutput> review = review_transaction(*draft, connection->get());
   if (review) replace_text_file(path, format_draft_file(*draft), Durability::synced);
   return review;
 }
 
-Result<CommandOutput> run_submit(const DraftOptions& options) {
-  const Result<TransactionDraft> draft = load_draft(options);
-  PROOFLEDGER_RETURN_IF_ERROR(draft);
-  if (const std::vector<AccountId> missing = draft->list_missing_signers(); !missing.empty()) {
-    return make_error("signature_missing", "these wallets have yet to run \"transaction sign\": {}",
-                      fmt::join(missing, ", "));
+Status check_complete(const TransactionDraft& draft) {
+  const std::vector<AccountId> missing = draft.list_missing_signers();
+  if (missing.empty()) return {};
+  return make_error("signature_missing", "these wallets have yet to run \"transaction sign\": {}",
+                    fmt::join(missing, ", "));
+}
+
+/// A cosignature by a foreign key would consume the nonce. The keys of an executed draft may have been rotated since.
+Status check_cosigner_keys(TransactionDraft draft, const WalletConnection& connection) {
+  const Transaction& transaction = draft.transaction;
+  if (get_cosignatures(transaction.operation).empty()) return {};
+  const Result<NonceSet> used =
+      connection.make_wallet(transaction.sender).prove_used_nonces({transaction.nonce, transaction.nonce});
+  if (used ? !used->empty() : used.error().code == "forbidden") return {};
+  PROOFLEDGER_RETURN_IF_ERROR(used);
+  return remove_foreign_signatures(draft, connection).and_then([&] { return check_complete(draft); });
+}
+
+/// Fails if an equal draft that is not a retry of `transaction` used its nonce.
+Result<SubmissionResult> submit_draft(Client& client, const Transaction& transaction) {
+  Result<SubmissionResult> result =
+      client.submit_and_wait(transaction).and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+  if (!result || result->status != SubmissionStatus::finalized || result->is_repeat ||
+      result->transaction.expiry_height == transaction.expiry_height) {
+    return result;
   }
+  return make_error(ErrorCode::from_name("possible_duplicate"),
+                    "another draft of this operation and reference used nonce {} of wallet {} at height {}, with the "
+                    "outcome {}; this draft had no effect",
+                    transaction.nonce, transaction.sender, result->get_height(),
+                    get_outcome_name(result->get_record().outcome));
+}
+
+Result<CommandOutput> run_submit(const DraftOptions& options) {
+  const Result<TransactionDraft> draft = load_draft(options, nullptr);
+  PROOFLEDGER_RETURN_IF_ERROR(draft.and_then(check_complete));
   if (!options.receipt_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, {options.draft_files.front()}));
   const Result<WalletConnection> connection = connect_wallets(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
-  const Result<SubmissionResult> result = connection->client->submit_and_wait(draft->transaction);
+  PROOFLEDGER_RETURN_IF_ERROR(check_cosigner_keys(*draft, *connection));
+  const Result<SubmissionResult> result = submit_draft(*connection->client, draft->transaction);
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->proof)
     return report_submission({draft->transaction.nonce, options.receipt_file}, *connection->client, *result);
@@ -106,6 +179,9 @@ void add_transaction_commands(CommandLine& command_line) {
   CLI::App& sign = add_command("sign", "Add one wallet's signature; the sender signs last", run_sign);
   add_wallet_options(sign, options->signer);
   add_signing_options(sign, options->signer);
+  sign.add_option("--nonce", options->expected_nonce, "Sign only this nonce, even if it is not the deal's default")
+      ->transform(make_decimal_range(0, nonce_max))
+      ->type_name("N");
   sign.add_flag("--offline", options->is_offline, offline_description);
 
   CLI::App& submit =

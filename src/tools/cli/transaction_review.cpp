@@ -30,7 +30,26 @@ Result<std::string> describe_posting(const Posting& posting, const WalletConnect
                      format_party(posting.credited_account));
 }
 
+/// Returns the signers whose keys no proof confirms.
+Result<std::vector<AccountId>> list_unverified_signers(const TransactionDraft& draft,
+                                                       const WalletConnection* connection) {
+  std::vector<AccountId> account_ids;
+  for (const auto& [account_id, key] : draft.list_signer_keys()) {
+    const Result<std::optional<PublicKey>> account_key =
+        connection == nullptr ? std::nullopt : find_readable_key(*connection, account_id);
+    PROOFLEDGER_RETURN_IF_ERROR(account_key);
+    if (*account_key != key) account_ids.push_back(account_id);
+  }
+  return account_ids;
+}
+
 }  // namespace
+
+Result<std::optional<PublicKey>> find_readable_key(const WalletConnection& connection, AccountId account_id) {
+  const Result<FinalAccount> state = connection.prove_account(account_id);
+  if (!state && state.error().code == "forbidden") return std::nullopt;
+  return state.map([](const FinalAccount& proven) { return std::optional(proven.account.key); });
+}
 
 Result<CommandOutput> review_transaction(const TransactionDraft& draft, const WalletConnection* connection) {
   const Transaction& transaction = draft.transaction;
@@ -58,6 +77,13 @@ Result<CommandOutput> review_transaction(const TransactionDraft& draft, const Wa
   output.text += missing_signers.empty()
                      ? "All wallets have signed.\n"
                      : fmt::format("Wallets that have yet to sign: {}\n", fmt::join(missing_signers, ", "));
+  const Result<std::vector<AccountId>> unverified_signers = list_unverified_signers(draft, connection);
+  PROOFLEDGER_RETURN_IF_ERROR(unverified_signers);
+  if (!unverified_signers->empty()) {
+    output.text += fmt::format("No proof shows that these wallets signed with their own keys: {}\n",
+                               fmt::join(*unverified_signers, ", "));
+  }
+  output.json["unverified_signers"] = boost::json::value_from(*unverified_signers);
   output.json["postings"] = std::move(descriptions);
   output.json["missing_signers"] = boost::json::value_from(missing_signers);
   return output;

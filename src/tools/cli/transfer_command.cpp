@@ -55,7 +55,7 @@ Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Paymen
   payment.amount = *amount;
   payment.nonce = options.nonce;
   if (options.reference) payment.reference = *reference;
-  payment.on_signed = print_retry_options;
+  payment.on_signed = std::bind_front(print_retry_options, "");
   const Result<SubmissionResult> result = send_payment(*connection->client, SigningKey(*key_seed), payment);
   PROOFLEDGER_RETURN_IF_ERROR(result);
   const std::string failure_message = fmt::format("the transfer of {} from wallet {} to wallet {} paid nothing",

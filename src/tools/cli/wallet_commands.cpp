@@ -58,19 +58,27 @@ Result<CurrencyCode> choose_currency(const std::string& code, const WalletSessio
                     quote_field(code));
 }
 
+Result<SubmissionResult> send_opening(WalletSession& session, const OpenAccount& opening, std::optional<Nonce> nonce) {
+  Wallet& registrar = session.wallet;
+  Status status = registrar.check_key(session.state.account);
+  if (status && !session.state.account.is_registrar)
+    status = make_error("not_registrar", "wallet {} is not a registrar", registrar.get_id());
+  if (!nonce) return status.and_then([&] { return registrar.send_new_operation(opening); });
+  return status ? registrar.send_operation(opening, *nonce)
+                : find_earlier_result(registrar, {registrar.get_id(), *nonce, 0, opening}, status.error());
+}
+
 Result<CommandOutput> run_opening(const OpeningOptions& options) {
   const Result<PublicKey> owner_key = load_owner_key(options);
   PROOFLEDGER_RETURN_IF_ERROR(owner_key);
-  Result<WalletSession> session = open_signing_wallet(options.registrar);
+  Result<WalletSession> session = load_wallet_key(options.registrar).and_then([&](const KeySeed& seed) {
+    return open_wallet(options.registrar, seed);
+  });
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  if (!session->state.account.is_registrar)
-    return make_error("not_registrar", "wallet {} is not a registrar", options.registrar.account_id);
   const Result<CurrencyCode> currency = choose_currency(options.currency, *session);
   PROOFLEDGER_RETURN_IF_ERROR(currency);
 
-  const OpenAccount opening{*owner_key, *currency};
-  const Result<SubmissionResult> result = options.nonce ? session->wallet.send_operation(opening, *options.nonce)
-                                                        : session->wallet.send_new_operation(opening);
+  const Result<SubmissionResult> result = send_opening(*session, {*owner_key, *currency}, options.nonce);
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->status == SubmissionStatus::conflict) {
     return make_error("nonce_conflict", "a different transaction used the --nonce of wallet {}",

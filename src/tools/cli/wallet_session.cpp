@@ -3,6 +3,7 @@
 #include "cli/integer_option.hpp"
 #include "cli/result_file.hpp"
 #include "client/development_keys.hpp"
+#include "client/payment.hpp"
 #include "files/key_file.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
@@ -113,16 +114,24 @@ Status check_output_file(const std::filesystem::path& path, const std::vector<st
   const bool is_input = std::ranges::any_of(input_files, [&](const std::filesystem::path& input_file) {
     return std::filesystem::equivalent(path, input_file, ignored_error);
   });
-  if (is_input || (std::filesystem::is_regular_file(path, ignored_error) && read_key_file(path))) {
-    return make_error(usage_error_code, "the output {} would overwrite {}", path.string(),
-                      is_input ? "an input" : "a key");
-  }
+  if (is_input) return make_error(usage_error_code, "the output {} would overwrite an input", path.string());
   return check_result_file(path);
 }
 
 Status check_new_draft_file(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return {};
   return make_error("file_exists", "{} exists, and may hold signatures or a key", path.string());
+}
+
+Result<SubmissionResult> find_earlier_result(Wallet& sender, Transaction transaction, const Error& refusal) {
+  const Result<LookupAnswer> answer = sender.look_up_nonce(transaction.nonce);
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const std::optional<Receipt>& receipt = answer->receipt;
+  if (!receipt) return tl::unexpected(refusal);
+  transaction.expiry_height = encode_nonce_origin(0, NonceOrigin::caller);
+  return resolve_given_nonce(transaction, {.status = SubmissionStatus::conflict,
+                                           .transaction = receipt->transaction,
+                                           .proof = std::make_shared<const OutcomeProof>(receipt->proof)});
 }
 
 void report_repeat(const SubmissionResult& result) {

@@ -63,6 +63,10 @@ Status check_output_file(const std::filesystem::path& path, const std::vector<st
 /// Fails with "file_exists", because the file may hold signatures or a key.
 Status check_new_draft_file(const std::filesystem::path& path);
 
+/// Returns the result of the transaction that used the nonce of `transaction`, or else `refusal`. It lets a repeat
+/// return the original outcome after a key or a role has changed.
+Result<SubmissionResult> find_earlier_result(Wallet& sender, Transaction transaction, const Error& refusal);
+
 /// Says on standard error if `result` is that of an earlier command.
 void report_repeat(const SubmissionResult& result);
 

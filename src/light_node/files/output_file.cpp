@@ -1,0 +1,99 @@
+#include "files/output_file.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <fstream>
+
+#include "net/host.hpp"
+
+namespace proofledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<Error> make_write_error(const fs::path& path) {
+  const std::string cause = std::generic_category().message(errno);
+  return make_error("file_unwritable", "cannot write {}: {}", path.string(), cause);
+}
+
+Status write_stream(const fs::path& path, const fs::path& reported_path, const ContentWriter& write_content) {
+  std::ofstream stream(path, std::ios::binary);
+  if (stream) PROOFLEDGER_RETURN_IF_ERROR(write_content(stream));
+  if (stream.flush()) return {};
+  return make_write_error(reported_path);
+}
+
+/// Also follows a link whose target does not exist yet.
+fs::path resolve_links(const fs::path& path) {
+  constexpr int link_count_max = 40;
+  fs::path target = fs::absolute(path);
+  std::error_code error;
+  for (int link_count = 0; link_count < link_count_max && fs::is_symlink(target, error); ++link_count) {
+    target = target.parent_path() / fs::read_symlink(target);
+  }
+  return target;
+}
+
+/// Writes and syncs a private file beside `target`. `publish` moves it there, or returns false and sets errno.
+Status write_atomically(const fs::path& target, const ContentWriter& write_content,
+                        const std::function<bool(const char* temporary_path)>& publish) {
+  std::string temporary_path = target.parent_path() / ".proofledger-partial-XXXXXX";
+  const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_write_error(target);
+  Status status;
+  try {
+    status = write_stream(temporary_path, target, write_content);
+    if (status && (::fsync(descriptor) != 0 || !publish(temporary_path.c_str()))) status = make_write_error(target);
+    if (status) get_native_file_system().sync_directory(target.parent_path());
+  } catch (const std::exception& error) {
+    status = make_error("file_unwritable", "cannot write {}: {}", target.string(), error.what());
+  }
+  ::close(descriptor);
+  ::unlink(temporary_path.c_str());
+  return status;
+}
+
+fs::file_status read_status(const fs::path& path) {
+  std::error_code ignored_error;
+  return fs::status(path, ignored_error);
+}
+
+}  // namespace
+
+Status check_output_access(const fs::path& path) {
+  const fs::file_status status = read_status(path);
+  if (fs::is_other(status)) return ::access(path.c_str(), W_OK) == 0 ? Status() : make_write_error(path);
+  const fs::path target = resolve_links(path);
+  if (!std::ofstream(target, std::ios::app)) return make_write_error(path);
+  if (!fs::exists(status)) ::unlink(target.c_str());
+  return ::access(target.parent_path().c_str(), W_OK) == 0 ? Status() : make_write_error(target.parent_path());
+}
+
+Status write_output_file(const fs::path& path, const ContentWriter& write_content) {
+  const fs::file_status status = read_status(path);
+  if (fs::is_other(status)) return write_stream(path, path, write_content);
+  const fs::path target = resolve_links(path);
+  return write_atomically(target, write_content, [&](const char* temporary_path) {
+    // Some file systems have no modes.
+    std::error_code ignored_error;
+    if (fs::exists(status)) fs::permissions(temporary_path, status.permissions(), ignored_error);
+    return std::rename(temporary_path, target.c_str()) == 0;
+  });
+}
+
+Status create_private_file(const fs::path& path, std::string_view text) {
+  const auto write_text = [&](std::ostream& stream) {
+    stream << text;
+    return Status();
+  };
+  return write_atomically(fs::absolute(path), write_text, [&](const char* temporary_path) {
+    // NFS lacks RENAME_NOREPLACE, and FAT lacks links.
+    return ::renameat2(AT_FDCWD, temporary_path, AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0 ||
+           (errno == EINVAL && ::link(temporary_path, path.c_str()) == 0);
+  });
+}
+
+}  // namespace proofledger
