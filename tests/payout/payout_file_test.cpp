@@ -125,6 +125,86 @@ TEST(PayoutFile, RefusesWhatWouldPayAnotherAmount) {
   EXPECT_EQ(read_text("recipient,amount,reference,name\n1,1,250,RON\n2,2,1001,ANN").value().total_amount, 300);
 }
 
+void expect_refusals(const std::string& code, std::initializer_list<const char*> texts,
+                     const ColumnMapping& mapping = {}) {
+  for (const char* text : texts) {
+    const Result<PayoutFile> file = read_text(text, {{'U', 'S', 'D'}, 2}, mapping);
+    EXPECT_EQ(file ? "ok" : file.error().code.get_name(), code) << text;
+  }
+}
+
+TEST(PayoutFile, RefusesTwoCandidateColumnsThatDiffer) {
+  const std::vector<std::string> amounts{"Amount", "Payment Amount", "Amount (USD)", "Amount to pay", "Amount (US$)"};
+  const std::vector<std::string> recipients{"Recipient", "Wallet", "To", "Payee ID", "Address"};
+  for (const auto& [names, other_name] : {std::pair(amounts, "recipient"), std::pair(recipients, "amount")}) {
+    for (const std::string& first : names) {
+      for (const std::string& second : names) {
+        const Result<PayoutFile> file = read_text(fmt::format("{};{};{}\n7;7;1\n8;9;1", first, second, other_name));
+        EXPECT_THAT(file ? "" : file.error().message, HasSubstr("could both be")) << first << ", " << second;
+      }
+    }
+  }
+  expect_refusals("csv_invalid", {"Payee,Ledger,Amount\n17,pl-0000000042-1135,1.00"});
+  EXPECT_TRUE(read_text("From,To,Amount,Payment Amount\npl-0000000042-1135,7,1.50,$1.5"));
+  EXPECT_TRUE(read_text("Recipient,Wallet Address,Amount\n42,pl-0000000042-1135,1.00"));
+}
+
+TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
+  for (const char* currency :
+       {"JPY", "jpy", "Eur", "ALL", "BOB", "₱", "₦", "₿", "HK$", "Euro", "euros", "Japanese yen", "Canadian dollars"}) {
+    for (const char* pattern :
+         {"recipient,amount,Paid in\n2,1,{}", "recipient,amount,Unit\n2,1,-\n3,1,{}\n4,1,USD\n5,1,XYZ",
+          "recipient,amount,Währung\n2,1,{}", "Amounts in {}\nrecipient,amount\n2,1",
+          "Currency,{}\nrecipient,amount\n2,1", "Payroll ({})\nrecipient,amount\n2,1"}) {
+      expect_refusals("currency_mismatch", {fmt::format(fmt::runtime(pattern), currency).c_str()});
+    }
+  }
+}
+
+TEST(PayoutFile, RefusesSplitAmountsTotalsAndRowsAboveTheHeader) {
+  expect_refusals("amount_invalid",
+                  {"recipient,amount,reference\n50,12,50\n51,19,9\n52,1,250", "recipient,amount,reference\n51,19,9",
+                   "amount,recipient,reference\n12,50,77", "amount,recipient,reference\n3.00,5,a\n12,50,77"});
+  expect_refusals("amount_invalid", {"recipient,Net,reference\n50,1,250\n51,20.00,a"}, {.amount = "Net"});
+  expect_refusals("totals_row",
+                  {"recipient,name,amount\n5,a,1\n6,b,2\n2,Total,3", "recipient,name,amount\n5,a,1\n1,Sum:,1",
+                   "recipient,name,amount\n2,TOTAL,3\n5,a,1\n6,b,2"});
+  expect_refusals("csv_invalid",
+                  {"pl-0000000042-1135,19.99 USD,a\nrecipient,amount,reference\n5,1,b", "7,$5\nrecipient,amount\n5,1"});
+  EXPECT_EQ(read_text("recipient,amount,reference\n5,12,50", {{'U', 'S', 'D'}, 2}, {.has_integer_amounts = true})
+                .value()
+                .total_amount,
+            1200);
+}
+
+TEST(PayoutFile, ReadsOrdinaryFiles) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},
+      {"USD", "Euro Logistics,Paid in all regions,1/31/2027,09:30\nrecipient,amount\n2,56"},
+      {"USD", "ALL STAFF,Amounts in US dollars\nrecipient,amount\n2,56"},
+      {"USD", "recipient,amount,note\n2,56.00,\"Invoices 1001, 1002,\n1003, 1004\""},
+      {"USD", "recipient,amount,Recurrence,Occurrence,Evaluation\n2,56,monthly,first,good"},
+      {"USD", "recipient,amount,Name,Manager,Item\n2,56,BOB,Ron,pen"},
+      {"USD", "recipient,amount,Name\n2,26,Ana\n3,30,Total"},
+      {"USD", "recipient,Amount (US$)\n2,56"},
+      {"EUR", "recipient;amount;Ausführungsdatum\n2;56,00;05.01.2027"},
+      {"EUR", "recipient,Amount (€),currency\n2,56,€"},
+      {"PHP", "recipient,amount\n2,₱56.00"},
+  };
+  for (const auto& [code, text] : cases) {
+    const Result<PayoutFile> file = read_text(text, {{code[0], code[1], code[2]}, 2});
+    EXPECT_EQ(file ? std::to_string(file->total_amount) : file.error().message, "5600") << text;
+  }
+}
+
+TEST(PayoutFile, KeepsTheDigestsThatPayoutLogsHave) {
+  EXPECT_EQ(read_text("recipient,amount,Recurrence\n2,1,usd\n3,1,source").value().extra_columns.digest, 0);
+  EXPECT_EQ(read_text("recipient;Amount;Payment Amount\n2;9;3", {{'U', 'S', 'D'}, 2}, {.amount = "Amount"})
+                .value()
+                .extra_columns.digest,
+            read_text("recipient;Amount;Other\n2;9;3").value().extra_columns.digest);
+}
+
 TEST(PayoutFile, ListsAndDigestsExtraColumns) {
   const ExtraColumns january = read_text("Name,recipient,amount,Period\nx,2,1.00,Jan").value().extra_columns;
   EXPECT_THAT(january.names, ElementsAre("Name", "Period"));

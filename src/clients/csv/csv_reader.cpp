@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
+#include <map>
 #include <optional>
 
+#include "csv/currency_column.hpp"
+#include "csv/currency_text.hpp"
 #include "csv/record_parser.hpp"
 #include "csv/text_stream.hpp"
 
@@ -19,6 +22,11 @@ auto match_name(std::string_view name) {
   return [name](const std::string& field) { return boost::iequals(field, name, std::locale::classic()); };
 }
 
+bool may_contain_secret(std::string_view line) {
+  const auto is_hex_digit = [](uint8_t byte) { return std::isxdigit(byte) != 0; };
+  return !std::ranges::search_n(line, 32, true, {}, is_hex_digit).empty();
+}
+
 Result<char> find_delimiter(std::string_view first_block, const CsvTableHandler& handler) {
   for (const char delimiter : delimiters) {
     bool has_header = false;
@@ -29,8 +37,13 @@ Result<char> find_delimiter(std::string_view first_block, const CsvTableHandler&
     std::ignore = parser.parse_block(first_block).and_then([&] { return parser.finish(); });
     if (has_header) return delimiter;
   }
+  const std::string_view first_line = first_block.substr(0, first_block.find_first_of("\r\n"));
   return make_error("csv_invalid", "expected the header {}, got {}", handler.describe_header(),
-                    quote_field(first_block.substr(0, first_block.find_first_of("\r\n"))));
+                    may_contain_secret(first_line) ? "what may be a key or a token" : quote_field(first_line));
+}
+
+Error add_position(const std::filesystem::path& path, size_t line_number, const Error& error) {
+  return {error.code, fmt::format("{} line {}: {}", path.string(), line_number, error.message)};
 }
 
 /// Passes on the fields of the columns that have the given names.
@@ -45,7 +58,12 @@ class ColumnSelector : public CsvTableHandler {
                                [&](const std::string& name) { return std::ranges::any_of(fields, match_name(name)); });
   }
 
-  Status handle_header(const CsvFields& fields, char /*delimiter*/) override {
+  Status handle_title(const CsvFields& fields) override {
+    if (columns_.currency_code.empty()) return {};
+    return check_title_currency(join_title(fields), columns_.currency_code);
+  }
+
+  Status handle_header(const CsvFields& fields, char delimiter) override {
     for (const CsvFields* names : {&columns_.required, &columns_.optional}) {
       for (const std::string& name : *names) {
         if (std::ranges::count_if(fields, match_name(name)) > 1) {
@@ -55,22 +73,65 @@ class ColumnSelector : public CsvTableHandler {
       }
     }
     selected_fields_.resize(field_indexes_.size());
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (delimiter == ',' && !columns_.amount.empty() && match_name(columns_.amount)(fields[index]))
+        amount_index_ = index;
+      if (columns_.currency_code.empty() || is_selected(index)) continue;
+      currency_checks_.try_emplace(index, fields[index], columns_.currency_code,
+                                   is_currency_column_name(fields[index]));
+    }
     return {};
   }
 
   Status handle_row(CsvFields& fields, size_t line_number) override {
+    if (amount_index_) PROOFLEDGER_RETURN_IF_ERROR(check_split_amount(fields, *amount_index_));
+    for (auto& [index, check] : currency_checks_)
+      PROOFLEDGER_RETURN_IF_ERROR(check.add_field(fields[index], line_number));
     for (size_t index = 0; index < field_indexes_.size(); ++index) {
       selected_fields_[index] = field_indexes_[index] < fields.size() ? std::move(fields[field_indexes_[index]]) : "";
     }
     return on_row_({line_number, selected_fields_});
   }
 
+  Status finish_table(const std::filesystem::path& path) const {
+    for (const auto& [index, check] : currency_checks_) {
+      if (const auto mismatch = check.find_mismatch())
+        return tl::unexpected(add_position(path, mismatch->first, mismatch->second));
+    }
+    return {};
+  }
+
  private:
+  bool is_selected(size_t index) const { return std::ranges::count(field_indexes_, index) != 0; }
+
+  /// A split moves the following fields to the right, so the first unlisted column after the amount gets a number.
+  Status check_split_amount(const CsvFields& fields, size_t amount_index) const {
+    size_t unlisted_index = amount_index;
+    while (is_selected(unlisted_index)) ++unlisted_index;
+    if (unlisted_index >= fields.size()) return {};
+    const auto is_number = [](const std::string& field) {
+      return !field.empty() && field.find_first_not_of("0123456789.") == std::string::npos &&
+             std::ranges::count(field, '.') < 2;
+    };
+    const std::string& next_field = fields[amount_index + 1];
+    if (!is_number(next_field) || std::min(next_field.find('.'), next_field.size()) > 3 ||
+        !is_number(fields[unlisted_index]))
+      return {};
+    return make_error("csv_invalid",
+                      "{} {} and the next field {} may be one number; write it without a comma, or if they are two "
+                      "values, separate the fields by semicolons",
+                      columns_.amount, quote_field(fields[amount_index]), quote_field(next_field));
+  }
+
   const CsvColumns& columns_;
   const CsvRowHandler& on_row_;
   /// The size of the header for an absent column.
   std::vector<size_t> field_indexes_;
   CsvFields selected_fields_;
+  /// Set only if the delimiter is a comma.
+  std::optional<size_t> amount_index_;
+  /// By column index.
+  std::map<size_t, CurrencyColumnCheck> currency_checks_;
 };
 
 /// Classifies records as titles, the header and rows.
@@ -118,9 +179,8 @@ class TableReader {
 Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handler) {
   std::optional<TableReader> reader;
   std::optional<CsvRecordParser> parser;
-  const auto add_position = [&](const Error& error) {
-    return Error{error.code,
-                 fmt::format("{} line {}: {}", path.string(), parser ? parser->get_line_number() : 1, error.message)};
+  const auto add_current_position = [&](const Error& error) {
+    return add_position(path, parser ? parser->get_line_number() : 1, error);
   };
   const auto parse_block = [&](std::string_view block) -> Status {
     if (!parser) {
@@ -132,14 +192,18 @@ Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handle
     }
     return parser->parse_block(block);
   };
-  PROOFLEDGER_RETURN_IF_ERROR(
-      stream_text_file(path, [&](std::string_view block) { return parse_block(block).map_error(add_position); }));
-  return parser->finish().map_error(add_position);
+  PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(
+      path, [&](std::string_view block) { return parse_block(block).map_error(add_current_position); }));
+  return parser->finish().map_error(add_current_position);
 }
 
 Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row) {
   ColumnSelector selector(columns, on_row);
-  return read_csv_table(path, selector);
+  return read_csv_table(path, selector).and_then([&] { return selector.finish_table(path); });
+}
+
+std::string join_title(const CsvFields& fields) {
+  return std::string(trim_white_space(fmt::to_string(fmt::join(fields, " "))));
 }
 
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum) {

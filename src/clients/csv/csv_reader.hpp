@@ -15,6 +15,10 @@ namespace proofledger {
 struct CsvColumns {
   std::vector<std::string> required;
   std::vector<std::string> optional;
+  /// If set, the column of amounts in minor units. A row in which an unquoted comma may have split it is refused.
+  std::string amount;
+  /// If set, a title or an unlisted column that names another currency is refused.
+  std::string currency_code;
 };
 
 struct CsvRow {
@@ -51,6 +55,9 @@ Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handle
 
 /// Calls read_csv_table() for a header with all required `columns`, and passes the data rows to `on_row`.
 Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row);
+
+/// Returns the fields of a title row as one text.
+std::string join_title(const CsvFields& fields);
 
 /// Parses a decimal integer from 0 to `maximum`. The error names `column_name`.
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum);

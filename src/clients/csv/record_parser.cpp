@@ -6,13 +6,32 @@
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <regex>
 
 namespace proofledger {
+namespace {
+
+bool is_date_or_time(const std::string& field) {
+  static const std::regex pattern(
+      R"((\d{4}[-/]\d\d|\d{1,4}[-./](\d\d?|[A-Za-z]{3})[-./]\d{1,4})?([ T]?\d\d?:[\d:]+Z?)?)");
+  return field.size() <= 24 && std::regex_match(field, pattern);
+}
+
+/// A row that a stray quotation mark has quoted has at least the fields before `field_index`.
+bool may_contain_row(const std::string& field, size_t field_index, char delimiter) {
+  std::vector<std::string> lines;
+  boost::split(lines, field, [](char byte) { return byte == '\n'; });
+  return std::any_of(lines.begin() + 1, lines.end(), [&](const std::string& line) {
+    return static_cast<size_t>(std::ranges::count(line, delimiter)) >= field_index;
+  });
+}
+
+}  // namespace
 
 bool resembles_data_row(const std::vector<std::string>& fields) {
   const auto is_number = [](const std::string& field) {
     const auto digit_count = std::ranges::count_if(field, [](char byte) { return byte >= '0' && byte <= '9'; });
-    return 2 * static_cast<size_t>(digit_count) > trim_white_space(field).size();
+    return 2 * static_cast<size_t>(digit_count) > trim_white_space(field).size() && !is_date_or_time(field);
   };
   return std::ranges::count_if(fields, is_number) >= 2;
 }
@@ -76,7 +95,7 @@ void CsvRecordParser::handle_field(void* data, size_t size, void* self) {
   }
   if (const size_t line_break_count = std::ranges::count(field, '\n'); line_break_count != 0) {
     parser.quoted_line_break_count_ += line_break_count;
-    parser.multiline_fields_.push_back(field);
+    parser.multiline_fields_.emplace_back(parser.fields_.size() - 1, field);
   }
   if (const std::string_view trimmed = trim_white_space(field); trimmed.size() != field.size()) field = trimmed;
 }
@@ -84,9 +103,10 @@ void CsvRecordParser::handle_field(void* data, size_t size, void* self) {
 // Two stray quotation marks in one column, such as ditto marks, are valid CSV: they quote the rows between them.
 Status CsvRecordParser::check_multiline_fields() const {
   const auto delimiter = static_cast<char>(csv_get_delim(parser_.get()));
-  for (const std::string& field : multiline_fields_) {
+  for (const auto& [field_index, field] : multiline_fields_) {
     const size_t delimiter_count = std::ranges::count(field, delimiter);
-    if (delimiter_count == 0 || delimiter_count + 1 < fields_.size()) continue;
+    if (delimiter_count == 0 || delimiter_count + 1 < fields_.size() || !may_contain_row(field, field_index, delimiter))
+      continue;
     std::vector<std::string> parts;
     boost::split(parts, field, [&](char byte) { return byte == delimiter || byte == '\n'; });
     if (trim_white_space(parts.front()).empty() || resembles_data_row(parts)) {

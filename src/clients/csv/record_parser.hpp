@@ -40,8 +40,8 @@ class CsvRecordParser {
   std::unique_ptr<csv_parser> parser_;
   RecordHandler on_record_;
   std::vector<std::string> fields_;
-  /// The fields of the current record that have a line break, before trimming.
-  std::vector<std::string> multiline_fields_;
+  /// The fields of the current record that have a line break, with their indexes, before trimming.
+  std::vector<std::pair<size_t, std::string>> multiline_fields_;
   size_t line_number_ = 1;
   size_t quoted_line_break_count_ = 0;
   /// Bytes in the blocks that ended no record, since the last one that did.
@@ -50,7 +50,7 @@ class CsvRecordParser {
   Status status_;
 };
 
-/// Returns true if several of `fields` are numbers. A title has at most one, such as a date or a control total.
+/// Returns true if several of `fields` are numbers other than dates. A title has at most one, such as a control total.
 bool resembles_data_row(const std::vector<std::string>& fields);
 
 /// Removes ASCII white space and the no-break spaces U+00A0 and U+202F from both ends.

@@ -2,8 +2,10 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <set>
 
 #include "csv/csv_reader.hpp"
+#include "csv/currency_text.hpp"
 #include "payout/payout_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
@@ -18,12 +20,16 @@ std::optional<size_t> find_column(const CsvFields& header, std::string_view name
 
 class LegsTable : public CsvTableHandler {
  public:
-  explicit LegsTable(std::vector<LegRow>& rows) : rows_(rows) {}
+  explicit LegsTable(LegsFile& file) : file_(file) {}
 
   std::string describe_header() const override { return "\"sender,recipient,amount\""; }
 
   bool is_header(const CsvFields& fields) const override {
     return find_column(fields, "sender") && find_column(fields, "recipient") && find_column(fields, "amount");
+  }
+
+  Status handle_title(const CsvFields& fields) override {
+    return check_title_scale(file_.titles.emplace_back(join_title(fields)));
   }
 
   // Any other column could hold a currency, or the rest of an amount with a comma.
@@ -36,7 +42,7 @@ class LegsTable : public CsvTableHandler {
   }
 
   Status handle_row(CsvFields& fields, size_t line_number) override {
-    if (rows_.size() == leg_count_max)
+    if (file_.rows.size() == leg_count_max)
       return make_error("too_many_legs", "a transfer has at most {} legs", leg_count_max);
     const auto get_field = [&](std::string_view name) {
       const std::optional<size_t> index = find_column(header_, name);
@@ -46,13 +52,13 @@ class LegsTable : public CsvTableHandler {
     PROOFLEDGER_RETURN_IF_ERROR(sender);
     const Result<AccountId> recipient = parse_account_field("recipient", get_field("recipient"));
     PROOFLEDGER_RETURN_IF_ERROR(recipient);
-    rows_.push_back({line_number, *sender, *recipient, get_field("amount"),
-                     boost::to_upper_copy(get_field("currency"), std::locale::classic())});
+    file_.rows.push_back({line_number, *sender, *recipient, get_field("amount"),
+                          boost::to_upper_copy(get_field("currency"), std::locale::classic())});
     return {};
   }
 
  private:
-  std::vector<LegRow>& rows_;
+  LegsFile& file_;
   CsvFields header_;
 };
 
@@ -67,28 +73,48 @@ Result<Amount> convert_amount(const LegRow& row, const Currency& currency, char 
   return amount->amount;
 }
 
-}  // namespace
-
-Result<std::vector<LegRow>> read_legs_file(const std::filesystem::path& path) {
-  std::vector<LegRow> rows;
-  LegsTable table(rows);
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_table(path, table));
-  if (rows.empty()) return make_error("csv_invalid", "{} has no row below its header", path.string());
-  return rows;
+/// Titles that name any currency must name exactly those of the legs.
+Status check_titles(const std::filesystem::path& path, std::span<const std::string> titles,
+                    const std::set<std::string>& codes) {
+  std::vector<CurrencyMention> mentions;
+  for (const std::string& title : titles) std::ranges::copy(list_title_currencies(title), std::back_inserter(mentions));
+  const auto is_used = [&](const CurrencyMention& mention) {
+    return std::ranges::any_of(codes, [&](const std::string& code) { return mention.includes_currency(code); });
+  };
+  const auto is_named = [&](const std::string& code) {
+    return std::ranges::any_of(mentions,
+                               [&](const CurrencyMention& mention) { return mention.includes_currency(code); });
+  };
+  if (mentions.empty() || (std::ranges::all_of(mentions, is_used) && std::ranges::all_of(codes, is_named))) return {};
+  return make_error("currency_mismatch",
+                    "{}: the currencies in the title rows differ from those of the wallets, {}; nothing was sent",
+                    path.string(), fmt::join(codes, " and "));
 }
 
-Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, std::span<const LegRow> rows,
-                                      char decimal_separator,
+}  // namespace
+
+Result<LegsFile> read_legs_file(const std::filesystem::path& path) {
+  LegsFile file;
+  LegsTable table(file);
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_table(path, table));
+  if (file.rows.empty()) return make_error("csv_invalid", "{} has no row below its header", path.string());
+  return file;
+}
+
+Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, const LegsFile& file, char decimal_separator,
                                       const std::function<Result<Currency>(const LegRow&)>& find_currency) {
   RowErrors errors(path);
   std::vector<Leg> legs;
-  for (const LegRow& row : rows) {
-    const Result<Amount> amount = find_currency(row).and_then(
-        [&](const Currency& currency) { return convert_amount(row, currency, decimal_separator); });
+  std::set<std::string> codes;
+  for (const LegRow& row : file.rows) {
+    const Result<Amount> amount = find_currency(row).and_then([&](const Currency& currency) {
+      codes.emplace(get_currency_code(currency));
+      return convert_amount(row, currency, decimal_separator);
+    });
     if (!amount) errors.add_error(row.line_number, amount.error());
     legs.push_back({row.sender, row.recipient, amount.value_or(0)});
   }
-  return errors.get_status().map([&] { return legs; });
+  return errors.get_status().and_then([&] { return check_titles(path, file.titles, codes); }).map([&] { return legs; });
 }
 
 }  // namespace proofledger

@@ -18,13 +18,17 @@ struct LegRow {
   std::string currency;
 };
 
+struct LegsFile {
+  std::vector<std::string> titles;
+  std::vector<LegRow> rows;
+};
+
 /// Reads 1 to leg_count_max rows with the columns sender, recipient and amount, and optionally currency.
-Result<std::vector<LegRow>> read_legs_file(const std::filesystem::path& path);
+Result<LegsFile> read_legs_file(const std::filesystem::path& path);
 
 /// Converts each amount to minor units of the currency that `find_currency` returns for its row.
 /// `decimal_separator` is 0 if unknown.
-Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, std::span<const LegRow> rows,
-                                      char decimal_separator,
+Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, const LegsFile& file, char decimal_separator,
                                       const std::function<Result<Currency>(const LegRow&)>& find_currency);
 
 }  // namespace proofledger

@@ -5,18 +5,16 @@
 #include <boost/algorithm/string/join.hpp>
 #include <map>
 #include <regex>
-#include <set>
 
+#include "csv/column_name.hpp"
 #include "csv/csv_reader.hpp"
-#include "payout/spreadsheet_amount.hpp"
+#include "csv/currency_column.hpp"
+#include "csv/currency_text.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Bounds the recursion of std::regex.
-constexpr size_t name_size_max = 200;
-
-/// Regular expressions for normalized names. The first that matches any column decides.
+/// Regular expressions for normalized names. The first that matches any column selects it.
 using NamePatterns = std::vector<std::regex>;
 
 struct KnownNames {
@@ -29,7 +27,8 @@ struct KnownNames {
                          std::regex("(payment|payout|transfer)?ref(erence)?(id|number|no|code)?"),
                          std::regex("endtoendid|senderitemid|clientpaymentid"), std::regex("invoice(id|number|no)?"),
                          std::regex("remittanceinfo(rmation)?|notetorecipient|memo")};
-  std::regex currency{".*(currenc|ccy|hrung|devise|divisa|moneda|moeda|valuta|waluta).*|curr?(code)?"};
+  std::regex party{"(recipient|payee|beneficiary|receiver|employee)(name)?|(first|last|full|given|sur)?name"};
+  std::regex sender{".*(from|sender|payer|source|debtor|debit|funding).*"};
 };
 
 const KnownNames& get_known_names() {
@@ -37,27 +36,9 @@ const KnownNames& get_known_names() {
   return names;
 }
 
-/// Splits at ASCII punctuation and white space, and between a lower-case and an upper-case letter.
-std::vector<std::string> split_words(std::string_view text) {
-  std::vector<std::string> words(1);
-  for (const unsigned char byte : text) {
-    const bool is_separator = byte < 0x80 && std::isalnum(byte) == 0;
-    const bool follows_lower_case =
-        !words.back().empty() && std::islower(static_cast<uint8_t>(words.back().back())) != 0;
-    if (is_separator || (follows_lower_case && std::isupper(byte) != 0)) words.emplace_back();
-    if (!is_separator) words.back() += static_cast<char>(byte);
-  }
-  std::erase(words, "");
-  return words;
-}
-
-std::string normalize_name(std::string_view name) {
-  return boost::to_lower_copy(boost::join(split_words(name.substr(0, name_size_max)), ""), std::locale::classic());
-}
-
 /// Turns "Amount in USD" into "Amount".
 std::string remove_currency(std::string_view name) {
-  std::vector<std::string> words = split_words(name);
+  std::vector<std::string> words = split_words(remove_currency_symbols(name));
   std::erase_if(words, [](const std::string& word) {
     const std::string upper_case_word = boost::to_upper_copy(word, std::locale::classic());
     return upper_case_word == "IN" || is_currency_code(upper_case_word);
@@ -65,10 +46,17 @@ std::string remove_currency(std::string_view name) {
   return boost::join(words, " ");
 }
 
+bool is_amount_name(const std::string& name) {
+  const std::regex& pattern = get_known_names().amount.back();
+  return std::regex_match(normalize_column_name(name), pattern) ||
+         std::regex_match(normalize_column_name(remove_currency(name)), pattern);
+}
+
 class Header {
  public:
   Header(std::span<const std::string> names, const ColumnMapping& mapping) : names_(names) {
-    for (size_t index = 0; index < names.size(); ++index) unassigned_names_[index] = normalize_name(names[index]);
+    for (size_t index = 0; index < names.size(); ++index)
+      unassigned_names_[index] = normalize_column_name(names[index]);
     for (const std::string& name : mapping.ignored) take_columns(name, {});
   }
 
@@ -76,7 +64,7 @@ class Header {
   std::vector<size_t> take_columns(const std::optional<std::string>& mapped_name,
                                    std::span<const std::regex> patterns) {
     if (mapped_name) {
-      return take_matches([expected = normalize_name(*mapped_name)](size_t, const std::string& name) {
+      return take_matches([expected = normalize_column_name(*mapped_name)](size_t, const std::string& name) {
         return !name.empty() && name == expected;
       });
     }
@@ -90,9 +78,11 @@ class Header {
   std::vector<size_t> take_amount_columns(const std::optional<std::string>& mapped_name) {
     std::vector<size_t> indexes = take_columns(mapped_name, get_known_names().amount);
     if (mapped_name || !indexes.empty()) return indexes;
-    return take_matches([&](size_t index, const std::string&) {
-      return std::regex_match(normalize_name(remove_currency(names_[index])), get_known_names().amount.back());
-    });
+    return take_matches([&](size_t index, const std::string&) { return is_amount_name(names_[index]); });
+  }
+
+  std::vector<size_t> take_currency_columns() {
+    return take_matches([](size_t, const std::string& name) { return is_currency_column_name(name); });
   }
 
   std::vector<size_t> take_remaining_columns() {
@@ -125,14 +115,33 @@ Status check_selection(std::string_view role, std::span<const size_t> indexes, s
 }
 
 Status check_amount_unit(const std::string& name, std::string_view currency_code) {
-  bool has_other_unit = contains_foreign_symbol(name, currency_code);
+  bool has_other_unit = std::ranges::any_of(list_currency_symbols(name), [&](const CurrencyMention& symbol) {
+    return !symbol.includes_currency(currency_code);
+  });
   for (std::string& word : split_words(name)) {
+    const bool is_ordinary_word = word == "all" || word == "All" || word == "top" || word == "Top";
+    if (is_ordinary_word) continue;
     boost::to_upper(word, std::locale::classic());
     has_other_unit |= word == "CENTS" || word == "MINOR" || (is_currency_code(word) && word != currency_code);
   }
   if (!has_other_unit) return {};
   return make_error("currency_mismatch", "the unit of the column {} is not {}, the sender's currency",
                     quote_field(name), currency_code);
+}
+
+void add_other_candidates(std::span<const std::string> header, const ColumnMapping& mapping,
+                          std::string_view currency_code, PayoutColumns& columns) {
+  const KnownNames& known_names = get_known_names();
+  for (const size_t index : columns.extras) {
+    const std::string name = normalize_column_name(header[index]);
+    const auto matches_name = [&](const std::regex& pattern) { return std::regex_match(name, pattern); };
+    if (!mapping.amount && is_amount_name(header[index]) && check_amount_unit(header[index], currency_code)) {
+      columns.other_amounts.push_back(index);
+    }
+    if (mapping.recipient || matches_name(known_names.sender)) continue;
+    (std::ranges::any_of(known_names.recipient, matches_name) ? columns.other_recipients : columns.other_addresses)
+        .push_back(index);
+  }
 }
 
 }  // namespace
@@ -179,36 +188,14 @@ Result<PayoutColumns> select_payout_columns(std::span<const std::string> header,
   if (!references.empty()) columns.reference = references.front();
   columns.currencies = unassigned.take_columns(mapping.currency, {});
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("currency", columns.currencies, header, mapping.currency));
-  std::ranges::copy(unassigned.take_columns({}, {&known_names.currency, 1}), std::back_inserter(columns.currencies));
+  std::ranges::copy(unassigned.take_currency_columns(), std::back_inserter(columns.currencies));
   columns.extras = unassigned.take_remaining_columns();
+  add_other_candidates(header, mapping, currency_code, columns);
   return columns;
 }
 
-bool is_currency_code(std::string_view text) {
-  static const std::vector<std::string> sorted_codes = split_words(
-      "AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BRL BSD BTN BWP BYN BZD CAD CDF CHF CLP "
-      "CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HTG "
-      "HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL "
-      "MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR "
-      "RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TRY TTD TWD TZS "
-      "UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG");
-  return text.size() == 3 && std::ranges::binary_search(sorted_codes, text, std::less<>());
-}
-
-Status check_title_currency(std::string_view title, std::string_view currency_code) {
-  static const std::regex minor_unit_pattern(R"(\b(cents|minor units)\b)", std::regex::icase);
-  if (contains_foreign_symbol(title, currency_code) ||
-      std::regex_search(title.begin(), title.end(), minor_unit_pattern)) {
-    return make_error("currency_mismatch", "the unit in the title row {} is not {}, the sender's currency",
-                      quote_field(title), currency_code);
-  }
-  for (const std::string& word : split_words(title)) {
-    if (is_currency_code(word) && word != currency_code) {
-      return make_error("currency_mismatch", "the title row names the currency {}, but the sender has {}", word,
-                        currency_code);
-    }
-  }
-  return {};
+bool is_party_column(std::string_view name) {
+  return std::regex_match(normalize_column_name(name), get_known_names().party);
 }
 
 }  // namespace proofledger

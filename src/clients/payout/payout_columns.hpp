@@ -20,6 +20,8 @@ struct ColumnMapping {
   std::optional<std::string> currency;
   /// These columns have no effect at all.
   std::vector<std::string> ignored;
+  /// Takes an integer after an integer amount as a separate field, and not as the rest of the amount.
+  bool has_integer_amounts = false;
 };
 
 /// Indexes into the header.
@@ -31,6 +33,11 @@ struct PayoutColumns {
   std::vector<size_t> currencies;
   /// The columns without a meaning, apart from ColumnMapping::ignored.
   std::vector<size_t> extras;
+  // The extras that may be the recipient or the amount too. They are empty for a column that ColumnMapping selects.
+  std::vector<size_t> other_recipients;
+  std::vector<size_t> other_amounts;
+  /// The extras whose names do not say that an address in them is the sender's.
+  std::vector<size_t> other_addresses;
 };
 
 /// Parses assignments such as "amount=Net Pay". Fails with "column_invalid".
@@ -44,10 +51,7 @@ bool is_payout_header(std::span<const std::string> fields, const ColumnMapping& 
 Result<PayoutColumns> select_payout_columns(std::span<const std::string> header, const ColumnMapping& mapping,
                                             std::string_view currency_code);
 
-/// Returns true for the upper-case ISO 4217 code of a national currency, except for those that are common words.
-bool is_currency_code(std::string_view text);
-
-/// Fails with "currency_mismatch" if a word of `title` is a currency code other than `currency_code`.
-Status check_title_currency(std::string_view title, std::string_view currency_code);
+/// Returns true for a column such as "Payee" or "First Name".
+bool is_party_column(std::string_view name);
 
 }  // namespace proofledger

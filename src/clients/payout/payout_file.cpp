@@ -3,7 +3,6 @@
 #include <sodium/utils.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 #include <set>
 
@@ -12,6 +11,7 @@
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "payout/totals_row.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -33,6 +33,8 @@ struct SeparatorEvidence {
 /// The part of the work on a chunk that does not depend on other chunks.
 struct ParsedChunk {
   RowChunk rows;
+  /// By line number.
+  std::map<uint64_t, std::string> total_labels;
   std::vector<std::pair<uint64_t, Error>> errors;
   SeparatorEvidence evidence;
   Hash content_hash;
@@ -62,6 +64,7 @@ Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk&
   if (!reference)
     return make_error(reference.error().code, "{}; correct it, or save the file as \"CSV UTF-8\"",
                       reference.error().message);
+  if (!row.total_label.empty()) chunk.total_labels.emplace(row.line_number, row.total_label);
   chunk.rows.push_back({row.line_number, {*recipient, amount->amount, *reference}, row.reference});
   return {};
 }
@@ -96,7 +99,7 @@ class PayoutFileReader {
           if (file_.row_count++ == payout_row_count_max) {
             return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
           }
-          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size();
+          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size() + row.total_label.size();
           raw_rows_.push_back(std::move(row));
           if (raw_size_ > raw_chunk_size_max) {
             return make_error("payout_too_large", "{} rows have over {} bytes", raw_rows_.size(), raw_chunk_size_max);
@@ -107,6 +110,7 @@ class PayoutFileReader {
     PROOFLEDGER_RETURN_IF_ERROR(extra_columns);
     if (!raw_rows_.empty()) start_chunk();
     pipeline_.finish_tasks();
+    totals_check_.finish_file();
     for (const auto& [separator, row] : evidence_.ambiguous_rows) {
       if (evidence_.proven_separators != std::set{separator})
         errors_.add_error(row.line_number, make_ambiguity_error(row.amount));
@@ -129,6 +133,9 @@ class PayoutFileReader {
     for (const auto& [line_number, error] : chunk.errors) errors_.add_error(line_number, error);
     for (const PayoutRow& row : chunk.rows) {
       if (const Status status = add_to_total(row); !status) errors_.add_error(row.line_number, status.error());
+      const auto label = chunk.total_labels.find(row.line_number);
+      totals_check_.add_row(row.line_number, row.transfer.amount,
+                            label == chunk.total_labels.end() ? std::string_view() : label->second);
     }
     evidence_.ambiguous_rows.merge(chunk.evidence.ambiguous_rows);
     evidence_.proven_separators.merge(chunk.evidence.proven_separators);
@@ -143,13 +150,6 @@ class PayoutFileReader {
       return make_error("amount_invalid", "the total exceeds the maximum {}",
                         format_amount(amount_max, options_.currency.decimal_count));
     }
-    if (summed_row_count_ >= 2 && amount == file_.total_amount &&
-        boost::icontains(row.reference_text, "total", std::locale::classic())) {
-      return make_error("totals_row",
-                        "the amount is the sum of the rows above, and the reference is {}; remove this totals row",
-                        quote_field(row.reference_text));
-    }
-    ++summed_row_count_;
     file_.total_amount += amount;
     return {};
   }
@@ -158,7 +158,7 @@ class PayoutFileReader {
   PayoutFile file_;
   RowErrors errors_;
   SeparatorEvidence evidence_;
-  uint32_t summed_row_count_ = 0;
+  TotalsRowCheck totals_check_{errors_};
   std::vector<RawRow> raw_rows_;
   size_t raw_size_ = 0;
   OrderedPipeline<ParsedChunk> pipeline_{[this](ParsedChunk chunk) { add_chunk(std::move(chunk)); }};

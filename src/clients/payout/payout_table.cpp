@@ -3,15 +3,22 @@
 #include <fmt/format.h>
 #include <sodium/crypto_shorthash_siphash24.h>
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <map>
+#include <set>
 
+#include "csv/column_name.hpp"
 #include "csv/csv_reader.hpp"
+#include "csv/currency_column.hpp"
+#include "csv/currency_text.hpp"
+#include "payout/payout_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
+#include "payout/totals_row.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr uint64_t listed_error_count_max = 20;
+constexpr size_t label_size_max = 40;
 constexpr std::string_view digits = "0123456789";
 
 /// An error that holds unless another row of the file refutes it.
@@ -33,6 +40,14 @@ uint64_t hash_field(std::string_view field) {
   return std::bit_cast<uint64_t>(hash);
 }
 
+/// The payout log depends on the result. In a column such as "Recurrence", the digest omits the fields that a currency
+/// column may have, because recorded payouts took it for one.
+bool resembles_currency_column(const std::string& name) {
+  const std::string normalized_name = normalize_column_name(name);
+  return std::ranges::any_of(std::array{"currenc", "hrung", "valuta"},
+                             [&](const char* part) { return normalized_name.find(part) != std::string::npos; });
+}
+
 class PayoutTable : public CsvTableHandler {
  public:
   PayoutTable(const ColumnMapping& mapping, const Currency& currency, RowErrors& errors,
@@ -47,91 +62,147 @@ class PayoutTable : public CsvTableHandler {
   bool is_header(const CsvFields& fields) const override { return is_payout_header(fields, mapping_); }
 
   Status handle_title(const CsvFields& fields) override {
-    return check_title_currency(fmt::to_string(fmt::join(fields, " ")), get_currency_code(currency_));
+    if (resembles_payment(fields)) {
+      return make_error("csv_invalid",
+                        "the row is above the header, but has a recipient and an amount like a data row");
+    }
+    const std::string title = join_title(fields);
+    return check_title_scale(title).and_then([&] { return check_title_currency(title, get_currency_code(currency_)); });
   }
 
   Status handle_header(const CsvFields& fields, char delimiter) override {
     header_ = fields;
     return select_payout_columns(fields, mapping_, get_currency_code(currency_)).map([&](PayoutColumns columns) {
       columns_ = std::move(columns);
-      foreign_currencies_.resize(fields.size());
+      const std::string_view code = get_currency_code(currency_);
+      for (const size_t index : columns_.currencies) currency_checks_.try_emplace(index, fields[index], code, true);
+      for (const size_t index : columns_.extras) {
+        // A column such as "Payee" holds names, which may be BOB or RON.
+        if (!is_party_column(fields[index])) currency_checks_.try_emplace(index, fields[index], code, false);
+        if (resembles_currency_column(fields[index])) partly_digested_columns_.insert(index);
+      }
+      // After a split, the recipient is one field further to the right.
       const size_t next_index = columns_.amount + 1;
-      may_split_amounts_ = delimiter == ',' && next_index < fields.size() && next_index != columns_.recipient;
+      may_split_amounts_ = delimiter == ',' && next_index + (next_index == columns_.recipient ? 1 : 0) < fields.size();
     });
   }
 
   Status handle_row(CsvFields& fields, size_t line_number) override {
-    check_currencies(fields, line_number);
-    for (const size_t index : columns_.extras) read_extra_field(index, fields[index], line_number);
-    if (may_split_amounts_) check_split_amount(fields[columns_.amount], fields[columns_.amount + 1], line_number);
-    return on_row_({line_number, std::move(fields[columns_.recipient]), std::move(fields[columns_.amount]),
-                    columns_.reference ? std::move(fields[*columns_.reference]) : ""});
+    const Status status =
+        check_currencies(fields, line_number).and_then([&] { return check_other_candidates(fields); });
+    if (!status) errors_.add_error(line_number, status.error());
+    if (may_split_amounts_) check_split_amount(fields, line_number);
+    RawRow row{line_number, std::move(fields[columns_.recipient]), std::move(fields[columns_.amount]),
+               columns_.reference ? std::move(fields[*columns_.reference]) : ""};
+    if (may_be_total_label(row.reference)) row.total_label = row.reference.substr(0, label_size_max);
+    for (const size_t index : columns_.extras) {
+      const std::string& field = fields[index];
+      if (may_be_total_label(field)) row.total_label = field.substr(0, label_size_max);
+      const bool is_omitted =
+          partly_digested_columns_.contains(index) && refers_to_currency(field, get_currency_code(currency_));
+      if (!field.empty() && !is_omitted) extra_digest_ += hash_field(field);
+    }
+    return on_row_(std::move(row));
   }
 
   ExtraColumns finish_table() const {
     split_amount_.report_to(errors_);
+    for (const auto& [index, check] : currency_checks_) {
+      if (auto mismatch = check.find_mismatch()) {
+        mismatch->second.message += "; if the column has another meaning, give --ignore-column";
+        errors_.add_error(mismatch->first, mismatch->second);
+      }
+    }
     ExtraColumns extras{.digest = extra_digest_};
     for (const size_t index : columns_.extras) {
-      foreign_currencies_[index].report_to(errors_);
       if (!header_[index].empty()) extras.names.push_back(header_[index]);
     }
     return extras;
   }
 
  private:
-  Error describe_currency_mismatch(size_t index, std::string_view field) const {
-    return {"currency_mismatch",
-            fmt::format("currency {} in the column {} is not {}, the sender's currency", quote_field(field),
-                        quote_field(header_[index]), get_currency_code(currency_))};
+  static std::optional<AccountId> find_account(const std::string& field) {
+    if (field.empty() || std::isdigit(static_cast<uint8_t>(field.back())) == 0) return std::nullopt;
+    const Result<AccountId> account_id = parse_account_field("recipient", field);
+    return account_id ? std::optional(*account_id) : std::nullopt;
   }
 
-  void check_currencies(const CsvFields& fields, size_t line_number) {
-    // "source" and "target" refer to other currency columns.
-    const std::array<std::string_view, 4> accepted_values{get_currency_code(currency_), "", "source", "target"};
-    for (const size_t index : columns_.currencies) {
-      if (std::ranges::any_of(accepted_values, [&](std::string_view value) {
-            return fields[index] == value || boost::iequals(fields[index], value, std::locale::classic());
-          })) {
-        continue;
-      }
-      errors_.add_error(line_number, describe_currency_mismatch(index, fields[index]));
-      return;
+  static bool has_address_prefix(std::string_view field) {
+    return field.starts_with("pl-") || field.starts_with("PL-");
+  }
+
+  bool resembles_payment(const CsvFields& fields) const {
+    const auto is_account = [](const std::string& field) { return find_account(field).has_value(); };
+    const auto is_amount = [&](const std::string& field) {
+      return !is_account(field) &&
+             (parse_spreadsheet_amount(field, currency_, '.') || parse_spreadsheet_amount(field, currency_, ','));
+    };
+    return std::ranges::any_of(fields, is_account) && std::ranges::any_of(fields, is_amount);
+  }
+
+  Status check_currencies(const CsvFields& fields, size_t line_number) {
+    for (auto& [index, check] : currency_checks_)
+      PROOFLEDGER_RETURN_IF_ERROR(check.add_field(fields[index], line_number));
+    return {};
+  }
+
+  bool is_other_amount(const std::string& field, const std::string& amount_field) const {
+    if (field == amount_field || field.find_first_of(digits) == std::string::npos) return false;
+    const auto other = parse_spreadsheet_amount(field, currency_, 0);
+    const auto amount = parse_spreadsheet_amount(amount_field, currency_, 0);
+    return !other || !amount || other->amount != amount->amount;
+  }
+
+  Status check_other_candidates(const CsvFields& fields) const {
+    const auto make_conflict = [&](std::string_view role, size_t index, size_t other_index) {
+      return make_error(
+          "csv_invalid",
+          "the columns {1} and {2} could both be the {0}, and differ; choose with --column {0}=NAME (if a "
+          "version before 0.2.1 has run this file, it paid {1})",
+          role, quote_field(header_[index]), quote_field(header_[other_index]));
+    };
+    for (const size_t index : columns_.other_amounts) {
+      if (is_other_amount(fields[index], fields[columns_.amount]))
+        return make_conflict("amount", columns_.amount, index);
     }
-  }
-
-  /// A column of nothing but currency codes or symbols is a currency column, whatever its name.
-  void read_extra_field(size_t index, const std::string& field, size_t line_number) {
-    if (field.empty()) return;
-    extra_digest_ += hash_field(field);
-    TentativeError& mismatch = foreign_currencies_[index];
-    mismatch.is_refuted = mismatch.is_refuted || (!is_currency_code(field) && !is_currency_symbol(field));
-    if (!mismatch.needs_occurrence() || field == get_currency_code(currency_)) return;
-    if (is_currency_symbol(field) && !contains_foreign_symbol(field, get_currency_code(currency_))) return;
-    Error error = describe_currency_mismatch(index, field);
-    error.message += "; if the column has another meaning, give --ignore-column";
-    mismatch.first_occurrence.emplace(line_number, error);
+    const std::string& recipient = fields[columns_.recipient];
+    const auto is_other_account = [&](const std::string& field) {
+      const std::optional<AccountId> account_id = find_account(field);
+      return account_id && account_id != find_account(recipient);
+    };
+    for (const size_t index : columns_.other_recipients) {
+      if (is_other_account(fields[index])) return make_conflict("recipient", columns_.recipient, index);
+    }
+    // A plain id beside an address may be a number of the payer's own system.
+    for (const size_t index : columns_.other_addresses) {
+      if (!has_address_prefix(recipient) && has_address_prefix(fields[index]) && is_other_account(fields[index])) {
+        return make_conflict("recipient", columns_.recipient, index);
+      }
+    }
+    return {};
   }
 
   /// The row 7,1,250.00 has as many fields as a header with a third column. 1,250 and 12,50 may also be an integer and
-  /// a numeric reference, which they are if that column has an integer in an unambiguous row.
-  void check_split_amount(std::string_view amount, std::string_view next_field, size_t line_number) {
+  /// a numeric reference, which they are if that column has an integer in a row that no split can have produced.
+  void check_split_amount(const CsvFields& fields, size_t line_number) {
+    const std::string& amount = fields[columns_.amount];
+    const std::string& next_field = fields[columns_.amount + 1];
     const size_t leading_digit_count = std::min(next_field.find_first_not_of(digits), next_field.size());
-    if (leading_digit_count == 0) return;
     const bool is_integer = leading_digit_count == next_field.size();
-    if (is_integer && (split_amount_.is_refuted || mapping_.amount)) return;
+    if (leading_digit_count == 0 || (is_integer && (split_amount_.is_refuted || mapping_.has_integer_amounts))) return;
+    const bool precedes_recipient = columns_.amount + 1 == columns_.recipient;
+    if (precedes_recipient && !find_account(fields[columns_.recipient + 1])) return;
     const std::string joined = fmt::format("{},{}", amount, next_field);
-    const bool is_one_amount =
-        parse_spreadsheet_amount(joined, currency_, '.') ||
-        (leading_digit_count == currency_.decimal_count && parse_spreadsheet_amount(joined, currency_, ','));
-    if (!is_one_amount) {
-      split_amount_.is_refuted |= is_integer;
+    if (!parse_spreadsheet_amount(joined, currency_, '.') && !parse_spreadsheet_amount(joined, currency_, ',')) {
+      split_amount_.is_refuted |=
+          is_integer && (amount.find_first_of(".,") != std::string::npos || leading_digit_count > 3);
       return;
     }
     const Error error{"amount_invalid",
                       fmt::format("amount {} and the next field may be the one amount {}, which needs quotation marks; "
                                   "if they are two values, {}",
                                   quote_field(amount), quote_field(joined),
-                                  is_integer ? "give --column amount=NAME" : "write the amount with decimals")};
+                                  is_integer ? "give --integer-amounts" : "write the amount with decimals")};
     if (!is_integer) {
       errors_.add_error(line_number, error);
     } else if (split_amount_.needs_occurrence()) {
@@ -148,7 +219,8 @@ class PayoutTable : public CsvTableHandler {
   bool may_split_amounts_ = false;
   TentativeError split_amount_;
   /// By column index.
-  std::vector<TentativeError> foreign_currencies_;
+  std::map<size_t, CurrencyColumnCheck> currency_checks_;
+  std::set<size_t> partly_digested_columns_;
   uint64_t extra_digest_ = 0;
 };
 

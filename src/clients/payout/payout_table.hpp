@@ -15,6 +15,8 @@ struct RawRow {
   std::string recipient;
   std::string amount;
   std::string reference;
+  /// The reference or an extra field, if it may label a totals row.
+  std::string total_label;
 };
 
 struct ExtraColumns {
@@ -39,8 +41,8 @@ class RowErrors {
   uint64_t error_count_ = 0;
 };
 
-/// Streams the rows to `on_row`. Adds to `errors` the rows that are not in `currency`, and those whose amount an
-/// unquoted comma may have split.
+/// Streams the rows to `on_row`. Adds to `errors` the rows that are not in `currency`, those whose amount an
+/// unquoted comma may have split, and those with a second recipient or amount.
 Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const ColumnMapping& mapping,
                                        const Currency& currency, RowErrors& errors,
                                        const std::function<Status(RawRow)>& on_row);

@@ -1,9 +1,9 @@
 #include "payout/spreadsheet_amount.hpp"
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "csv/csv_reader.hpp"
+#include "csv/currency_text.hpp"
 #include "csv/record_parser.hpp"
 #include "ledger/amount.hpp"
 
@@ -12,31 +12,6 @@ namespace {
 
 constexpr size_t text_size_max = 64;
 constexpr std::string_view digits = "0123456789";
-
-struct CurrencySymbol {
-  std::string_view symbol;
-  /// Separated by spaces.
-  std::string_view currency_codes;
-};
-
-constexpr std::array<CurrencySymbol, 8> currency_symbols{{
-    {"$", "USD AUD CAD CLP COP HKD MXN NZD SGD"},
-    {"US$", "USD"},
-    {"€", "EUR"},
-    {"£", "GBP"},
-    {"¥", "JPY CNY"},
-    {"₹", "INR"},
-    {"₩", "KRW"},
-    {"R$", "BRL"},
-}};
-
-bool names_currency(std::string_view affix, const Currency& currency) {
-  const std::string_view code = get_currency_code(currency);
-  return boost::iequals(affix, code, std::locale::classic()) ||
-         std::ranges::any_of(currency_symbols, [&](const CurrencySymbol& entry) {
-           return entry.symbol == affix && entry.currency_codes.find(code) != std::string_view::npos;
-         });
-}
 
 tl::unexpected<Error> make_amount_error(std::string_view text, std::string_view cause) {
   return make_error("amount_invalid", "amount {} {}", quote_field(text), cause);
@@ -56,7 +31,7 @@ Result<std::string> extract_number(std::string_view text, const Currency& curren
   }
   for (const std::string_view affix : {trim_white_space(text.substr(0, begin)), trim_white_space(text.substr(end))}) {
     if (affix.find_first_of("-(") != std::string_view::npos) return make_amount_error(text, "is not positive");
-    if (!affix.empty() && !names_currency(affix, currency)) {
+    if (!affix.empty() && !is_code_or_symbol(affix, get_currency_code(currency))) {
       return make_amount_error(
           text, fmt::format("is not a number in {}, the sender's currency", get_currency_code(currency)));
     }
@@ -99,21 +74,6 @@ char infer_decimal_separator(std::string_view number) {
 }
 
 }  // namespace
-
-bool is_currency_symbol(std::string_view text) {
-  return std::ranges::count(currency_symbols, text, &CurrencySymbol::symbol) != 0;
-}
-
-bool contains_foreign_symbol(std::string_view text, std::string_view currency_code) {
-  while (!text.empty()) {
-    const auto* entry = std::ranges::find_if(
-        currency_symbols, [&](const CurrencySymbol& candidate) { return text.starts_with(candidate.symbol); });
-    const bool is_symbol = entry != currency_symbols.end();
-    if (is_symbol && entry->currency_codes.find(currency_code) == std::string_view::npos) return true;
-    text.remove_prefix(is_symbol ? entry->symbol.size() : 1);
-  }
-  return false;
-}
 
 Error make_ambiguity_error(std::string_view text) {
   return make_amount_error(text,

@@ -24,10 +24,6 @@ Result<SpreadsheetAmount> parse_spreadsheet_amount(std::string_view text, const 
 /// Returns the error for an amount whose only separator could be a decimal or a thousands separator.
 Error make_ambiguity_error(std::string_view text);
 
-bool is_currency_symbol(std::string_view text);
-/// Returns true if `text` contains a symbol, such as €, that is not one of the currency `currency_code`.
-bool contains_foreign_symbol(std::string_view text, std::string_view currency_code);
-
 inline std::string_view get_currency_code(const Currency& currency) {
   return {currency.code.data(), currency.code.size()};
 }

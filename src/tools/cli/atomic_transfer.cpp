@@ -52,12 +52,12 @@ Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const
   const Result<ClientReference> reference = parse_reference_option(options);
   PROOFLEDGER_RETURN_IF_ERROR(reference);
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, {legs_file}));
-  const Result<std::vector<LegRow>> rows = read_legs_file(legs_file);
-  PROOFLEDGER_RETURN_IF_ERROR(rows);
+  const Result<LegsFile> file = read_legs_file(legs_file);
+  PROOFLEDGER_RETURN_IF_ERROR(file);
   const Result<WalletConnection> connection = connect_wallets(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   const Result<std::vector<Leg>> legs =
-      convert_legs(legs_file, *rows, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
+      convert_legs(legs_file, *file, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
   PROOFLEDGER_RETURN_IF_ERROR(legs);
   const AtomicTransfer transfer{*legs, *reference};
   if (sender) return run_operation(options, *connection, *sender, transfer);

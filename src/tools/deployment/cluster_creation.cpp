@@ -41,8 +41,9 @@ Result<std::vector<HostPlan>> plan_hosts(const ClusterRequest& request) {
                                 .validator_count = request.validator_count.value_or(32)}};
 }
 
-Result<OpeningBalances> plan_balances(const ClusterRequest& request) {
-  if (!request.balances_file.empty()) return read_opening_balances(request.balances_file, request.wallet_count);
+Result<OpeningBalances> plan_balances(const ClusterRequest& request, const CurrencyCode& currency) {
+  if (!request.balances_file.empty())
+    return read_opening_balances(request.balances_file, request.wallet_count, {currency.begin(), currency.end()});
   return OpeningBalances{.wallet_count = request.wallet_count.value_or(default_wallet_count)};
 }
 
@@ -250,7 +251,7 @@ Result<OpenedCluster> open_or_create_cluster(const fs::path& directory, const Cl
   // The whole request is checked before the directory is touched.
   const auto currencies = parse_currencies(request.currencies);
   PROOFLEDGER_RETURN_IF_ERROR(currencies);
-  auto balances = plan_balances(request);
+  auto balances = plan_balances(request, currencies->front().code);
   PROOFLEDGER_RETURN_IF_ERROR(balances);
   balances->currency = currencies->front().code;
   auto opened = plan_cluster(layout, request, balances->wallet_count);

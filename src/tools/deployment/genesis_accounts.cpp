@@ -67,7 +67,8 @@ std::string OpeningBalances::format_csv() const {
   return text;
 }
 
-Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count) {
+Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count,
+                                              const std::string& currency_code) {
   const uint32_t wallet_count_max = wallet_count.value_or(implied_wallet_count_max);
   std::vector<Amount> balances;
   std::vector<bool> is_listed;
@@ -94,7 +95,8 @@ Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path,
     supply += *balance;
     return {};
   };
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, {.required = {"wallet", "balance"}}, add_row));
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(
+      path, {.required = {"wallet", "balance"}, .amount = "balance", .currency_code = currency_code}, add_row));
 
   const uint32_t implied_count = std::max(default_wallet_count, static_cast<uint32_t>(balances.size()));
   while (!balances.empty() && balances.back() == 0) balances.pop_back();

@@ -36,8 +36,9 @@ struct OpeningBalances {
 
 /// Reads a CSV file with the header "wallet,balance". Without `wallet_count`, the count is the default or as many as
 /// the file needs. A repeated or unknown wallet, a malformed number and a supply above amount_max are errors that name
-/// the line.
-Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count);
+/// the line. So is another currency than `currency_code`, if that is set.
+Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count,
+                                              const std::string& currency_code = {});
 
 uint64_t derive_genesis_salt(const KeySeed& secret, AccountId account_id);
 

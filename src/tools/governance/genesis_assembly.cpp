@@ -40,9 +40,12 @@ Result<Account> parse_account(const CsvRow& row, uint64_t expected_wallet, const
   PROOFLEDGER_RETURN_IF_ERROR(balance);
   const auto currency = parse_currency(row.fields[3], currencies);
   PROOFLEDGER_RETURN_IF_ERROR(currency);
-  const auto registrar = parse_csv_integer("registrar", row.fields[4].empty() ? "0" : row.fields[4], 1);
-  PROOFLEDGER_RETURN_IF_ERROR(registrar);
-  return Account{.key = *key, .balance = *balance, .currency = *currency, .is_registrar = *registrar == 1};
+  // A lenient parser would take the balance 1,000 for the balance 1 and the flag 000.
+  const std::string& registrar = row.fields[4];
+  if (!registrar.empty() && registrar != "0" && registrar != "1") {
+    return make_error("csv_invalid", "registrar must be 0 or 1, got {}", quote_field(registrar));
+  }
+  return Account{.key = *key, .balance = *balance, .currency = *currency, .is_registrar = registrar == "1"};
 }
 
 /// Passes the accounts to `consume` in chunks, each with the id of its first account.
@@ -63,9 +66,11 @@ Status read_accounts(const GenesisParts& parts,
     chunk.push_back(std::move(*account));
     return chunk.size() == chunk_account_count ? flush_chunk() : Status();
   };
-  const auto summary =
-      read_csv_file(parts.accounts_file,
-                    {.required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}}, add_row);
+  CsvColumns columns{
+      .required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}, .amount = "balance"};
+  if (parts.currencies.size() == 1)
+    columns.currency_code = fmt::to_string(fmt::join(parts.currencies.front().code, ""));
+  const auto summary = read_csv_file(parts.accounts_file, columns, add_row);
   // The line number that the reader adds would be that of the chunk's last row.
   PROOFLEDGER_RETURN_IF_ERROR(chunk_status);
   PROOFLEDGER_RETURN_IF_ERROR(summary);
