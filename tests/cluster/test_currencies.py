@@ -127,6 +127,19 @@ class CurrencyTest(CurrencyCase):
                 self.assert_error(self.run_command("transfer", legs=legs, expected_exit_code=1), code)
         self.assertEqual(self.get_balance(50), "1000000.00")
 
+    def test_legs_have_the_unit_of_their_title(self):
+        legs = self.get_path("titled.csv")
+        for title, exit_code in (("Amounts in PHP", 1), ("Amounts in cents", 1), ("Amounts in USD", 0)):
+            legs.write_text(f"{title}\nsender,recipient,amount\n52,53,100\n")
+            self.run_command("transfer", legs=legs, expected_exit_code=exit_code)
+        self.assertEqual(self.get_balance(53), "1000100.00")
+
+    def test_statement_lists_every_counterparty(self):
+        self.run_command("transfer", legs=self.write_legs([[54, 56, "5000"], [54, 55, "1.50"]]))
+        for wallet, expected in ((54, (None, [55, 56])), (55, (54, [54]))):
+            [entry] = self.run_command("wallet", "statement", wallet=wallet)["entries"]
+            self.assertEqual((entry.get("counterparty"), entry.get("counterparties")), expected)
+
 
 class StoredCurrencyTest(CurrencyCase):
     def test_snapshots_have_the_registry(self):

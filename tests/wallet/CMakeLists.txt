@@ -1,1 +1,1 @@
-add_module_tests(wallet proofledger_wallet)
+add_module_tests(wallet proofledger_wallet client_test_support)

@@ -1,0 +1,15 @@
+# A draft expires before `--valid-for` (partly open)
+
+A model tester of the paying commands saw a draft for 30 s expire after 28 s, with `block_interval_ms = 20` and a light load.
+
+**Cause.** Expiry is a height, and the client assumed 50 ms for each block.
+
+**Fix.** A draft also extrapolates 1.5 times the rate of the last 32 final blocks, which passes the original case. **Still open:**
+a chain that speeds up after drafting. Producers do not publish their interval, full blocks ignore it, and assuming 1 ms would
+bind a cosigner 50 times longer. A full fix needs expiry by time, which changes the transaction format. An expired draft pays
+nothing.
+
+**Test.** `test_draft_lasts_for_its_validity_with_a_short_block_interval` is an expected failure. The extrapolation depends on the
+machine's block rate, and was checked only with the original script.
+
+**Cost.** Three more queries for each draft.

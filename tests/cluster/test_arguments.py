@@ -1,0 +1,96 @@
+"""Every option of every program has one reading, and so has every input file."""
+
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, run_command
+
+
+def run_program(arguments):
+    return subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+
+
+def list_options(command):
+    """Yields the command, the name and the type of each option with a value, also those of subcommands."""
+    options, _, subcommands = run_program([*command, "--help"]).stdout.partition("Subcommands:")
+    for name, type_name in re.findall(r"^  (--[\w-]+) ([A-Z]+)\b", options, re.MULTILINE):
+        yield command, name, type_name
+    for name in re.findall(r"^  (\w\S*)", subcommands, re.MULTILINE):
+        yield from list_options([*command, name])
+
+
+class OptionTest(ClusterTestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.options = [option for suffix in ("", "-producer", "-prover", "-validator")
+                       for option in list_options([BIN_DIRECTORY / f"proofledger{suffix}"])]
+
+    def assert_usage_errors(self, cases):
+        """`cases` has pairs of the arguments and a part of the expected message."""
+        self.assertGreater(len(cases), 50)
+        with ThreadPoolExecutor(3) as executor:
+            results = executor.map(run_program, (arguments for arguments, _ in cases))
+        self.assertEqual([result.args[1:] for result, (_, message) in zip(results, cases)
+                          if result.returncode != 2 or message not in result.stderr], [])
+
+    def test_value_from_an_unset_variable_is_refused(self):
+        self.assert_usage_errors([([*command, *form, "--help"], f"{name}: {cause}")
+                                  for command, name, _ in self.options
+                                  for form, cause in (([name, ""], "the value is empty"),
+                                                      ([f"{name}="], "the value is empty"),
+                                                      ([name], "expected a value"))])
+
+    def test_integers_are_decimal(self):
+        self.assert_usage_errors([([*command, name, "0x1", "--help"], f"{name}: ")
+                                  for command, name, type_name in self.options
+                                  if type_name in ("N", "SECONDS", "ID", "INDEX", "INT", "UINT")
+                                  and not name.startswith(("--add-", "--remove-"))])
+
+
+class InputFileTest(ClusterTestCase):
+    def write_file(self, text):
+        path = self.get_path("input.csv")
+        path.write_text(text)
+        return path
+
+    def test_balance_file_has_one_reading(self):
+        for index, (text, code) in enumerate([("wallet,balance,note\n1,1,250\n", "csv_invalid"),
+                                              ("balance,wallet,note\n1,2,7\n", "csv_invalid"),
+                                              ("wallet,balance,currency\n1,150,JPY\n", "currency_mismatch"),
+                                              ("wallet,balance,unit\n1,150,jpy\n", "currency_mismatch"),
+                                              ("Balances in EUR\nwallet,balance\n1,150\n", "currency_mismatch"),
+                                              ("In cents\nwallet,balance,note,currency\n1,150,float,usd\n", None)]):
+            with self.subTest(text=text):
+                output = run_command("genesis", cluster=self.get_path(str(index)), validators=4, wallets=10,
+                                     balances=self.write_file(text), expected_exit_code=1 if code else 0)
+                self.assertEqual(output.get("error", {}).get("code"), code)
+
+    def test_genesis_account_file_has_one_reading(self):
+        members = []
+        for index, role in enumerate(5 * ["producer"] + ["prover"] + 4 * ["validator"]):
+            options = {"failure_domain": index} if role == "producer" else {}
+            run_command("node", "create", role, directory=self.get_path(str(index)),
+                        address=f"127.0.0.1:{7000 + index}", **options)
+            members.append(self.get_path(f"{index}/member.json"))
+        key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
+        for text, message in [(f"wallet,public_key,balance,registrar\n0,{key},5,1\n1,{key},1,000\n", "registrar must"),
+                              (f"wallet,public_key,registrar,balance,note\n0,{key},1,1,250\n", "may be one number"),
+                              (f"wallet,public_key,registrar,balance,Ccy\n0,{key},1,5,JPY\n", "is not USD")]:
+            with self.subTest(text=text):
+                output = run_command("assemble-genesis", *members, accounts=self.write_file(text), currencies="USD:2",
+                                     governance_key=key, governance_threshold=1, custody_holders=4,
+                                     output_directory=self.get_path("chain"), expected_exit_code=1)
+                self.assertIn(message, output["error"]["message"])
+
+    def test_errors_do_not_quote_a_key_file(self):
+        key_file = self.get_path("secret.key")
+        run_command("key", "create", key_file)
+        secret = key_file.read_text().strip()
+        directory = self.get_path("unused")
+        for arguments in (["genesis", "--cluster", directory, "--balances"],
+                          ["genesis", "--cluster", directory, "--topology"],
+                          ["receipt", "verify", key_file, "--genesis"]):
+            result = run_program([BIN_DIRECTORY / "proofledger", *arguments, key_file])
+            self.assertNotEqual(result.returncode, 0)
+            self.assertNotIn(secret[:12], result.stderr)

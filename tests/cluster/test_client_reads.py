@@ -1,0 +1,69 @@
+"""What commands read over a slow link, from an isolated producer and from a fast chain."""
+
+import contextlib
+import json
+import select
+import signal
+import socket
+import socketserver
+import threading
+import time
+
+from harness import TIMEOUT_SECONDS, ClusterTestCase, write_csv
+from known_failure import expect_known_failure
+
+LINK_BYTES_PER_SECOND = 250_000
+
+
+class SlowLinkHandler(socketserver.BaseRequestHandler):
+    """Forwards a connection to `server.target`. All connections share one link."""
+
+    link_lock = threading.Lock()
+    idle_time = 0
+
+    def handle(self):
+        with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
+            peers = {self.request: upstream, upstream: self.request}
+            while True:
+                for source in select.select(peers, [], [])[0]:
+                    if not (data := source.recv(4096)):
+                        return
+                    with self.link_lock:
+                        now = time.monotonic()
+                        SlowLinkHandler.idle_time = max(self.idle_time, now) + len(data) / LINK_BYTES_PER_SECOND
+                        delay_seconds = self.idle_time - now
+                    time.sleep(delay_seconds)
+                    peers[source].sendall(data)
+
+
+class ClientReadTest(ClusterTestCase):
+    def start_slow_proxy(self, address):
+        server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SlowLinkHandler)
+        server.target = tuple(address.split(":"))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_address[1]}"
+
+    def test_statement_arrives_over_a_slow_link(self):
+        cluster = self.workspace.start_cluster()
+        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], 10_000 * [[2, "0.01"]])
+        cluster.run_command("payout", file, "--from", 1, timeout=TIMEOUT_SECONDS - 10)
+        producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
+        endpoints = ",".join(self.start_slow_proxy(producer["address"]) for producer in producers)
+        statement = cluster.run_command("wallet", "statement", wallet=2, csv=self.get_path("statement.csv"),
+                                        endpoints=endpoints)
+        self.assertEqual(statement["entry_count"], 10_000)
+
+    def test_export_refuses_the_balances_of_an_isolated_producer(self):
+        cluster = self.workspace.start_cluster()
+        for index in (1, 2, 3):
+            cluster.send_signal(f"producer-{index}", signal.SIGKILL)
+        self.assertNotIn("balances", cluster.run_command("export", "balances", expected_exit_code=1))
+
+    def test_draft_lasts_for_its_validity_with_a_short_block_interval(self):
+        interval_ms, validity_seconds = 10, 3600
+        cluster = self.workspace.start_cluster(set=f"producer.block_interval_ms={interval_ms}")
+        review = cluster.transfer(1, 2, "1", draft=self.get_path("draft.json"), valid_for=validity_seconds)
+        with expect_known_failure("a draft from an idle chain expires early if blocks then come faster than 50 ms"):
+            self.assertGreaterEqual(int(review["expiry_height"]) * interval_ms, validity_seconds * 1000)

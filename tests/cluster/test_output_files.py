@@ -1,0 +1,63 @@
+"""No command destroys a file that it cannot write again."""
+
+import resource
+import subprocess
+
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, ClusterTestCase, run_command, write_csv
+
+
+class OutputFileTest(ClusterTestCase):
+    shared_cluster_options = SMALL_CLUSTER
+
+    def run_without_disk_space(self, *arguments):
+        def set_limits():
+            for limit in (resource.RLIMIT_CORE, resource.RLIMIT_FSIZE):
+                resource.setrlimit(limit, (0, 0))
+
+        command = [BIN_DIRECTORY / "proofledger", *map(str, arguments), "--cluster", self.cluster.directory]
+        self.assertNotEqual(subprocess.run(command, capture_output=True, preexec_fn=set_limits).returncode, 0)
+
+    def test_no_output_replaces_a_key_or_a_token(self):
+        key_file, token_file, registry_file = (self.get_path(name) for name in ("key", "token", "registry"))
+        run_command("key", "create", key_file)
+        run_command("token", "issue", registry=registry_file, output=token_file, accounts="all")
+        payout_file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], [[2, "1.00"]])
+        commands = [["wallet", "statement", "--wallet", 1, "--csv"], ["payout", payout_file, "--from", 1, "--results"],
+                    ["wallet", "status", "--wallet", 1, "--nonce", 0, "--receipt"],
+                    ["transfer", "--from", 1, "--to", 2, "--amount", 1, "--receipt"],
+                    ["bench", "--rate", 1, "--seconds", 1, "--report"]]
+        for path, mode in ((key_file, 0o600), (key_file, 0o644), (token_file, 0o600), (registry_file, 0o600)):
+            path.chmod(mode)
+            content = path.read_bytes()
+            for command in commands:
+                output = self.cluster.run_command(*command, path, expected_exit_code=2)
+                self.assert_error(output, "usage_invalid", "would overwrite")
+                self.assertEqual(path.read_bytes(), content)
+
+    def test_failed_command_keeps_the_previous_output(self):
+        path, link = self.get_path("statement.csv"), self.get_path("latest.csv")
+        path.write_text("previous")
+        path.chmod(0o640)
+        link.symlink_to(path.name)
+        statement = ["wallet", "statement", "--wallet", 3, "--csv", link]
+        self.cluster.run_command(*statement, "--from", 2, "--to", 1, expected_exit_code=1)
+        self.run_without_disk_space(*statement)
+        self.run_without_disk_space("transfer", "--from", 3, "--to", 4, "--amount", 1, "--receipt", path)
+        self.assertEqual(path.read_text(), "previous")
+        self.cluster.run_command(*statement)
+        self.assertIn("time,height", path.read_text())
+        self.assertEqual(path.stat().st_mode & 0o777, 0o640)
+
+    def test_rotation_that_could_not_write_its_key_can_be_repeated(self):
+        rotation = ["key", "rotate", "--wallet", 5, "--new-key-file", self.get_path("new.key")]
+        self.run_without_disk_space(*rotation)
+        self.assertEqual(self.cluster.run_command(*rotation)["public_key"],
+                         self.cluster.run_command("wallet", "balance", wallet=5)["public_key"])
+
+    def test_new_secret_is_never_taken_as_a_public_key(self):
+        for index in range(150):
+            path = self.get_path(f"{index}.key")
+            run_command("key", "create", path)
+            output = self.cluster.run_command("wallet", "open", registrar=0, public_key=path.read_text().strip(),
+                                              expected_exit_code=2)
+            self.assert_error(output, "usage_invalid", "--public-key")

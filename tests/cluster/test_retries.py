@@ -1,0 +1,140 @@
+"""A retry or a second draft has no second effect, and no command reports the effect of another as its own."""
+
+import fcntl
+import itertools
+import json
+import os
+import shutil
+import subprocess
+
+from currency_case import CurrencyCase
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, run_command, wait_until
+
+
+class RetryTest(CurrencyCase):
+    shared_cluster_options = SMALL_CLUSTER
+
+    def run_with_earlier_retry(self, sender, arguments):
+        """Blocks a command where it prints its nonce, and retries it meanwhile. Returns both outputs, or None if the
+        command chose its nonce only after the retry."""
+        nonce = self.run_command("wallet", "balance", wallet=sender)["next_nonce"]
+        read_descriptor, write_descriptor = os.pipe()
+        os.write(write_descriptor, b" " * fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ))
+        command = [BIN_DIRECTORY / "proofledger", *map(str, arguments), "--cluster", self.cluster.directory, "--json"]
+        with (subprocess.Popen(command, stdout=subprocess.PIPE, stderr=write_descriptor) as process,
+              open(read_descriptor) as error_output):
+            os.close(write_descriptor)
+            self.assert_payment_applies(self.cluster)
+            retry = self.run_command(*arguments, nonce=nonce)
+            printed_nonce = error_output.read().split()[3]
+            original = json.load(process.stdout)
+        return (original, retry) if printed_nonce == nonce else None
+
+    def test_command_does_not_pay_again_after_its_retry(self):
+        self.run_command("registry", "apply", add_issuer="USD:13")
+        transfer = ["transfer", "--from", 10, "--to", 19, "--amount", 1]
+        for sender, arguments in [(10, transfer), (10, [*transfer, "--reference", "invoice-7"]),
+                                  (11, ["transfer", "--legs", self.write_legs([[11, 19, "1"], [12, 19, "1"]])]),
+                                  (13, ["supply", "issue", "--issuer", 13, "--wallet", 19, "--amount", 1])]:
+            with self.subTest(arguments=arguments):
+                original, retry = wait_until("the retry is first",
+                                             lambda: self.run_with_earlier_retry(sender, arguments))
+                self.assertEqual(original, retry)
+
+    def test_nonce_is_not_applied_to_another_issuer(self):
+        self.run_command("registry", "apply", add_currency="EUR:2", add_issuer="EUR:20")
+        key = run_command("key", "create", self.get_path("euro.key"))["public_key"]
+        wallet = self.run_command("wallet", "open", registrar=0, public_key=key, currency="EUR")["wallet"]
+        issue = ["supply", "issue", "--wallet", wallet, "--amount", 5, "--nonce", 41]
+        original = self.run_command(*issue, issuer=20)
+        self.run_command("registry", "apply", remove_issuer="EUR:20", add_issuer="EUR:21")
+        self.assert_error(self.run_command(*issue, expected_exit_code=2), "usage_invalid", "--issuer")
+        self.assertEqual(self.run_command(*issue, issuer=20), original)
+        self.assertEqual(self.get_balance(wallet), "5.00")
+
+    def test_nonce_is_not_applied_to_another_first_row(self):
+        rows = [[22, 24, "1"], [23, 24, "2"]]
+        self.run_command("transfer", legs=self.write_legs(rows), nonce=7)
+        output = self.run_command("transfer", legs=self.write_legs(rows[::-1]), nonce=7, expected_exit_code=1)
+        self.assert_error(output, "possible_duplicate", "wallet 22")
+        self.assertEqual(self.get_balance(24), "1000003.00")
+
+    def test_repeat_returns_the_outcome_after_a_key_rotation(self):
+        self.run_command("registry", "apply", add_issuer="USD:30", add_registrar=31)
+        key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
+        commands = [["transfer", "--legs", self.write_legs([[32, 31, "1"], [31, 33, "2"]])],
+                    ["supply", "redeem", "--issuer", 30, "--wallet", 31, "--amount", 5],
+                    ["wallet", "open", "--registrar", 31, "--public-key", key]]
+        outputs = [self.run_command(*command) for command in commands]
+        self.run_command("key", "rotate", wallet=31, new_key_file=self.get_path("31.key"))
+        for command, output in zip(commands, outputs):
+            self.assertEqual(self.run_command(*command, nonce=output["nonce"]), output)
+            self.assert_error(self.run_command(*command, nonce=99, expected_exit_code=1), "wrong_key")
+
+
+class DraftTest(CurrencyCase):
+    shared_cluster_options = SMALL_CLUSTER
+    draft_indexes = itertools.count()
+
+    def create_draft(self, *arguments, signers=(), **options):
+        path = self.get_path(f"draft-{next(self.draft_indexes)}.json")
+        review = self.run_command("transfer", *arguments, draft=path, **options)
+        for wallet in signers:
+            self.run_command("transaction", "sign", path, wallet=wallet)
+        return path, review
+
+    def test_deal_executes_once_however_often_it_is_drafted(self):
+        deal = ["--legs", self.write_legs([[10, 11, "1"], [11, 12, "500"]]), "--reference", "deal-42"]
+        first, review = self.create_draft(*deal, signers=[11, 10])
+
+        def create_other_draft():
+            path, other_review = self.create_draft(*deal, signers=[11, 10])
+            return other_review["digest"] != review["digest"] and path
+
+        second = wait_until("a draft has another expiry height", create_other_draft)
+        self.run_command("transaction", "submit", first)
+        self.assert_error(self.run_command("transaction", "submit", second, expected_exit_code=1), "possible_duplicate")
+        self.assert_error(self.create_draft(*deal, expected_exit_code=1)[1], "possible_duplicate")
+        for options in (["--nonce", 5], ["--from", 13]):
+            path, review = self.create_draft(*deal, *options)
+            sign = ["transaction", "sign", path, "--wallet", 11, "--offline"]
+            self.assert_error(self.run_command(*sign, expected_exit_code=1), "possible_duplicate")
+            self.assert_error(self.run_command(*sign, nonce=6, expected_exit_code=1), "draft_mismatch")
+            self.run_command(*sign, nonce=review["nonce"])
+        self.assertEqual(self.get_balance(12), "1000500.00")
+
+    def test_equal_drafts_that_draw_one_nonce_do_not_both_succeed(self):
+        for options, code in (({}, "nonce_conflict"), ({"reference": "rent"}, "possible_duplicate")):
+            first, review = self.create_draft("--from", 20, to=21, amount=10, signers=[20], **options)
+            second, _ = self.create_draft("--from", 20, to=21, amount=10, valid_for=100_000, **options)
+            content = json.loads(second.read_text())
+            content["transaction"]["nonce"] = review["nonce"]
+            second.write_text(json.dumps(content))
+            self.run_command("transaction", "sign", second, wallet=20)
+            self.run_command("transaction", "submit", first)
+            self.assert_error(self.run_command("transaction", "submit", second, expected_exit_code=1), code)
+
+    def test_draft_and_its_retry_return_one_outcome_in_either_order(self):
+        for step in (1, -1):
+            original, review = self.create_draft("--from", 22, to=23, amount=10, signers=[22])
+            retry, _ = self.create_draft("--from", 22, to=23, amount=10, signers=[22], nonce=review["nonce"])
+            self.assertEqual(*(self.run_command("transaction", "submit", path) for path in [original, retry][::step]))
+        self.assertEqual(self.get_balance(23), "1000020.00")
+
+    def test_signature_by_a_foreign_key_does_not_count(self):
+        key_file, valid, complete = (self.get_path(name) for name in ("foreign.key", "valid.json", "complete.json"))
+        run_command("key", "create", key_file)
+        path, _ = self.create_draft(legs=self.write_legs([[30, 31, "1"], [31, 32, "2"]]))
+        shutil.copy(path, valid)
+        self.run_command("transaction", "sign", valid, wallet=31)
+        self.run_command("transaction", "sign", path, wallet=31, key_file=key_file, offline=True)
+        self.assertEqual(self.run_command("transaction", "review", path)["missing_signers"], [31, 30])
+        self.assertEqual(self.run_command("transaction", "review", path, offline=True)["unverified_signers"], [31])
+        self.assert_error(self.run_command("transaction", "review", path, valid, offline=True, expected_exit_code=1),
+                          "draft_mismatch")
+        shutil.copy(path, complete)
+        self.run_command("transaction", "sign", complete, wallet=30, offline=True)
+        self.assert_error(self.run_command("transaction", "submit", complete, expected_exit_code=1),
+                          "signature_missing")
+        self.run_command("transaction", "sign", path, valid, wallet=30)
+        self.assertEqual(self.run_command("transaction", "submit", path)["outcome"], "applied")
