@@ -48,6 +48,11 @@ class OutputFileTest(ClusterTestCase):
         self.assertIn("time,height", path.read_text())
         self.assertEqual(path.stat().st_mode & 0o777, 0o640)
 
+    def test_caller_reads_the_output_from_its_open_empty_file(self):
+        with open(self.get_path("open.csv"), "w+") as file:
+            self.cluster.run_command("wallet", "statement", wallet=6, csv=file.name)
+            self.assertIn("time,height", file.read())
+
     def test_rotation_that_could_not_write_its_key_can_be_repeated(self):
         rotation = ["key", "rotate", "--wallet", 5, "--new-key-file", self.get_path("new.key")]
         self.run_without_disk_space(*rotation)

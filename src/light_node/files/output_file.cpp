@@ -61,11 +61,18 @@ fs::file_status read_status(const fs::path& path) {
   return fs::status(path, ignored_error);
 }
 
+/// It has no content to lose, and the caller may hold it open, as a script does with a temporary file.
+bool is_empty_file(const fs::path& path) {
+  std::error_code ignored_error;
+  return fs::file_size(path, ignored_error) == 0;
+}
+
 }  // namespace
 
 Status check_output_access(const fs::path& path) {
   const fs::file_status status = read_status(path);
-  if (fs::is_other(status)) return ::access(path.c_str(), W_OK) == 0 ? Status() : make_write_error(path);
+  if (fs::is_other(status) || is_empty_file(path))
+    return ::access(path.c_str(), W_OK) == 0 ? Status() : make_write_error(path);
   const fs::path target = resolve_links(path);
   if (!std::ofstream(target, std::ios::app)) return make_write_error(path);
   if (!fs::exists(status)) ::unlink(target.c_str());
@@ -74,7 +81,13 @@ Status check_output_access(const fs::path& path) {
 
 Status write_output_file(const fs::path& path, const ContentWriter& write_content) {
   const fs::file_status status = read_status(path);
-  if (fs::is_other(status)) return write_stream(path, path, write_content);
+  if (fs::is_other(status) || is_empty_file(path)) {
+    Status write_status = write_stream(path, path, write_content);
+    // A part of the content must not pass for the whole.
+    std::error_code ignored_error;
+    if (!write_status) fs::resize_file(path, 0, ignored_error);
+    return write_status;
+  }
   const fs::path target = resolve_links(path);
   return write_atomically(target, write_content, [&](const char* temporary_path) {
     // Some file systems have no modes.

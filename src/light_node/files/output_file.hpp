@@ -1,6 +1,6 @@
 #pragma once
 
-// Files at paths that a user names. A failure or a crash leaves the path as it was. Errors are "file_unwritable".
+// Files at paths that a user names. A failure or a crash loses no earlier content. Errors are "file_unwritable".
 
 #include <filesystem>
 #include <functional>
@@ -16,7 +16,8 @@ using ContentWriter = std::function<Status(std::ostream&)>;
 /// Fails unless write_output_file() may write `path`. Leaves the file system unchanged.
 Status check_output_access(const std::filesystem::path& path);
 
-/// Atomically replaces the file that `path` leads to, and keeps its mode. A device or a pipe is written directly.
+/// Atomically replaces the file that `path` leads to, and keeps its mode. A device, a pipe or an empty file is
+/// written directly.
 Status write_output_file(const std::filesystem::path& path, const ContentWriter& write_content);
 
 /// Atomically and durably creates a file with mode 0600. Fails if `path` exists.
