@@ -14,3 +14,4 @@ is named as a currency column.
 **Test.** `PayoutFile.RefusesEverySpellingOfAnotherCurrency`, and `test_legs_have_the_unit_of_their_title`, which fails on 0.2.0.
 
 **Cost.** A column of abbreviations that are mostly currency codes needs `--ignore-column`.
+A dry run of a million rows with two extra columns took 0.93 s instead of 0.54 s with 0.2.0, in one run each on a busy machine.
