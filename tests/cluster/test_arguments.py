@@ -2,13 +2,16 @@
 
 import re
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, run_command
 
 
 def run_program(arguments):
-    return subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+    # A program that takes an option as a path would create it in its working directory.
+    with tempfile.TemporaryDirectory() as directory:
+        return subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, cwd=directory)
 
 
 def list_options(command):
@@ -24,7 +27,7 @@ class OptionTest(ClusterTestCase):
     @classmethod
     def setUpClass(cls):
         cls.options = [option for suffix in ("", "-producer", "-prover", "-validator")
-                       for option in list_options([BIN_DIRECTORY / f"proofledger{suffix}"])]
+                       for option in list_options([BIN_DIRECTORY.resolve() / f"proofledger{suffix}"])]
 
     def assert_usage_errors(self, cases):
         """`cases` has pairs of the arguments and a part of the expected message."""
@@ -91,6 +94,6 @@ class InputFileTest(ClusterTestCase):
         for arguments in (["genesis", "--cluster", directory, "--balances"],
                           ["genesis", "--cluster", directory, "--topology"],
                           ["receipt", "verify", key_file, "--genesis"]):
-            result = run_program([BIN_DIRECTORY / "proofledger", *arguments, key_file])
+            result = run_program([BIN_DIRECTORY.resolve() / "proofledger", *arguments, key_file])
             self.assertNotEqual(result.returncode, 0)
             self.assertNotIn(secret[:12], result.stderr)
