@@ -90,6 +90,18 @@ TEST_F(HostTest, BurnerSpendsProcessCpuTime) {
   EXPECT_GE(std::clock() - start_clock, CLOCKS_PER_SEC * 49 / 1000);
 }
 
+TEST_F(HostTest, StopCancelsABurningJobAndDiscardsItsResult) {
+  constexpr Duration cpu_time = 20s;
+  runtime.scheduler.create_job_queue("test", 1).submit(
+      [&] {
+        host->stop();
+        runtime.cpu_burner.burn_until(cpu_time);
+        EXPECT_LT(runtime.cpu_burner.get_thread_cpu_time(), cpu_time);
+      },
+      [] { ADD_FAILURE() << "the cancelled job completed"; });
+  host->run();
+}
+
 TEST_F(HostTest, RandomSourceDoesNotRepeat) {
   EXPECT_NE(runtime.random.draw_uint64(), runtime.random.draw_uint64());
 }

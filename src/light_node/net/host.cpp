@@ -128,6 +128,7 @@ class NativeHost final : public Host, private Scheduler {
   /// Closes the sockets before it waits for jobs, so that peers fail over at once.
   void shut_down() {
     for (ThreadJobQueue& queue : job_queues_) queue.request_stop();
+    cpu_burner_.cancel_burning();
     for (EventLoop& loop : network_loops_) loop.stop();
     for (std::thread& thread : std::exchange(network_threads_, {})) thread.join();
     for (EventLoop& loop : network_loops_) loop.shut_down();
