@@ -511,6 +511,8 @@ components:
         An error that depends on the deployment or its load: 401 `unauthenticated`, 403 `forbidden` or `tls_required`,
         410 `pruned` (the detail
         names the archives to ask), 429 `overloaded` or `quota_exceeded`, or a violated limit of the HTTP server.
+        422 `answer_too_large` replaces a response of over 128 MiB: send the same rows in smaller requests.
+        Submitted rows may have been executed despite that error or `overloaded`.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

@@ -41,17 +41,16 @@ class RequestLimitTest(AccessTestCase):
             wait_for_session_count(1)
             self.cluster.run_command("token", "revoke", token_id)
             status_code = response.result()
-        with expect_known_failure("a long poll outlives its revoked token, and ends with a retryable 503"):
-            self.assertEqual(status_code, 401)
+        self.assertEqual(status_code, 401)
 
     def test_batch_of_atomic_transfers_within_the_limits_is_accepted(self):
-        legs = [{"sender": 8, "recipient": recipient, "amount": "1"} for recipient in range(10, 26)]
+        legs = [{"sender": 8, "recipient": 9, "amount": "1"}] * 16
         operation = {"kind": "atomic_transfer", "legs": legs, "reference": "00" * 16, "cosignatures": []}
-        body = json.dumps({"transactions": sign_transactions(self.cluster, [(8, 0, operation)]) * 3200})
+        rows = sign_transactions(self.cluster, [(8, 0, operation)]) * 15_000
+        body = json.dumps({"transactions": rows}, separators=(",", ":"))
         self.assertLess(len(body), 16 << 20)
         status_code = self.get_status_code("/v1/transactions/batch?timeout_ms=0", body=body)
-        with expect_known_failure("a batch below 15,000 rows and 16 MiB is refused as too large"):
-            self.assertNotEqual(status_code, 413)
+        self.assertEqual(status_code, 200)
 
 
 class TailMemoryTest(ClusterTestCase):

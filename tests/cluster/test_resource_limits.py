@@ -48,7 +48,7 @@ def try_send(connection, data):
     return True
 
 
-class ResourceLimitTest(ClusterTestCase):
+class ResourceLimitTestCase(ClusterTestCase):
     def setUp(self):
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self.cluster = self.workspace.start_cluster(**{**SMALL_CLUSTER, "validators": 4})
@@ -128,6 +128,8 @@ class ResourceLimitTest(ClusterTestCase):
               f"{self.get_cpu_seconds() - self.initial_cpu_seconds:.2f} s of CPU")
         self.assertLess(growth_mib, growth_mib_max)
 
+
+class ResourceLimitTest(ResourceLimitTestCase):
     def test_idle_clients_do_not_lock_out_a_new_client(self):
         for index in range(CONNECTION_COUNT):
             self.open_link()

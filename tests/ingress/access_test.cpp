@@ -102,8 +102,11 @@ TEST_F(IngressAccessTest, RevocationEndsLinksAndLocalSessionsBeforeTheirReceipts
   const std::string token = issue_token(full_grant);
   const NodeId client = connect_client(token);
   size_t local_response_count = 0;
-  const NodeId local = service->open_local_session(policy.authenticate_token(token, 0).value(),
-                                                   [&](const ClientResponse&) { ++local_response_count; });
+  size_t revocation_count = 0;
+  const NodeId local =
+      service->open_local_session(policy.authenticate_token(token, 0).value(),
+                                  {.on_response = [&](const ClientResponse&, size_t) { ++local_response_count; },
+                                   .on_unauthenticated = [&](const Error&) { ++revocation_count; }});
   submit(client, {make_transfer()});
   ASSERT_TRUE(service->handle_request(local, SubmitRequest{{make_transfer()}}));
   records.clear();
@@ -113,6 +116,7 @@ TEST_F(IngressAccessTest, RevocationEndsLinksAndLocalSessionsBeforeTheirReceipts
   EXPECT_THAT(transport.disconnected_peers, ElementsAre(client));
   EXPECT_THAT(transport.responses[client], IsEmpty());
   EXPECT_EQ(local_response_count, 0);
+  EXPECT_EQ(revocation_count, 1);
   EXPECT_EQ(get_query_code(other_client, LookupQuery{}), "ok");
 }
 
@@ -160,10 +164,10 @@ TEST_F(IngressAccessTest, QuotaChargesButDoesNotRefuseTheLaterQueriesOfAnHttpReq
   const std::string token = issue_token({.accounts = {AccountRange()}, .queries_per_second = 1});
   const auto count_answers = [&](int query_count) {
     int answer_count = 0;
-    const NodeId session =
-        service->open_local_session(policy.authenticate_token(token, 0).value(), [&](const ClientResponse& response) {
+    const NodeId session = service->open_local_session(
+        policy.authenticate_token(token, 0).value(), {.on_response = [&](const ClientResponse& response, size_t) {
           answer_count += std::holds_alternative<LookupAnswer>(std::get<QueryResponse>(response).answer);
-        });
+        }});
     while (query_count-- > 0) EXPECT_TRUE(service->handle_request(session, QueryRequest{.query = LookupQuery{}}));
     run_for();
     service->on_disconnected(session);

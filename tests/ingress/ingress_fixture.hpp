@@ -37,7 +37,7 @@ class PausableScheduler final : public Scheduler {
  public:
   explicit PausableScheduler(Scheduler& inner) : inner_(inner) {}
 
-  TimePoint get_time() const override { return inner_.get_time(); }
+  TimePoint get_time() const override { return inner_.get_time() + (clock_offset_ += clock_step); }
   uint64_t get_wall_time_ms() const override { return inner_.get_wall_time_ms(); }
   void schedule(Duration delay, Callback callback) override { inner_.schedule(delay, std::move(callback)); }
   JobQueue& create_job_queue(std::string_view name, unsigned thread_count) override;
@@ -45,6 +45,9 @@ class PausableScheduler final : public Scheduler {
   void pause_queue(const std::string& name) { queues_.at(name).is_paused = true; }
   void resume_queue(const std::string& name);
   size_t get_held_job_count(const std::string& name) const { return queues_.at(name).held_jobs.size(); }
+
+  /// Each call of get_time() advances the clock by this much, as slow work on the protocol thread does.
+  Duration clock_step{};
 
  private:
   struct Queue final : JobQueue {
@@ -56,6 +59,7 @@ class PausableScheduler final : public Scheduler {
   };
 
   Scheduler& inner_;
+  mutable Duration clock_offset_{};
   std::map<std::string, Queue> queues_;
 };
 

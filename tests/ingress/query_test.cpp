@@ -85,6 +85,31 @@ TEST_F(QueryTest, AccountsComeFromTheExecutedState) {
   EXPECT_FALSE(answer.accounts[1]);
 }
 
+TEST_F(QueryTest, RepeatedAccountsHaveTheirNonceRanges) {
+  execute_block({make_transfer({.nonce = 5})});
+  const auto answer = std::get<AccountsAnswer>(query(AccountsQuery{{1, 0, 99, 0, 1}}));
+  ASSERT_THAT(answer.accounts, SizeIs(5));
+  EXPECT_THAT(answer.accounts[3].value().used_nonces, SizeIs(1));
+  EXPECT_EQ(answer.accounts[3], answer.accounts[1]);
+  EXPECT_EQ(answer.accounts[4], answer.accounts[0]);
+}
+
+TEST_F(QueryTest, SlowQueryDelaysTheStartOfTheNextOne) {
+  scheduler->pause_queue("query");
+  scheduler->clock_step = 10ms;
+  for (int count = 0; count < 8; ++count) send_request(first_client, QueryRequest{.query = AccountsQuery{{0}}});
+  EXPECT_EQ(scheduler->get_held_job_count("query"), 1);
+  scheduler->resume_queue("query");
+  run_for(1s);
+  EXPECT_THAT(take_responses<QueryResponse>(first_client), SizeIs(8));
+}
+
+TEST_F(QueryTest, SmallUnreadAnswersCountWithTheirOverhead) {
+  transport.full_peers.insert(first_client);
+  for (int count = 0; count < 100; ++count) send_request(first_client, QueryRequest{.query = StatusQuery{}});
+  EXPECT_GT(get_status_number("ingress_send_backlog_bytes"), 100 * 96);
+}
+
 TEST_F(QueryTest, AccountsAnswerThatWouldExceedAMessageIsAnError) {
   std::vector<Transaction> transfers;
   for (Nonce nonce = 1; nonce < 200; nonce += 2) transfers.push_back(make_transfer({.nonce = nonce}));

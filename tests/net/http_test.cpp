@@ -143,6 +143,27 @@ TEST_F(HttpTest, RefusesOversizedAndMalformedRequests) {
               StartsWith("HTTP/1.1 413"));
 }
 
+TEST_F(HttpTest, HeaderLimitCountsTheLinesOfAllReads) {
+  ASSERT_TRUE(start_server());
+  const auto socket = LoopbackSocket::connect_to(port);
+  socket.write_bytes(as_byte_span("GET /echo HTTP/1.0\r\nX"));
+  for (int count = 0; count < 100; ++count) {
+    socket.write_bytes(as_byte_span(fmt::format("-Padding: {}\r\nX", std::string(200, 'x'))));
+    // The server reads the line while it answers on another connection.
+    ASSERT_EQ(send_request("/echo").value().status, 201);
+  }
+  socket.write_bytes(as_byte_span("-Padding: x\r\n\r\n"));
+  EXPECT_THAT(socket.read_to_end(), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpTest, HeaderLimitCountsTheTrailer) {
+  ASSERT_TRUE(start_server());
+  EXPECT_THAT(exchange_text(fmt::format(
+                  "POST /echo HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: {}\r\n\r\n",
+                  std::string(10'000, 'x'))),
+              StartsWith("HTTP/1.1 431"));
+}
+
 TEST_F(HttpTest, ResponderWorksFromAnotherThread) {
   ASSERT_TRUE(start_server());
   auto response = std::async(std::launch::async, [&] { return send_request("/deferred"); });

@@ -184,6 +184,59 @@ TEST_F(TransportRefusalTest, ClientsThatDoNotReadShareOneQueueLimit) {
   EXPECT_TRUE(producer.send(other_client_id, Channel::client, message));
 }
 
+TEST_F(TransportRefusalTest, SmallUnreadMessagesCountWithTheirOverhead) {
+  HostOptions options = make_host_options(chain, producer_0);
+  options.client_queued_size_max = size_t{1} << 20;
+  // Nothing is then written during one call on the protocol thread.
+  options.network_thread_count = 0;
+  TestHost producer(chain, options);
+  const auto client = open_raw(client_id, producer_0);
+  ASSERT_TRUE(producer.wait_for_link_events(client_id, 1));
+  const size_t sent_count = producer.call([](Host& host) {
+    size_t count = 0;
+    while (host.get_runtime().transport.send(client_id, Channel::client, make_test_message(1))) ++count;
+    return count;
+  });
+  EXPECT_LT(sent_count, options.client_queued_size_max / 64);
+}
+
+TEST_F(TransportRefusalTest, KeepaliveFloodClosesTheLink) {
+  const TestHost producer(chain, producer_0);
+  const auto client = open_raw(client_id, producer_0);
+  for (int count = 0; count < 2000; ++count) client->send_frame(FrameType::keepalive, {});
+  client->send_frame(get_frame_type(Channel::client), as_byte_span(TestHost::refused_message));
+  EXPECT_EQ(client->read_error_code(), "frame_malformed");
+}
+
+TEST_F(TransportRefusalTest, MembersAndOtherClientsOvertakeTheBacklogOfAClient) {
+  TestHost producer(chain, producer_0);
+  const NodeId other_client_id{NodeRole::client, 1};
+  const auto client = open_raw(client_id, producer_0);
+  const auto other_client = open_raw(client_id, producer_0);
+  const auto validator = open_raw(validator_1, producer_0);
+  // The network thread closes the connection after it has posted all messages to the protocol thread.
+  const auto send_and_close = [](RawPeer& peer, size_t message_count) {
+    for (size_t seed = 0; seed < message_count; ++seed) {
+      peer.send_frame(get_frame_type(Channel::membership), *make_test_message(8, seed));
+    }
+    peer.send_frame(FrameType::error, encode_error({"link_closed", "the peer has finished"}));
+    EXPECT_EQ(peer.read_error_code(), "closed");
+  };
+  {
+    const auto blocker = producer.block_protocol_thread();
+    send_and_close(*client, 1000);
+    send_and_close(*other_client, 1);
+    send_and_close(*validator, 1);
+  }
+  std::vector<TestHost::Message> expected_messages{{validator_1, Channel::membership, *make_test_message(8)}};
+  for (size_t seed = 0; seed < 1000; ++seed) {
+    expected_messages.push_back({client_id, Channel::membership, *make_test_message(8, seed)});
+    if (seed == 0) expected_messages.push_back({other_client_id, Channel::membership, *make_test_message(8)});
+  }
+  EXPECT_EQ(producer.wait_for_messages(expected_messages.size()), expected_messages);
+  EXPECT_TRUE(producer.wait_for_link_events(client_id, 2));
+}
+
 TEST_F(TransportRefusalTest, PortInUseNamesTheAddress) {
   const TestHost producer(chain, producer_0);
   const auto host = Host::create(chain, make_host_options(chain, producer_0));

@@ -29,6 +29,10 @@ class AccessPolicy {
   /// Returns false if the token of `grant` has since been revoked or changed, or has expired.
   bool is_current(const AccessGrant& grant, uint64_t wall_time_ms) const;
 
+  /// Returns true if the registry has changed since this policy was read, and the new one could not be loaded.
+  bool is_outdated() const { return is_outdated_; }
+  void mark_outdated() { is_outdated_ = true; }
+
  private:
   struct Entry {
     Hash secret_hash;
@@ -37,6 +41,7 @@ class AccessPolicy {
 
   std::map<TokenId, Entry> entries_;
   bool allows_anonymous_clients_ = false;
+  bool is_outdated_ = false;
 };
 
 /// Returns the current policy, which is valid until the next call.

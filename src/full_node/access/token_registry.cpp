@@ -25,6 +25,7 @@ constexpr uint32_t registry_format_version = 1;
 constexpr ErrorCode error_code = "token_registry_invalid";
 /// Shorter than the start of a process, so a token works as soon as the command that issued it has returned.
 constexpr Duration file_check_interval = 1ms;
+constexpr Duration load_retry_interval = 200ms;
 
 /// The inode, the size and the change time. All zero for a missing file.
 using FileVersion = std::tuple<ino_t, off_t, time_t, long>;
@@ -37,27 +38,40 @@ FileVersion read_file_version(const std::filesystem::path& path) {
 
 class RegistryWatcher {
  public:
-  RegistryWatcher(const Runtime& runtime, std::filesystem::path path, bool allows_anonymous_clients)
-      : runtime_(runtime), path_(std::move(path)), allows_anonymous_clients_(allows_anonymous_clients) {}
+  RegistryWatcher(const Runtime& runtime, std::filesystem::path path, bool allows_anonymous_clients,
+                  std::optional<AccessPolicy>& policy)
+      : runtime_(runtime),
+        path_(std::move(path)),
+        allows_anonymous_clients_(allows_anonymous_clients),
+        policy_(policy) {}
 
+  /// Fails only if there is no earlier policy to keep.
   Status load_policy() {
-    version_ = read_file_version(path_);
-    return load_token_registry(path_).map([this](const std::vector<TokenRecord>& records) {
-      policy_ = AccessPolicy(records, allows_anonymous_clients_);
-      runtime_.logger.info("loaded {} API tokens; anonymous clients are {}", records.size(),
+    const FileVersion previous_version = std::exchange(version_, read_file_version(path_));
+    const auto records = load_token_registry(path_);
+    if (records) {
+      policy_ = AccessPolicy(*records, allows_anonymous_clients_);
+      runtime_.logger.info("loaded {} API tokens; anonymous clients are {}", records->size(),
                            allows_anonymous_clients_ ? "allowed on loopback" : "refused");
-    });
+      return {};
+    }
+    if (!policy_) return tl::unexpected(records.error());
+    if (!policy_->is_outdated() || version_ != previous_version) {
+      runtime_.logger.error("keeping the previous API tokens: {}", records.error().message);
+    }
+    policy_->mark_outdated();
+    retry_time_ = runtime_.scheduler.get_time() + load_retry_interval;
+    return {};
   }
 
   const AccessPolicy& operator()() {
     const TimePoint now = runtime_.scheduler.get_time();
-    if (now < next_check_time_) return policy_;
+    if (now < next_check_time_) return *policy_;
     next_check_time_ = now + file_check_interval;
-    if (read_file_version(path_) == version_) return policy_;
-    if (const Status status = load_policy(); !status) {
-      runtime_.logger.error("keeping the previous API tokens: {}", status.error().message);
+    if (read_file_version(path_) != version_ || (policy_->is_outdated() && now >= retry_time_)) {
+      std::ignore = load_policy();
     }
-    return policy_;
+    return *policy_;
   }
 
  private:
@@ -66,7 +80,8 @@ class RegistryWatcher {
   bool allows_anonymous_clients_;
   FileVersion version_;
   TimePoint next_check_time_;
-  AccessPolicy policy_;
+  TimePoint retry_time_;
+  std::optional<AccessPolicy>& policy_;
 };
 
 }  // namespace
@@ -123,8 +138,8 @@ Result<std::vector<TokenRecord>> load_token_registry(const std::filesystem::path
 }
 
 Result<AccessPolicySource> watch_token_registry(const Runtime& runtime, const std::filesystem::path& path,
-                                                bool allows_anonymous_clients) {
-  RegistryWatcher watcher(runtime, path, allows_anonymous_clients);
+                                                bool allows_anonymous_clients, std::optional<AccessPolicy>& policy) {
+  RegistryWatcher watcher(runtime, path, allows_anonymous_clients, policy);
   PROOFLEDGER_RETURN_IF_ERROR(watcher.load_policy());
   return AccessPolicySource(std::move(watcher));
 }

@@ -19,9 +19,10 @@ boost::json::object describe_token(const TokenRecord& record);
 /// A missing file has no tokens.
 Result<std::vector<TokenRecord>> load_token_registry(const std::filesystem::path& path);
 
-/// Returns a source that reads the registry again whenever it has changed. An invalid change is logged, and the earlier
-/// tokens stay valid. With an empty `path` there are no tokens.
+/// Returns a source that reads the registry again whenever it has changed. A failed load is logged and retried, and the
+/// earlier tokens stay valid meanwhile. With an empty `path` there are no tokens. `policy` holds the last loaded
+/// policy, and must outlive the source. Fails only if `policy` is empty and the registry cannot be loaded.
 Result<AccessPolicySource> watch_token_registry(const Runtime& runtime, const std::filesystem::path& path,
-                                                bool allows_anonymous_clients);
+                                                bool allows_anonymous_clients, std::optional<AccessPolicy>& policy);
 
 }  // namespace proofledger

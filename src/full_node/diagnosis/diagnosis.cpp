@@ -192,6 +192,14 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
                      format_names(names)),
          names});
   }
+  if (const std::vector<std::string> names = list_nodes_with(reports, "token_registry_outdated", 1); !names.empty()) {
+    diagnosis.findings.push_back(
+        {"token_registry_outdated",
+         fmt::format("The token registry is invalid or unreadable on {}, so revoked tokens may still work there. "
+                     "The log names the cause. Repair the file; no restart is needed.",
+                     format_names(names)),
+         names});
+  }
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);

@@ -1,5 +1,6 @@
 #include "http_api/http_exchange.hpp"
 
+#include "access/http_authentication.hpp"
 #include "base/assert.hpp"
 #include "http_api/http_responses.hpp"
 
@@ -7,6 +8,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration query_timeout = 10s;
+/// Estimates the size of a response in memory, or as JSON, from that of its binary encoding.
+constexpr size_t decoded_size_factor = 2;
 
 }  // namespace
 
@@ -14,9 +17,27 @@ HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
     : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
 
 void HttpExchange::open_session(ResponseHandler on_response) {
-  session_ = get_service().open_local_session(dependencies_.grant,
-                                              [self = shared_from_this(), on_response = std::move(on_response)](
-                                                  const ClientResponse& response) { on_response(response); });
+  const auto self = shared_from_this();
+  session_ = get_service().open_local_session(
+      dependencies_.grant,
+      {.on_response =
+           [self, on_response = std::move(on_response)](const ClientResponse& response, size_t encoded_size) {
+             if (self->charge_response(encoded_size)) on_response(response);
+           },
+       .on_unauthenticated =
+           [self](const Error& error) { self->finish([error] { return make_access_problem(error); }); }});
+}
+
+bool HttpExchange::charge_response(size_t encoded_size) {
+  response_memory_size_ += decoded_size_factor * encoded_size;
+  if (response_memory_size_ > response_size_max) {
+    finish(make_too_large_response);
+  } else if (!reserve_memory(response_memory_size_)) {
+    finish([] { return make_query_error_response({"overloaded", "too many large responses are unfinished", true}); });
+  } else {
+    return true;
+  }
+  return false;
 }
 
 void HttpExchange::send_request(ClientRequest request) {

@@ -59,8 +59,12 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   void reject_request(const Error& error);
 
  private:
+  /// Reserves memory for a response of the session. If that fails, responds with an error and returns false.
+  bool charge_response(size_t encoded_size);
+
   Dependencies dependencies_;
   MemoryReservation reservation_;
+  size_t response_memory_size_ = 0;
   std::optional<NodeId> session_;
   std::function<void(const Answer&)> on_answer_;
   uint64_t query_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <deque>
 
 #include "access/http_authentication.hpp"
 #include "api/batch_json.hpp"
@@ -62,6 +63,7 @@ HttpResponse make_single_response(unsigned code, const TransactionStatus& status
   return make_json_response(code, body);
 }
 
+/// Omits the transaction.
 json::object make_row_object(const RowResult& row) {
   if (row.refusal) {
     json::object object{{"status", "refused"},
@@ -75,7 +77,6 @@ json::object make_row_object(const RowResult& row) {
     object["proof_index"] = index->proof_index;
     object["record_index"] = index->record_index;
   }
-  if (row.status.transaction) object["transaction"] = to_json(*row.status.transaction);
   return object;
 }
 
@@ -109,17 +110,67 @@ json::array make_array(const std::vector<Element>& elements, Convert convert) {
   return array;
 }
 
-json::object make_batch_object(const BatchResult& result) {
-  return {{"finalized_height", result.finalized_height},
-          {"results", make_array(result.rows, make_row_object)},
-          {"proofs", make_array(result.proofs, [](const OutcomeProof& proof) { return to_json(proof); })}};
+/// A JSON text as a list of fragments, so that its size is known before the repeated ones are copied.
+class JsonFragments {
+ public:
+  bool is_too_large() const { return size_ > response_size_max; }
+
+  /// `text` must outlive this object.
+  void append_view(std::string_view text) {
+    fragments_.push_back(text);
+    size_ += text.size();
+  }
+  /// Returns a view for append_view().
+  std::string_view store_text(std::string text) { return texts_.emplace_back(std::move(text)); }
+  /// Appends a non-empty object without its closing brace, so that more members can follow.
+  void begin_object(const json::object& members) {
+    const std::string_view text = store_text(json::serialize(members));
+    append_view(text.substr(0, text.size() - 1));
+  }
+
+  HttpResponse make_response() const {
+    if (is_too_large()) return make_too_large_response();
+    HttpResponse response;
+    response.body.reserve(size_);
+    for (const std::string_view fragment : fragments_) response.body += fragment;
+    return response;
+  }
+
+ private:
+  std::deque<std::string> texts_;
+  std::vector<std::string_view> fragments_;
+  size_t size_ = 0;
+};
+
+void append_batch_object(const BatchResult& result, JsonFragments& output) {
+  output.begin_object({{"finalized_height", result.finalized_height}});
+  output.append_view(R"(,"results":[)");
+  std::map<std::pair<uint32_t, uint32_t>, std::string_view> transactions_by_record;
+  for (size_t index = 0; index < result.rows.size() && !output.is_too_large(); ++index) {
+    if (index > 0) output.append_view(",");
+    output.begin_object(make_row_object(result.rows[index]));
+    if (const TransactionStatus& status = result.rows[index].status; status.transaction) {
+      const auto [proof_index, record_index] = status.receipt_index.value();
+      std::string_view& text = transactions_by_record[{proof_index, record_index}];
+      if (text.empty()) text = output.store_text(json::serialize(to_json(*status.transaction)));
+      output.append_view(R"(,"transaction":)");
+      output.append_view(text);
+    }
+    output.append_view("}");
+  }
+  output.append_view(R"(],"proofs":[)");
+  for (size_t index = 0; index < result.proofs.size() && !output.is_too_large(); ++index) {
+    if (index > 0) output.append_view(",");
+    output.append_view(output.store_text(json::serialize(to_json(result.proofs[index]))));
+  }
+  output.append_view("]}");
 }
 
-json::object make_statuses_object(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
+BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
   BatchResult result{.finalized_height = answer.finalized_height};
   for (TransactionStatus& status : classify_transactions(requests, answer)) result.rows.push_back({std::move(status)});
   std::ranges::transform(answer.receipts, std::back_inserter(result.proofs), &BlockReceipts::proof);
-  return make_batch_object(result);
+  return result;
 }
 
 json::object make_account_state(Height height, const Account& account) {
@@ -153,6 +204,14 @@ HttpResponse make_query_error_response(const QueryError& error) {
   return make_problem_response(status, {error.code, error.message}, error.is_retryable);
 }
 
+HttpResponse make_too_large_response() {
+  const Error error{"answer_too_large",
+                    fmt::format("the response would exceed {} bytes; send the rows again in smaller requests. "
+                                "Submitted rows may have been executed",
+                                response_size_max)};
+  return make_problem_response(422, error, false);
+}
+
 HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
                                       std::string_view pruned_hint) {
   const auto& [status, refusal] = result.rows.front();
@@ -167,7 +226,9 @@ HttpResponse make_submission_response(const Transaction& submitted, const BatchR
 }
 
 HttpResponse make_batch_response(const BatchResult& result) {
-  return make_json_response(200, make_batch_object(result));
+  JsonFragments output;
+  append_batch_object(result, output);
+  return output.make_response();
 }
 
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer) {
@@ -178,7 +239,7 @@ HttpResponse make_status_response(const StatusRequest& request, const LookupAnsw
 }
 
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
-  return make_json_response(200, make_statuses_object(requests, answer));
+  return make_batch_response(make_statuses_result(requests, answer));
 }
 
 HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer) {
@@ -201,14 +262,17 @@ HttpResponse make_outcomes_response(const OutcomesAnswer& answer) {
   json::object body{{"outcomes", make_array(answer.entries, make_entry_object)},
                     {"next_cursor", format_cursor(answer.next_position)},
                     {"finalized_height", answer.finalized_height}};
-  if (!answer.receipts.empty()) {
-    std::vector<StatusRequest> requests;
-    requests.reserve(answer.entries.size());
-    for (const OutcomeEntry& entry : answer.entries)
-      requests.push_back({.key = {entry.record.sender, entry.record.first_nonce}});
-    body["receipts"] = make_statuses_object(requests, {answer.finalized_height, answer.receipts});
-  }
-  return make_json_response(200, body);
+  if (answer.receipts.empty()) return make_json_response(200, body);
+  std::vector<StatusRequest> requests;
+  requests.reserve(answer.entries.size());
+  for (const OutcomeEntry& entry : answer.entries)
+    requests.push_back({.key = {entry.record.sender, entry.record.first_nonce}});
+  JsonFragments output;
+  output.begin_object(body);
+  output.append_view(R"(,"receipts":)");
+  append_batch_object(make_statuses_result(requests, {answer.finalized_height, answer.receipts}), output);
+  output.append_view("}");
+  return output.make_response();
 }
 
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer) {

@@ -7,7 +7,12 @@
 
 namespace proofledger {
 
+/// Holds bulk_row_count_max of the largest atomic transfers, and is one token's share of the unread responses.
+inline constexpr size_t response_size_max = size_t{128} << 20;
+
 HttpResponse make_query_error_response(const QueryError& error);
+/// For a request whose response would exceed response_size_max.
+HttpResponse make_too_large_response();
 
 /// `result` has the one row of `submitted`.
 HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,

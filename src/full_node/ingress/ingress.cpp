@@ -55,8 +55,8 @@ class ClientServiceImplementation final : public ClientService {
   }
   Result<GrantPtr> authenticate(const HttpRequest& request) override { return gate_.authenticate_http(request); }
 
-  NodeId open_local_session(GrantPtr grant, std::function<void(const ClientResponse&)> on_response) override {
-    return sessions_.open_local_session(std::move(grant), std::move(on_response));
+  NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) override {
+    return sessions_.open_local_session(std::move(grant), std::move(events));
   }
 
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
@@ -126,6 +126,7 @@ class ClientServiceImplementation final : public ClientService {
   void add_status(NodeStatus& status) const override {
     status.numbers["indexed_height"] = outcome_index_.get_indexed_height();
     status.numbers["index_backlog_transactions"] = get_index_backlog();
+    gate_.add_status(status);
     activity_.add_status(status);
     sessions_.add_status(status);
     delivery_.add_status(status);

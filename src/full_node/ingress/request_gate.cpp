@@ -92,6 +92,10 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
   return {};
 }
 
+void RequestGate::add_status(NodeStatus& status) const {
+  status.numbers["token_registry_outdated"] = get_policy_().is_outdated() ? 1 : 0;
+}
+
 void RequestGate::end_invalid_sessions() {
   const AccessPolicy& policy = get_policy_();
   const uint64_t wall_time_ms = scheduler_.get_wall_time_ms();

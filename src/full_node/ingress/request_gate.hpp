@@ -25,6 +25,8 @@ class RequestGate {
   /// Returns the error that answers `query` if `client` may not send it now.
   std::optional<QueryError> check_query(NodeId client, const Query& query);
 
+  void add_status(NodeStatus& status) const;
+
  private:
   struct TokenUsage {
     TokenBucket submissions;

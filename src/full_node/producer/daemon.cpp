@@ -7,6 +7,7 @@
 #include "explorer/explorer.hpp"
 #include "http_api/http_api.hpp"
 #include "http_api/http_handovers.hpp"
+#include "node/abort_handler.hpp"
 #include "node/daemon.hpp"
 #include "producer/producer.hpp"
 
@@ -14,13 +15,14 @@ namespace proofledger {
 namespace {
 
 Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnvironment& environment,
-                                        ProducerOptions& options) {
+                                        ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
   const auto& [config, chain, key_seed] = environment;
   options.producer_index = config.self.index;
   options.key_seed = key_seed;
   options.data_directory = config.data_directory;
   options.genesis_accounts_path = config.genesis_accounts_file;
-  auto policy_source = watch_token_registry(runtime, config.token_registry_file, config.allows_anonymous_clients);
+  auto policy_source =
+      watch_token_registry(runtime, config.token_registry_file, config.allows_anonymous_clients, access_policy);
   PROOFLEDGER_RETURN_IF_ERROR(policy_source);
   auto outcome_index = open_outcome_index(config.data_directory / "index", chain.chain_id);
   PROOFLEDGER_RETURN_IF_ERROR(outcome_index);
@@ -54,9 +56,13 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
   // The threads must stay busy while the protocol thread handles a large block.
   if (get_instruction_set() == InstructionSet::avx2) options.ingress.verifier_batch_size = 256;
   if (get_instruction_set() == InstructionSet::avx512_ifma) options.ingress.verifier_batch_size = 512;
+  // Outlives the nodes, because the process creates a new one after a full disk or a change of its membership slot.
+  std::optional<AccessPolicy> access_policy;
+  // The earlier tokens are lost, so an invalid registry then admits no client until it is repaired.
+  if (has_restarted_after_abort()) access_policy.emplace();
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
     if (reserve_heap != nullptr) std::exchange(reserve_heap, nullptr)(environment.chain.genesis.account_count);
-    return create_producer_node(runtime, environment, options);
+    return create_producer_node(runtime, environment, options, access_policy);
   };
   return run_daemon(argc, argv,
                     {.role = NodeRole::producer,

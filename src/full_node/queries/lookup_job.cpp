@@ -74,19 +74,30 @@ class LookupJob {
 
   void answer_from_block(Height height, std::span<const Match> matches) {
     const StoredOutcomes& block = *matches.front().outcome.block;
-    const auto finality = history_.read_finality_proof(height);
+    const auto finality = check_response_size().and_then([&] { return history_.read_finality_proof(height); });
     std::vector<ReceiptRequest> receipt_requests;
     for (const auto& [request, outcome] : matches) {
       if (!finality) {
         add_failure(*request, finality.error());
       } else if (const auto* hash = std::get_if<Hash>(&request->origin)) {
         receipt_requests.push_back({outcome.index, {request->key, *hash}});
+      } else if (const Status status = check_response_size(); !status) {
+        add_failure(*request, status.error());
       } else {
         Receipt receipt{block.get_transaction(outcome.index), create_outcome_proof(block, *finality, {outcome.index})};
         add_answer(*request, LookupAnswer{std::max(height, request->finalized_height), std::move(receipt)});
       }
     }
     if (finality) add_receipt_notices(block, *finality, std::move(receipt_requests), result_.responses);
+  }
+
+  /// Fails once the responses of this job exceed answer_size_max.
+  Status check_response_size() {
+    const std::vector<SharedBytes>& messages = result_.responses.messages;
+    while (counted_message_count_ < messages.size()) response_size_ += messages[counted_message_count_++]->size();
+    if (response_size_ <= answer_size_max) return {};
+    return make_error("overloaded", "the receipts of the client's concurrent look-ups exceed {} bytes",
+                      answer_size_max);
   }
 
   void add_answer(const LookupRequest& request, Answer answer) {
@@ -108,6 +119,8 @@ class LookupJob {
   bool may_defer_;
   std::map<Height, std::vector<Match>> matches_by_height_;
   LookupJobResult result_;
+  size_t counted_message_count_ = 0;
+  size_t response_size_ = 0;
 };
 
 }  // namespace

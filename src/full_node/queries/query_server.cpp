@@ -11,6 +11,7 @@ constexpr size_t queued_query_count_max = 1024;
 constexpr size_t unconfirmed_query_cost = 256;
 /// An account proof waits for the state tree's thread, so more queries run than there are reader threads.
 constexpr size_t running_queries_per_thread = 4;
+constexpr Duration pause_duration_min = 1ms;
 constexpr size_t header_count_target = 1024;
 /// Keeps an AccountsAnswer below message_size_max, and bounds its time on the protocol thread.
 constexpr size_t answer_nonce_range_count_max = message_size_max / 2 / sizeof(NonceRange);
@@ -63,7 +64,9 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
       queue_({.capacity = queued_query_count_max,
               .running_batch_count_max = running_queries_per_thread * dependencies.settings.reader_thread_count},
              sessions.get_owner_lookup(),
-             [this](NodeId client, const std::vector<QueryRequest>& batch) { start_query(client, batch.front()); }),
+             [this](NodeId client, const std::vector<QueryRequest>& batch) {
+               start_metered_query(client, batch.front());
+             }),
       confirmations_(dependencies.host,
                      {queued_query_count_max * unconfirmed_query_cost, sessions.get_owner_lookup()}) {}
 
@@ -160,6 +163,19 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
   });
 }
 
+void QueryServer::start_metered_query(NodeId client, const QueryRequest& request) {
+  Scheduler& scheduler = dependencies_.runtime.scheduler;
+  const TimePoint start_time = scheduler.get_time();
+  start_query(client, request);
+  const TimePoint end_time = scheduler.get_time();
+  TimeBudget& budget = sessions_.get_query_budget();
+  budget.charge_interval(start_time, end_time);
+  if (const Duration delay = budget.get_delay(end_time); delay > Duration::zero()) {
+    queue_.pause_batches();
+    scheduler.schedule(std::max(delay, pause_duration_min), [this] { queue_.resume_batches(); });
+  }
+}
+
 void QueryServer::start_query(NodeId client, const QueryRequest& request) {
   const Ticket ticket{client, request.request_id};
   if (auto error = find_obstacle(client)) {
@@ -194,17 +210,34 @@ Answer QueryServer::read_accounts(const AccountsQuery& query) const {
   AccountsAnswer answer{.executed_height = executor.get_executed_height()};
   answer.accounts.reserve(query.account_ids.size());
   size_t range_count = 0;
+  // An account with nonce ranges is listed once. Its repeats are copied only after the answer is known to fit.
+  struct Listing {
+    size_t index = 0;
+    size_t range_count = 0;
+  };
+  std::map<AccountId, Listing> listings;
+  std::vector<size_t> repeat_indexes;
   for (const AccountId account_id : query.account_ids) {
-    auto& account = answer.accounts.emplace_back(executor.find_executed_account(account_id));
-    if (!account) continue;
-    // Only a proof needs the salt.
-    account->salt = 0;
-    range_count += count_weighted_ranges(*account);
+    const size_t index = answer.accounts.size();
+    if (const auto listing = listings.find(account_id); listing != listings.end()) {
+      answer.accounts.emplace_back();
+      repeat_indexes.push_back(index);
+      range_count += listing->second.range_count;
+    } else if (auto& account = answer.accounts.emplace_back(executor.find_executed_account(account_id))) {
+      // Only a proof needs the salt.
+      account->salt = 0;
+      const size_t account_range_count = count_weighted_ranges(*account);
+      if (account_range_count > 0) listings.emplace(account_id, Listing{index, account_range_count});
+      range_count += account_range_count;
+    }
     if (range_count > answer_nonce_range_count_max) {
       return QueryError{"answer_too_large",
                         fmt::format("the first {} accounts count as {} nonce ranges, expected at most {}",
                                     answer.accounts.size(), range_count, answer_nonce_range_count_max)};
     }
+  }
+  for (const size_t index : repeat_indexes) {
+    answer.accounts[index] = answer.accounts[listings.at(query.account_ids[index]).index];
   }
   return answer;
 }

@@ -26,6 +26,8 @@ class QueryServer {
   std::optional<QueryError> find_obstacle(NodeId client) const;
   void enqueue_query(NodeId client, QueryRequest request);
   void send_answer(const Ticket& ticket, Answer answer);
+  /// Starts the query, and pauses the queue if the time budget of queries is then exhausted.
+  void start_metered_query(NodeId client, const QueryRequest& request);
   void start_query(NodeId client, const QueryRequest& request);
   Answer read_accounts(const AccountsQuery& query) const;
   /// Refuses a proof whose siblings would let a scoped token guess the balance of another account.

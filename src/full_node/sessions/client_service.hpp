@@ -10,6 +10,7 @@
 #include "net/http.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
+#include "sessions/local_session_events.hpp"
 #include "sessions/settings.hpp"
 #include "storage/header_store.hpp"
 
@@ -87,7 +88,7 @@ class ClientService : public TransportHandler {
   /// See authenticate_http_request().
   virtual Result<GrantPtr> authenticate(const HttpRequest& request) = 0;
   /// Opens a session without a transport connection, for the HTTP API. End it with on_disconnected().
-  virtual NodeId open_local_session(GrantPtr grant, std::function<void(const ClientResponse&)> on_response) = 0;
+  virtual NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) = 0;
   /// Returns the answer to a StatusQuery.
   virtual StatusAnswer get_heights() const = 0;
   virtual const Executor& get_executor() const = 0;

@@ -1,5 +1,7 @@
 #include "sessions/client_sessions.hpp"
 
+#include "net/message_memory.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -18,11 +20,12 @@ void ClientSessions::open_remote_session(NodeId client, SessionIdentity identity
   sessions_[client].identity = std::move(identity);
 }
 
-NodeId ClientSessions::open_local_session(GrantPtr grant, ResponseHandler on_response) {
+NodeId ClientSessions::open_local_session(GrantPtr grant, LocalSessionEvents events) {
   // The transport assigns the indexes of the role `client`, so a local session has the role of its own process.
   const NodeId client = make_producer_id(next_local_index_++);
   const bool has_token = grant->token_id.has_value();
-  sessions_.emplace(client, Session{.identity = {std::move(grant), has_token}, .on_response = std::move(on_response)});
+  sessions_.emplace(client, Session{.identity = {std::move(grant), has_token},
+                                    .local_events = std::make_shared<const LocalSessionEvents>(std::move(events))});
   return client;
 }
 
@@ -34,12 +37,19 @@ void ClientSessions::end_sessions_if(const std::function<bool(const SessionIdent
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [client, session] = *next++;
     if (!is_invalid(session.identity)) continue;
-    if (session.on_response) {
-      session.identity.grant = make_error("unauthenticated", "the token was revoked or has expired");
-    } else {
-      disconnect_client(client);
-    }
+    session.local_events ? end_local_session(client) : disconnect_client(client);
   }
+}
+
+void ClientSessions::end_local_session(NodeId client) {
+  const Error error{"unauthenticated", "the token was revoked or has expired"};
+  if (!std::exchange(get_identity(client).grant, tl::unexpected(error))) return;
+  runtime_.scheduler.schedule({}, [this, client, error] {
+    if (!is_open(client)) return;
+    // A copy, because the handler may close its session.
+    const auto on_unauthenticated = sessions_.at(client).local_events->on_unauthenticated;
+    on_unauthenticated(error);
+  });
 }
 
 QuotaOwnerLookup ClientSessions::get_owner_lookup() const {
@@ -60,7 +70,7 @@ void ClientSessions::send_message(NodeId client, SharedBytes message) {
   const auto entry = sessions_.find(client);
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
-  if (session.on_response) {
+  if (session.local_events) {
     runtime_.scheduler.schedule({}, [this, client, message] { deliver_locally(client, *message); });
     return;
   }
@@ -68,8 +78,9 @@ void ClientSessions::send_message(NodeId client, SharedBytes message) {
     if (runtime_.transport.send(client, Channel::client, message)) return;
     schedule_backlog_retry(client);
   }
-  session.backlog_size += message->size();
-  total_backlog_size_ += message->size();
+  const size_t size = get_message_memory_size(*message);
+  session.backlog_size += size;
+  total_backlog_size_ += size;
   session.backlog.push_back(std::move(message));
   while (total_backlog_size_ > total_backlog_size_max) disconnect_slowest_client();
 }
@@ -121,8 +132,16 @@ void ClientSessions::deliver_locally(NodeId client, const Bytes& message) {
   const auto session = sessions_.find(client);
   if (session == sessions_.end() || !session->second.identity.grant) return;
   // A copy, because the handler may close its session.
-  const ResponseHandler on_response = session->second.on_response;
-  on_response(decode<ClientResponse>(message).value());
+  const std::shared_ptr<const LocalSessionEvents> events = session->second.local_events;
+  const TimePoint start_time = runtime_.scheduler.get_time();
+  const ClientResponse response = decode<ClientResponse>(message).value();
+  events->on_response(response, message.size());
+  // Look-ups and refusals do not wait for the budget, so charging them would starve the queries that do.
+  if (const auto* query = std::get_if<QueryResponse>(&response); query != nullptr &&
+                                                                 !std::holds_alternative<LookupAnswer>(query->answer) &&
+                                                                 !std::holds_alternative<QueryError>(query->answer)) {
+    query_budget_.charge_interval(start_time, runtime_.scheduler.get_time());
+  }
 }
 
 void ClientSessions::schedule_backlog_retry(NodeId client) {
@@ -134,8 +153,9 @@ void ClientSessions::send_backlog(NodeId client) {
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
   while (!session.backlog.empty() && runtime_.transport.send(client, Channel::client, session.backlog.front())) {
-    session.backlog_size -= session.backlog.front()->size();
-    total_backlog_size_ -= session.backlog.front()->size();
+    const size_t size = get_message_memory_size(*session.backlog.front());
+    session.backlog_size -= size;
+    total_backlog_size_ -= size;
     session.backlog.pop_front();
   }
   if (!session.backlog.empty()) schedule_backlog_retry(client);

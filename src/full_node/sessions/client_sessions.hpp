@@ -3,9 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "net/time_budget.hpp"
 #include "runtime/node.hpp"
 #include "runtime/runtime.hpp"
 #include "sessions/fair_queue.hpp"
+#include "sessions/local_session_events.hpp"
 #include "sessions/responses.hpp"
 
 namespace proofledger {
@@ -22,13 +24,10 @@ struct SessionIdentity {
 /// delivered, or the session is closed, which tells the client to resubmit.
 class ClientSessions {
  public:
-  using ResponseHandler = std::function<void(const ClientResponse&)>;
-
   explicit ClientSessions(const Runtime& runtime) : runtime_(runtime) {}
 
   void open_remote_session(NodeId client, SessionIdentity identity);
-  /// `on_response` runs from the scheduler, so it may call the service.
-  NodeId open_local_session(GrantPtr grant, ResponseHandler on_response);
+  NodeId open_local_session(GrantPtr grant, LocalSessionEvents events);
   void close_session(NodeId client);
   /// Disconnects the remote sessions that match. The local ones become unauthenticated, and receive nothing more.
   void end_sessions_if(const std::function<bool(const SessionIdentity&)>& is_invalid);
@@ -40,7 +39,7 @@ class ClientSessions {
 
   bool is_open(NodeId client) const { return sessions_.contains(client); }
   /// The session must be open.
-  bool is_local(NodeId client) const { return static_cast<bool>(sessions_.at(client).on_response); }
+  bool is_local(NodeId client) const { return sessions_.at(client).local_events != nullptr; }
   /// Returns true if the client reads too slowly for the transport's queue.
   bool is_congested(NodeId client) const;
 
@@ -50,21 +49,26 @@ class ClientSessions {
   void send_refusal(NodeId client, const SubmittedTransaction& transaction, RefusalReason reason);
   void send_refusals(NodeId client, std::span<const Transaction> transactions, RefusalReason reason);
 
+  /// The protocol thread's time for starting queries, and for passing their answers to local sessions.
+  TimeBudget& get_query_budget() { return query_budget_; }
+
   void add_status(NodeStatus& status) const;
 
  private:
   struct Session {
     SessionIdentity identity;
-    /// Empty for a remote session.
-    ResponseHandler on_response;
+    /// Null for a remote session.
+    std::shared_ptr<const LocalSessionEvents> local_events;
     std::vector<Refusal> refusals;
     /// Messages that the transport has not accepted yet.
     std::deque<SharedBytes> backlog;
+    /// By get_message_memory_size().
     size_t backlog_size = 0;
   };
 
   void flush_refusals(NodeId client);
   void deliver_locally(NodeId client, const Bytes& message);
+  void end_local_session(NodeId client);
   void schedule_backlog_retry(NodeId client);
   void send_backlog(NodeId client);
   void disconnect_client(NodeId client);
@@ -72,6 +76,7 @@ class ClientSessions {
 
   Runtime runtime_;
   std::map<NodeId, Session> sessions_;
+  TimeBudget query_budget_{/*share_divisor=*/4, /*burst_window=*/10ms};
   uint32_t next_local_index_ = 0;
   size_t total_backlog_size_ = 0;
   uint64_t slow_client_count_ = 0;

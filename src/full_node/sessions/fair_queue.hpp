@@ -47,13 +47,21 @@ class FairQueue {
   }
 
   void start_batches() {
-    while ((running_batch_count_ < limits_.running_batch_count_max ||
+    while (!is_paused_ &&
+           (running_batch_count_ < limits_.running_batch_count_max ||
             running_item_count_ < limits_.running_item_count_min) &&
            !waiting_owners_.empty()) {
       const NodeId client = dequeue_client();
       ++running_batch_count_;
       handler_(client, take_batch(client));
     }
+  }
+
+  /// No batch starts until resume_batches().
+  void pause_batches() { is_paused_ = true; }
+  void resume_batches() {
+    is_paused_ = false;
+    start_batches();
   }
 
   void finish_batch(NodeId client, size_t item_count) {
@@ -121,6 +129,7 @@ class FairQueue {
   std::deque<QuotaOwner> waiting_owners_;
   size_t running_batch_count_ = 0;
   size_t running_item_count_ = 0;
+  bool is_paused_ = false;
 };
 
 }  // namespace proofledger

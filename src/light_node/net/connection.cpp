@@ -6,6 +6,10 @@ namespace {
 constexpr size_t socket_chunk_size = size_t{256} << 10;
 /// Reading stops while the protocol thread has this many bytes of the connection left to handle.
 constexpr size_t backlog_size_max = size_t{512} << 10;
+/// The allocator's minimum size and rounding for the payload of a received frame.
+constexpr size_t payload_overhead_size = 16;
+/// Keepalives bypass the backlog, so they have their own limit. A correct peer sends one in each tick.
+constexpr unsigned keepalives_per_tick_max = 1024;
 
 constexpr unsigned connect_timeout_ticks = 3;
 constexpr unsigned handshake_timeout_ticks = 6;
@@ -100,9 +104,15 @@ void Connection::read_next() {
 
 void Connection::handle_ciphertext(ByteSpan ciphertext) {
   std::vector<Frame> frames;
+  size_t incomplete_size = incomplete_frame_size_;
   const Status status = tls_->decrypt(
       ciphertext, [this] { return authenticate_peer(); },
-      [&](ByteSpan plaintext) { return decoder_->decode_frames(plaintext, frames); });
+      [&](ByteSpan plaintext) {
+        incomplete_size += plaintext.size();
+        return decoder_->decode_frames(plaintext, frames);
+      });
+  for (const Frame& frame : frames) incomplete_size -= sizeof(FrameHeader) + frame.payload.size();
+  incomplete_frame_size_ = incomplete_size;
   if (traffic_ != nullptr) traffic_->received_size += ciphertext.size();
   handle_frames(std::move(frames));
   if (!status) fail(status.error(), FailureOrigin::local);
@@ -129,7 +139,7 @@ Status Connection::authenticate_peer() {
 void Connection::handle_frames(std::vector<Frame> frames) {
   MessagesReceived messages;
   messages.frames.reserve(frames.size());
-  messages.backlog_size = frames.size() * sizeof(Frame);
+  messages.backlog_size = frames.size() * (sizeof(Frame) + payload_overhead_size);
   for (Frame& frame : frames) {
     if (frame.type == FrameType::hello) {
       const auto hello = decode_hello(frame.payload, environment_.chain.chain_id, protocol_version_);
@@ -142,6 +152,9 @@ void Connection::handle_frames(std::vector<Frame> frames) {
     } else if (frame.type != FrameType::keepalive) {
       messages.backlog_size += frame.payload.size();
       messages.frames.push_back(std::move(frame));
+    } else if (++keepalive_count_ > keepalives_per_tick_max) {
+      return fail({"frame_malformed", fmt::format("over {} keepalives in one interval", keepalives_per_tick_max)},
+                  FailureOrigin::local);
     }
   }
   emit_messages(std::move(messages));
@@ -204,6 +217,7 @@ void Connection::handle_tick() {
   ++state_tick_count_;
   ++read_tick_count_;
   ++write_tick_count_;
+  keepalive_count_ = 0;
   if (const auto timeout = find_expired_timeout()) {
     return fail({"timeout", std::string(*timeout)}, FailureOrigin::network);
   }

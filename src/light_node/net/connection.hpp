@@ -103,6 +103,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Returns false if the queue would exceed `queued_size_max`.
   bool send_message(Channel channel, SharedBytes message, size_t queued_size_max);
   size_t get_queued_size() const { return send_queue_.get_size(); }
+  size_t get_output_memory_size() const { return send_queue_.get_memory_size(); }
+  /// Returns the memory of the received messages that are incomplete or not yet released.
+  size_t get_input_memory_size() const { return backlog_size_ + incomplete_frame_size_; }
   void release_backlog(size_t size);
 
   /// Sends the queued messages if `is_flushing`, then an error frame with `reason`, and closes.
@@ -146,6 +149,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::atomic<uint32_t> protocol_version_ = protocol_version;
   /// Bytes of the messages that were emitted and not yet released.
   std::atomic<size_t> backlog_size_ = 0;
+  /// Received bytes of the frame that is being decoded.
+  std::atomic<size_t> incomplete_frame_size_ = 0;
 
   // Used only on the loop's thread.
   State state_ = State::connecting;
@@ -162,6 +167,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_reading_ = false;
   bool is_writing_ = false;
   bool has_sent_since_tick_ = false;
+  /// Received since the last tick.
+  unsigned keepalive_count_ = 0;
   // Timeouts count ticks rather than time, so that a pause of this process does not expire them.
   unsigned state_tick_count_ = 0;
   unsigned read_tick_count_ = 0;

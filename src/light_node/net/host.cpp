@@ -47,8 +47,9 @@ class NativeHost final : public Host, private Scheduler {
     auto listener = options.listen_address.empty() ? nullptr : Listener::open(protocol_loop_, options.listen_address);
     PROOFLEDGER_RETURN_IF_ERROR(listener);
     const auto select_loop = std::bind_front(&NativeHost::select_network_loop, this);
-    transport_.emplace(TlsTransport::Dependencies{chain, options, protocol_loop_, select_loop, *this, logger_},
-                       std::move(*listener));
+    transport_.emplace(
+        TlsTransport::Dependencies{chain, options, protocol_loop_, client_dispatcher_, select_loop, *this, logger_},
+        std::move(*listener));
     return {};
   }
 
@@ -64,7 +65,7 @@ class NativeHost final : public Host, private Scheduler {
       logger_.warn("the descriptor limit (RLIMIT_NOFILE) allows only {} HTTP connections instead of {}",
                    options.limits.connection_count_max, limits.connection_count_max);
     }
-    return HttpServer::start(protocol_loop_, options, std::move(handler)).map([&](auto server) {
+    return HttpServer::start(protocol_loop_, client_dispatcher_, options, std::move(handler)).map([&](auto server) {
       http_servers_.push_back(std::move(server));
     });
   }
@@ -142,6 +143,7 @@ class NativeHost final : public Host, private Scheduler {
   spdlog::logger logger_;
   NativeCpuBurner cpu_burner_;
   EventLoop protocol_loop_;
+  ClientDispatcher client_dispatcher_{protocol_loop_};
   std::vector<EventLoop> network_loops_;
   size_t selected_loop_count_ = 0;
   std::vector<std::thread> network_threads_;

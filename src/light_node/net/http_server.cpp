@@ -11,8 +11,8 @@ namespace {
 /// The listener's thread keeps the list of sessions.
 class ThreadedHttpServer final : public HttpServer {
  public:
-  ThreadedHttpServer(EventLoop& handler_loop, const Options& options, HttpHandler handler)
-      : context_{options.limits, options.security, std::move(handler), HttpDispatcher(handler_loop)},
+  ThreadedHttpServer(EventLoop& handler_loop, ClientDispatcher& dispatcher, const Options& options, HttpHandler handler)
+      : context_{options.limits, options.security, std::move(handler), dispatcher},
         loops_(options.thread_count),
         listener_loop_(loops_.empty() ? handler_loop : loops_.front()),
         quota_(options.limits.connection_count_max) {}
@@ -49,7 +49,7 @@ class ThreadedHttpServer final : public HttpServer {
   void accept_socket(EventLoop& loop, TcpSocket socket, const std::string& source) {
     const ConnectionId id = next_id_++;
     const auto session =
-        HttpSession::create(loop, std::move(socket), context_,
+        HttpSession::create(loop, std::move(socket), source, context_,
                             {.on_active = [this, id] { listener_loop_.post([this, id] { quota_.mark_active(id); }); },
                              .on_closed = [this, id] { listener_loop_.post([this, id] { remove_connection(id); }); }});
     connections_.emplace(id, Connection{&loop, session});
@@ -79,8 +79,9 @@ class ThreadedHttpServer final : public HttpServer {
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(EventLoop& loop, const Options& options, HttpHandler handler) {
-  auto server = std::make_unique<ThreadedHttpServer>(loop, options, std::move(handler));
+Result<std::unique_ptr<HttpServer>> HttpServer::start(EventLoop& loop, ClientDispatcher& dispatcher,
+                                                      const Options& options, HttpHandler handler) {
+  auto server = std::make_unique<ThreadedHttpServer>(loop, dispatcher, options, std::move(handler));
   PROOFLEDGER_RETURN_IF_ERROR(server->listen(options.address));
   return server;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/client_dispatcher.hpp"
 #include "net/event_loop.hpp"
 #include "net/http.hpp"
 
@@ -17,7 +18,8 @@ class HttpServer {
   };
 
   /// Binds the address, and calls `handler` on the thread of `loop`. Destroy the server only after `loop` is shut down.
-  static Result<std::unique_ptr<HttpServer>> start(EventLoop& loop, const Options& options, HttpHandler handler);
+  static Result<std::unique_ptr<HttpServer>> start(EventLoop& loop, ClientDispatcher& dispatcher,
+                                                   const Options& options, HttpHandler handler);
   virtual ~HttpServer() = default;
 
   /// Ends the server's threads, and closes their connections.

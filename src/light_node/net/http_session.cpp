@@ -29,9 +29,10 @@ constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
 
 class BeastHttpSession final : public HttpSession, public std::enable_shared_from_this<BeastHttpSession> {
  public:
-  BeastHttpSession(EventLoop& loop, TcpSocket socket, HttpServerContext& context, Events events)
+  BeastHttpSession(EventLoop& loop, TcpSocket socket, std::string source, HttpServerContext& context, Events events)
       : loop_(loop),
         socket_(std::move(socket)),
+        source_(std::move(source)),
         timer_(loop.get_context()),
         context_(context),
         events_(std::move(events)) {}
@@ -52,6 +53,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!socket_.is_open()) return;
     close_socket(socket_);
     timer_.cancel();
+    dispatched_request_.reset();
     reservation_.reset();
     events_.on_closed();
   }
@@ -92,7 +94,46 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     is_header_checked_ = false;
     is_continue_sent_ = false;
     set_timeout(context_.limits.io_timeout, [this] { close(); });
-    use_stream([this](auto& stream) { http::async_read_header(stream, buffer_, *parser_, make_read_handler()); });
+    parse_header(0);
+  }
+
+  // Beast applies header_limit to each call of put(), and does not count the lines that earlier calls consumed.
+  void parse_header(size_t parsed_size) {
+    SystemErrorCode error;
+    const size_t size = buffer_.size() == 0 ? 0 : parser_->put(buffer_.data(), error);
+    buffer_.consume(size);
+    parsed_size += size;
+    if (error && error != http::error::need_more) return handle_read_error(error);
+    if (parsed_size + (parser_->is_header_done() ? 0 : buffer_.size()) > header_size_max) {
+      return handle_read_error(http::error::header_limit);
+    }
+    if (parser_->is_header_done()) return continue_request();
+    const auto on_read = [this, self = shared_from_this(), parsed_size](SystemErrorCode read_error, size_t read_size) {
+      if (read_error || !socket_.is_open()) return close();
+      buffer_.commit(read_size);
+      parse_header(parsed_size);
+    };
+    use_stream([&](auto& stream) { stream.async_read_some(buffer_.prepare(header_size_max), on_read); });
+  }
+
+  /// Returns a lower bound on the size of the header's fields, which include the trailer of a chunked body.
+  size_t get_field_size() const {
+    size_t size = 0;
+    for (const auto& field : parser_->get()) {
+      size += field.name_string().size() + field.value().size() + std::string_view(":\r\n").size();
+    }
+    return size;
+  }
+
+  /// Calls `handle` on the protocol thread, unless the connection is closed first.
+  void dispatch_request(HttpRequest request, std::function<void(const HttpRequest&)> handle) {
+    dispatched_request_ = std::make_shared<HttpRequest>(std::move(request));
+    context_.dispatcher.dispatch_task(source_,
+                                      [weak_request = std::weak_ptr(dispatched_request_), handle = std::move(handle)] {
+                                        if (const auto open_request = weak_request.lock())
+                                          handle(std::exchange(*open_request, {}));
+                                        return false;
+                                      });
   }
 
   void continue_request() {
@@ -124,10 +165,10 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     auto on_result = bind_to_step<std::optional<HttpResponse>>([this](std::optional<HttpResponse> refusal) {
       refusal ? abort_request(std::move(*refusal)) : continue_request();
     });
-    context_.dispatcher.dispatch(
-        [&context = context_, request = std::move(*request), on_result = std::move(on_result)] {
-          on_result(context.security.check_header(request));
-        });
+    dispatch_request(std::move(*request),
+                     [&context = context_, on_result = std::move(on_result)](const HttpRequest& header) {
+                       on_result(context.security.check_header(header));
+                     });
   }
 
   void handle_read_error(SystemErrorCode error) {
@@ -171,6 +212,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   }
 
   void handle_request() {
+    if (get_field_size() > header_size_max) return handle_read_error(http::error::header_limit);
     auto& message = parser_->get();
     // An HTTP/1.0 client gets one response for each connection.
     is_keep_alive_ = message.version() == 11 && message.keep_alive();
@@ -186,10 +228,10 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
         bind_to_step<HttpResponse>([this, owner = get_quota_owner(*request)](HttpResponse response) {
           write_response_within_quota(owner, std::move(response));
         });
-    context_.dispatcher.dispatch(
-        [&context = context_, request = std::move(*request), responder = std::move(responder)] {
-          if (context.handler(request, responder)) return;
-          const Error error{"path_unknown", fmt::format("there is no endpoint {} {}", request.method, request.path)};
+    dispatch_request(
+        std::move(*request), [&context = context_, responder = std::move(responder)](const HttpRequest& received) {
+          if (context.handler(received, responder)) return;
+          const Error error{"path_unknown", fmt::format("there is no endpoint {} {}", received.method, received.path)};
           responder(make_problem_response(404, error, false));
         });
   }
@@ -266,12 +308,15 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
 
   EventLoop& loop_;
   TcpSocket socket_;
+  const std::string source_;
   std::optional<boost::beast::ssl_stream<TcpSocket&>> tls_stream_;
   asio::steady_timer timer_;
   HttpServerContext& context_;
   const Events events_;
   boost::beast::flat_buffer buffer_{read_buffer_size_max};
   std::optional<http::request_parser<http::string_body>> parser_;
+  /// Owned here, so that the limit on connections bounds the requests that await the dispatcher.
+  std::shared_ptr<HttpRequest> dispatched_request_;
   http::response<http::string_body> response_;
   /// Counts reads, handler calls and writes, so that a late timer or responder has no effect on a later one.
   uint64_t step_ = 0;
@@ -288,9 +333,9 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
 
 }  // namespace
 
-std::shared_ptr<HttpSession> HttpSession::create(EventLoop& loop, TcpSocket socket, HttpServerContext& context,
-                                                 Events events) {
-  return std::make_shared<BeastHttpSession>(loop, std::move(socket), context, std::move(events));
+std::shared_ptr<HttpSession> HttpSession::create(EventLoop& loop, TcpSocket socket, std::string source,
+                                                 HttpServerContext& context, Events events) {
+  return std::make_shared<BeastHttpSession>(loop, std::move(socket), std::move(source), context, std::move(events));
 }
 
 }  // namespace proofledger

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "net/client_dispatcher.hpp"
 #include "net/http.hpp"
-#include "net/http_dispatcher.hpp"
 #include "net/memory_quota.hpp"
 #include "net/socket.hpp"
 
@@ -12,7 +12,7 @@ struct HttpServerContext {
   const HttpLimits limits;
   const HttpSecurity security;
   const HttpHandler handler;
-  HttpDispatcher dispatcher;
+  ClientDispatcher& dispatcher;
   std::shared_ptr<MemoryQuota> body_quota = std::make_shared<MemoryQuota>(limits.buffered_body_size_max);
   std::shared_ptr<MemoryQuota> response_quota = std::make_shared<MemoryQuota>(limits.buffered_response_size_max);
 };
@@ -27,8 +27,8 @@ class HttpSession {
     Callback on_closed;
   };
 
-  static std::shared_ptr<HttpSession> create(EventLoop& loop, TcpSocket socket, HttpServerContext& context,
-                                             Events events);
+  static std::shared_ptr<HttpSession> create(EventLoop& loop, TcpSocket socket, std::string source,
+                                             HttpServerContext& context, Events events);
   virtual ~HttpSession() = default;
 
   virtual void start() = 0;

@@ -1,5 +1,7 @@
 #include "net/send_queue.hpp"
 
+#include "net/message_memory.hpp"
+
 namespace proofledger {
 
 bool SendQueue::try_push_frame(FrameType type, SharedBytes payload, size_t size_max) {
@@ -18,6 +20,7 @@ void SendQueue::push_control_frame(FrameType type, Bytes payload) {
 
 void SendQueue::push_frame(FrameType type, SharedBytes payload) {
   size_ += payload->size();
+  memory_size_ += get_message_memory_size(*payload);
   ++frame_count_;
   added_entries_.push_back({type, std::move(payload)});
 }
@@ -45,6 +48,7 @@ size_t SendQueue::take_bytes(std::span<uint8_t> output) {
     if (offset_ < header.size()) copy_part(ByteSpan(header).subspan(offset_));
     if (offset_ >= header.size()) payload_size += copy_part(ByteSpan(*entry.payload).subspan(offset_ - header.size()));
     if (offset_ == header.size() + entry.payload->size()) {
+      memory_size_ -= get_message_memory_size(*entry.payload);
       active_entries_.pop_front();
       offset_ = 0;
       ++completed_count;
@@ -59,6 +63,7 @@ void SendQueue::discard_frames() {
   const auto truncate_entries = [this](std::deque<Entry>& entries, size_t count) {
     for (; entries.size() > count; entries.pop_back()) {
       size_ -= entries.back().payload->size();
+      memory_size_ -= get_message_memory_size(*entries.back().payload);
       --frame_count_;
     }
   };

@@ -20,6 +20,8 @@ class SendQueue {
   void push_control_frame(FrameType type, Bytes payload);
   /// Returns the payload bytes that have not been taken.
   size_t get_size() const { return size_; }
+  /// Returns the sum of get_message_memory_size() over the queued frames.
+  size_t get_memory_size() const { return memory_size_; }
 
   /// Fills `output` with the next bytes of the frame stream, and returns how many there were.
   size_t take_bytes(std::span<uint8_t> output);
@@ -37,6 +39,7 @@ class SendQueue {
   bool refill_active_entries();
 
   std::atomic<size_t> size_ = 0;
+  std::atomic<size_t> memory_size_ = 0;
   std::atomic<size_t> frame_count_ = 0;
   std::mutex mutex_;
   /// Guarded by mutex_. The consumer swaps it with the empty active_entries_, so it copies without the lock.

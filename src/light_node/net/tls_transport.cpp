@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
 #include "net/home_round_trip.hpp"
+#include "net/message_memory.hpp"
 
 namespace proofledger {
 namespace {
@@ -10,6 +11,11 @@ namespace {
 constexpr Duration redial_delay_min = 20ms;
 constexpr Duration redial_delay_max = 1s;
 constexpr size_t closing_connection_count_max = 256;
+/// For the received and unhandled messages of all clients together.
+constexpr size_t client_input_size_max = size_t{256} << 20;
+constexpr Duration client_input_check_interval = 50ms;
+/// No limit counts the send queue of a closing connection, so a client's larger queue is discarded.
+constexpr size_t client_flush_size_max = size_t{256} << 10;
 
 // Codes of error frames that are part of normal operation.
 constexpr ErrorCode closed_code = "link_closed";
@@ -37,6 +43,7 @@ TlsTransport::TlsTransport(const Dependencies& dependencies, std::unique_ptr<Lis
                    .home_link = create_home_link(dependencies.chain, options_),
                    .tick_interval = options_.keepalive_interval},
       protocol_loop_(dependencies.protocol_loop),
+      client_dispatcher_(dependencies.client_dispatcher),
       select_loop_(dependencies.select_loop),
       scheduler_(dependencies.scheduler),
       info_log_(scheduler_, dependencies.logger, spdlog::level::info),
@@ -75,7 +82,7 @@ bool TlsTransport::send(NodeId peer, Channel channel, SharedBytes message) {
     warning_log_.write_line("dropped a message to {}: {}", format_node_id(peer), status.error().message);
     return false;
   }
-  const size_t size = message->size();
+  const size_t size = get_message_memory_size(*message);
   Connection* connection = find_connection(peer, channel);
   if (connection == nullptr ||
       !connection->send_message(channel, std::move(message), get_queued_size_max(options_.self.role, peer.role))) {
@@ -158,7 +165,7 @@ std::span<const ConnectionKind> TlsTransport::get_connection_kinds(NodeId peer) 
 TlsTransport::SlotPtr TlsTransport::add_slot(EventLoop& loop, std::string address) {
   const ConnectionId id = next_connection_id_++;
   auto connection = std::make_shared<Connection>(environment_, loop, [this, id](ConnectionEvent event) {
-    protocol_loop_.post([this, id, event = std::move(event)]() mutable { handle_event(id, std::move(event)); });
+    protocol_loop_.post([this, id, event = std::move(event)]() mutable { receive_event(id, std::move(event)); });
   });
   return slots_[id] =
              std::make_shared<Slot>(Slot{.id = id, .connection = std::move(connection), .address = std::move(address)});
@@ -224,10 +231,37 @@ void TlsTransport::schedule_redial(NodeId peer) {
   });
 }
 
-void TlsTransport::handle_event(ConnectionId id, ConnectionEvent event) {
+void TlsTransport::receive_event(ConnectionId id, ConnectionEvent event) {
   const auto entry = slots_.find(id);
   if (entry == slots_.end()) return;
   const SlotPtr slot = entry->second;
+  const bool is_client_message =
+      std::holds_alternative<MessagesReceived>(event) && slot->peer->role == NodeRole::client;
+  if (slot->client_events.empty()) {
+    if (!is_client_message) return handle_event(slot, std::move(event));
+    client_dispatcher_.dispatch_task(slot->address, [this, id] { return handle_next_client_event(id); });
+  }
+  slot->client_events.push_back(std::move(event));
+}
+
+bool TlsTransport::handle_next_client_event(ConnectionId id) {
+  const auto entry = slots_.find(id);
+  if (entry == slots_.end()) return false;
+  const SlotPtr slot = entry->second;
+  if (const auto* messages = std::get_if<MessagesReceived>(&slot->client_events.front())) {
+    client_quota_.mark_active(id);
+    deliver_frame(slot, messages->frames[slot->delivered_frame_count++]);
+    if (slot->delivered_frame_count < messages->frames.size()) return true;
+    slot->delivered_frame_count = 0;
+    slot->connection->release_backlog(messages->backlog_size);
+  } else {
+    handle_event(slot, std::move(slot->client_events.front()));
+  }
+  slot->client_events.pop_front();
+  return !slot->client_events.empty();
+}
+
+void TlsTransport::handle_event(const SlotPtr& slot, ConnectionEvent event) {
   const auto handle_hello = [&](const Hello& hello) {
     const Status status = select_connection(slot, hello);
     status ? report_link_up(*slot->peer) : refuse_connection(slot, status.error());
@@ -271,6 +305,7 @@ Status TlsTransport::select_connection(const SlotPtr& slot, const Hello& hello) 
 }
 
 void TlsTransport::admit_client(const Slot& slot) {
+  schedule_client_input_check();
   const auto evicted_id = client_quota_.add_connection(slot.id, slot.address);
   if (!evicted_id) return;
   refuse_connection(SlotPtr(slots_.at(*evicted_id)),
@@ -279,18 +314,45 @@ void TlsTransport::admit_client(const Slot& slot) {
 
 void TlsTransport::limit_client_queues() {
   unchecked_client_size_ = 0;
-  std::multimap<size_t, SlotPtr> slots_by_size;
-  for (auto link = links_.lower_bound({NodeRole::client, 0}); link != links_.lower_bound(bootstrap_peer); ++link) {
-    if (const SlotPtr& slot = link->second.selected[ConnectionKind::control]) {
-      slots_by_size.emplace(slot->connection->get_queued_size(), slot);
-    }
+  for (const SlotPtr& slot :
+       list_excess_clients(&Connection::get_output_memory_size, options_.client_queued_size_max)) {
+    const size_t size = slot->connection->get_queued_size();
+    refuse_connection(slot, {"client_too_slow", fmt::format("the client has not read {} bytes", size)});
   }
+}
+
+void TlsTransport::schedule_client_input_check() {
+  if (std::exchange(is_input_check_scheduled_, true)) return;
+  scheduler_.schedule(client_input_check_interval, [this] {
+    is_input_check_scheduled_ = false;
+    for (const SlotPtr& slot : list_excess_clients(&Connection::get_input_memory_size, client_input_size_max)) {
+      refuse_connection(slot, {"overloaded", fmt::format("the unhandled requests of all clients exceed {} bytes",
+                                                         client_input_size_max)});
+    }
+    if (!list_client_slots().empty()) schedule_client_input_check();
+  });
+}
+
+std::vector<TlsTransport::SlotPtr> TlsTransport::list_client_slots() const {
+  std::vector<SlotPtr> slots;
+  const auto end = links_.lower_bound(bootstrap_peer);
+  for (auto link = links_.lower_bound({NodeRole::client, 0}); link != end; ++link) {
+    if (const SlotPtr& slot = link->second.selected[ConnectionKind::control]) slots.push_back(slot);
+  }
+  return slots;
+}
+
+std::vector<TlsTransport::SlotPtr> TlsTransport::list_excess_clients(size_t (Connection::*get_size)() const,
+                                                                     size_t total_size_max) const {
+  std::multimap<size_t, SlotPtr> slots_by_size;
+  for (const SlotPtr& slot : list_client_slots()) slots_by_size.emplace(std::invoke(get_size, *slot->connection), slot);
+  std::vector<SlotPtr> excess_slots;
   size_t total_size = 0;
   for (const auto& [size, slot] : slots_by_size) {
     total_size += size;
-    if (total_size <= options_.client_queued_size_max) continue;
-    refuse_connection(slot, {"client_too_slow", fmt::format("the client has not read {} bytes", size)});
+    if (total_size > total_size_max) excess_slots.push_back(slot);
   }
+  return excess_slots;
 }
 
 void TlsTransport::send_hello(Slot& slot) {
@@ -322,17 +384,20 @@ void TlsTransport::report_link_up(NodeId peer) {
 void TlsTransport::deliver_messages(const SlotPtr& slot, MessagesReceived messages) {
   if (slot->is_removed) return;
   if (!get_link(*slot->peer).up_time) return slot->early_messages.push_back(std::move(messages));
-  client_quota_.mark_active(slot->id);
   for (const Frame& frame : messages.frames) {
-    const auto channel = static_cast<Channel>(frame.type);
-    const Status status =
-        get_connection_kind(channel) == slot->kind
-            ? handler_->on_message(*slot->peer, channel, frame.payload)
-            : make_error("channel_forbidden", "channel {} belongs on the other connection", static_cast<int>(channel));
+    deliver_frame(slot, frame);
     if (slot->is_removed) return;
-    if (!status) return refuse_connection(slot, status.error());
   }
   slot->connection->release_backlog(messages.backlog_size);
+}
+
+void TlsTransport::deliver_frame(const SlotPtr& slot, const Frame& frame) {
+  const auto channel = static_cast<Channel>(frame.type);
+  const Status status =
+      get_connection_kind(channel) == slot->kind
+          ? handler_->on_message(*slot->peer, channel, frame.payload)
+          : make_error("channel_forbidden", "channel {} belongs on the other connection", static_cast<int>(channel));
+  if (!status && !slot->is_removed) refuse_connection(slot, status.error());
 }
 
 void TlsTransport::refuse_connection(const SlotPtr& slot, const Error& error) {
@@ -388,7 +453,9 @@ void TlsTransport::end_session(NodeId peer, const Error& reason) {
 void TlsTransport::close_slots(SlotsByKind& slots, const Error& reason) {
   for (const SlotPtr& slot : std::exchange(slots, {})) {
     if (!slot || slot->is_removed) continue;
-    slot->connection->close(reason, true);
+    const bool is_flushing =
+        slot->peer->role != NodeRole::client || slot->connection->get_output_memory_size() <= client_flush_size_max;
+    slot->connection->close(reason, is_flushing);
     remove_slot(slot);
   }
 }

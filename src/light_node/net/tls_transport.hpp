@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 
+#include "net/client_dispatcher.hpp"
 #include "net/connection.hpp"
 #include "net/connection_quota.hpp"
 #include "net/host.hpp"
@@ -21,6 +23,7 @@ class TlsTransport final : public Transport {
     const ChainContext& chain;
     const HostOptions& options;
     EventLoop& protocol_loop;
+    ClientDispatcher& client_dispatcher;
     /// Returns the loop for the next connection.
     Listener::LoopSelector select_loop;
     Scheduler& scheduler;
@@ -55,6 +58,10 @@ class TlsTransport final : public Transport {
     uint64_t local_session_id = 0;
     /// Messages that arrived before the link's other connection was selected. The receive backlog bounds them.
     std::vector<MessagesReceived> early_messages;
+    /// The events of a client that await the dispatcher. The receive backlog bounds them.
+    std::list<ConnectionEvent> client_events;
+    /// The number of delivered frames of the first of them.
+    size_t delivered_frame_count = 0;
     bool is_removed = false;
   };
   using SlotPtr = std::shared_ptr<Slot>;
@@ -93,15 +100,25 @@ class TlsTransport final : public Transport {
   void dial_missing_connections(NodeId peer);
   void schedule_redial(NodeId peer);
 
-  void handle_event(ConnectionId id, ConnectionEvent event);
+  /// Handles the event of a member at once, and queues that of a client.
+  void receive_event(ConnectionId id, ConnectionEvent event);
+  /// Handles one message or other event. Returns true if the client has more.
+  bool handle_next_client_event(ConnectionId id);
+  void handle_event(const SlotPtr& slot, ConnectionEvent event);
   void handle_authentication(const SlotPtr& slot, PeerAuthenticated authenticated);
   Status select_connection(const SlotPtr& slot, const Hello& hello);
   void admit_client(const Slot& slot);
   /// Closes the clients with the longest send queues until all queues together fit client_queued_size_max.
   void limit_client_queues();
+  /// The same for received messages. It repeats while there are clients, because an incomplete frame causes no event.
+  void schedule_client_input_check();
+  std::vector<SlotPtr> list_client_slots() const;
+  /// Returns the largest clients by `get_size`, without which the sizes add up to at most `total_size_max`.
+  std::vector<SlotPtr> list_excess_clients(size_t (Connection::*get_size)() const, size_t total_size_max) const;
   void send_hello(Slot& slot);
   void report_link_up(NodeId peer);
   void deliver_messages(const SlotPtr& slot, MessagesReceived messages);
+  void deliver_frame(const SlotPtr& slot, const Frame& frame);
 
   void refuse_connection(const SlotPtr& slot, const Error& error);
   void handle_failure(const SlotPtr& slot, const ConnectionFailed& failure);
@@ -115,6 +132,7 @@ class TlsTransport final : public Transport {
   const HostOptions options_;
   const ConnectionEnvironment environment_;
   EventLoop& protocol_loop_;
+  ClientDispatcher& client_dispatcher_;
   const Listener::LoopSelector select_loop_;
   Scheduler& scheduler_;
   RateLimitedLog info_log_;
@@ -137,6 +155,7 @@ class TlsTransport final : public Transport {
   uint64_t bootstrap_attempt_count_ = get_native_random_source().draw_uint64() >> 1;
   /// Bytes queued for clients since the last limit_client_queues().
   size_t unchecked_client_size_ = 0;
+  bool is_input_check_scheduled_ = false;
 };
 
 }  // namespace proofledger

@@ -8,5 +8,7 @@ namespace proofledger {
 /// a process that aborts while the disk of `data_directory` is full names that cause and executes itself again, and so
 /// waits for free space. `arguments` are those of main().
 void restart_after_abort_on_full_disk(const std::filesystem::path& data_directory, const char* const* arguments);
+/// Returns true in a process that such a restart has started.
+bool has_restarted_after_abort();
 
 }  // namespace proofledger

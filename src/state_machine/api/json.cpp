@@ -237,11 +237,13 @@ namespace {
 /// Parses {"transactions": [...]}.
 template <typename Row>
 Result<std::vector<Row>> parse_rows(std::string_view text) {
-  // Bounds the size of the document tree before it is built. A transfer has 11 such characters.
+  // Bounds the size of the document tree before it is built. A transfer has 11 such characters, and the legs of an
+  // atomic transfer have at most one in 10 bytes.
   const auto starts_value = [](char character) { return character == ',' || character == '[' || character == '{'; };
+  const size_t value_count_max = std::max(16 * bulk_row_count_max, text.size() / 10);
   const auto too_large = make_error("batch_too_large", "transactions has more than {} rows or {} JSON values",
-                                    bulk_row_count_max, 16 * bulk_row_count_max);
-  if (std::cmp_greater(std::ranges::count_if(text, starts_value), 16 * bulk_row_count_max)) return too_large;
+                                    bulk_row_count_max, value_count_max);
+  if (std::cmp_greater(std::ranges::count_if(text, starts_value), value_count_max)) return too_large;
   const auto document = parse_json(text);
   PROOFLEDGER_RETURN_IF_ERROR(document);
   const json::object* object = document->if_object();

@@ -8,9 +8,10 @@ namespace proofledger {
 inline Answer send_query(SimulatedCluster& cluster, ClusterMember& producer, const Query& query) {
   ClientService& service = producer.host.get_node<Producer>().get_client_service();
   std::optional<Answer> answer;
-  const NodeId session = service.open_local_session(get_anonymous_grant(), [&](const ClientResponse& response) {
-    answer = std::get<QueryResponse>(response).answer;
-  });
+  const NodeId session =
+      service.open_local_session(get_anonymous_grant(), {.on_response = [&](const ClientResponse& response, size_t) {
+                                   answer = std::get<QueryResponse>(response).answer;
+                                 }});
   EXPECT_TRUE(service.handle_request(session, QueryRequest{.query = query}));
   cluster.wait_until("the look-up has an answer", [&] { return answer.has_value(); });
   service.on_disconnected(session);
