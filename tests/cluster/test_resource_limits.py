@@ -16,6 +16,7 @@ from test_bad_input import CLIENT_FRAME, HELLO_FRAME, PROTOCOL_VERSION, encode_f
 
 MIB = 1 << 20
 CONSENSUS_FRAME = 0
+NODE_PROTOCOL_VERSION = 3
 KEEPALIVE = encode_frame(0x81, b"")
 # Above each limit of 1,024 connections.
 CONNECTION_COUNT = 1500
@@ -59,6 +60,7 @@ class ResourceLimitTestCase(ClusterTestCase):
         self.peer_address = split_address(self.membership["producers"][int(self.target["name"][-1])]["address"])
         self.initial_memory = self.get_peak_memory()
         self.initial_cpu_seconds = self.get_cpu_seconds()
+        self.protocol_version = PROTOCOL_VERSION
         self.connections = []
         self.addCleanup(lambda: [connection.close() for connection in self.connections])
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -84,7 +86,7 @@ class ResourceLimitTestCase(ClusterTestCase):
         connection = self.tls_context.wrap_socket(socket.create_connection(self.peer_address, TIMEOUT_SECONDS))
         self.connections.append(connection)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        hello = struct.pack("<I32sB8s", PROTOCOL_VERSION, self.chain_id, 0, os.urandom(8))
+        hello = struct.pack("<I32sB8s", self.protocol_version, self.chain_id, 0, os.urandom(8))
         connection.sendall(encode_frame(HELLO_FRAME, hello))
         self.assertEqual(read_frame(connection)[0], HELLO_FRAME)
         return connection
@@ -99,6 +101,7 @@ class ResourceLimitTestCase(ClusterTestCase):
             subprocess.check_output(["openssl", *arguments, key_file])
             for arguments in (["pkey", "-in"], ["req", "-x509", "-subj", "/CN=test", "-key"])))
         self.tls_context.load_cert_chain(certificate_file)
+        self.protocol_version = NODE_PROTOCOL_VERSION
 
     @contextlib.contextmanager
     def send_every_second(self, data):
