@@ -14,7 +14,8 @@ Addresses, and the connections of one address, get equal time. Links without a t
 Keepalives never reach the protocol thread, so the backlog did not slow them. They now have a limit of their own. No halt through them was reproduced.
 
 **Measured** with the tester's script on a busy machine, where an idle cluster gives 150 receipts in 15 s: 147 under the status flood, and 148
-under the refused requests.
+under the refused requests. A payer that shares the address of a flood on all four producers shares its time too: it got 81 receipts beside
+80 links to each, and 31 beside 256 HTTP connections to each that requested `/metrics` and `/v1/diagnosis`.
 
 **Tests.** `MembersAndOtherClientsOvertakeTheBacklogOfAClient`, `KeepaliveFloodClosesTheLink`, `client_dispatcher_test.cpp`, and
 `test_request_floods.py`, which sends each binary request type at its limit under a memory cap while another client pays.
