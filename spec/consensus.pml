@@ -190,6 +190,18 @@ inline restore_validators() {
   }
 }
 
+/* The set `signers` restarts with old disks or new records. The certificate in the ballot's justify is released. */
+inline roll_back_validators() {
+  released_rank = ballot.justify_rank;
+  released_block = JUSTIFY_COMMIT_TIP;
+  for (i : 0 .. HONEST_COUNT - 1) {
+    if
+    :: HAS_BIT(signers, i) -> lose_record(validators[i]); validators[i].has_old_disk = IS_SET(MASS_ROLLBACK)
+    :: else
+    fi
+  }
+}
+
 inline restart_any_validator() {
 #ifdef ONE_FAULT_AT_A_TIME
   for (validator_index : 0 .. HONEST_COUNT - 1) {
@@ -208,6 +220,13 @@ inline restart_any_validator() {
   :: CHOOSE(signers, BIT(HONEST_COUNT) - 1);
     skip;
     d_step { restore_validators(); skip }
+#endif
+#if defined(MASS_ROLLBACK) || defined(NEW_RECORDS)
+  :: choose_justify();
+    REQUIRE(HAS_BIT(CERTIFICATE(ballot.justify_rank, ballot.justify_tip), FINALIZING));
+    CHOOSE(signers, BIT(HONEST_COUNT) - 1);
+    skip;
+    d_step { roll_back_validators(); skip }
 #endif
   fi;
   skip;

@@ -1,14 +1,15 @@
 /* What is asserted. */
 
 hidden byte is_chain_single, is_certified_block_valid, is_final_block_extended, is_final_block_kept, is_rank_unused;
-hidden byte is_progress_possible, is_unreached, provable_block;
+hidden byte is_progress_possible, is_released_block_kept, is_unreached, provable_block;
 
 #define MARK_REACHED(event, condition) CHECK(is_unreached, !(REACH == event && (condition)))
 
 /* The final blocks lie on one chain. `final_blocks` includes their ancestors. */
 inline finalize_block() {
   j = COMMIT_TIP;
-  CHECK(is_chain_single, HAS_BIT(final_blocks, j) || (final_blocks & ~CHAIN(j)) == 0);
+  CHECK(is_released_block_kept, EXTENDS(j, released_block) || EXTENDS(released_block, j));
+  CHECK(is_chain_single, IS_SET(MASS_ROLLBACK) || HAS_BIT(final_blocks, j) || (final_blocks & ~CHAIN(j)) == 0);
   final_blocks = final_blocks | CHAIN(j);
   MARK_REACHED(FINALITY, j != 0);
   MARK_REACHED(FINALITY_AFTER_VIEW_CHANGE, j != 0 && CERTIFICATE(RANK(1, 1), j) && VIEW_OF(ballot.rank) > 1)
@@ -47,8 +48,8 @@ inline check_signer(v) {
 
 #define PROGRESS_ROUND_COUNT (2 * PIPELINE_DEPTH + 1)
 
-/* Offers `ballot` to every honest validator. Byzantine ones are silent, unless an empty or old disk has used up the
- * fault tolerance. */
+/* Offers `ballot` to every honest validator. Byzantine ones are silent, unless an empty or old disk, or an unused
+ * record, has used up the fault tolerance. */
 inline collect_quorum() {
   signer_count = 0;
   for (i : 0 .. HONEST_COUNT - 1) {
@@ -95,8 +96,12 @@ inline run_honest_leader() {
   ballot_index = OPEN_BALLOT_COUNT;
   ballot.rank = RANK(VIEW_COUNT + 1, 0);
   for (i : 0 .. HONEST_COUNT - 1) {
-    RAISE(ballot.justify_rank, validators[i].record.lock);
-    signers = signers | (validators[i].has_empty_disk || validators[i].has_old_disk) << i
+    RAISE(ballot.justify_rank, validators[i].record.lock)
+  }
+  for (i : 0 .. HONEST_COUNT - 1) {
+    signers = signers |
+        (validators[i].has_empty_disk || validators[i].has_old_disk ||
+         (validators[i].is_abstaining && HAS_UNUSED_RECORD(validators[i]) && ballot.justify_rank != 0)) << i
   }
   for (j : 0 .. TIP_COUNT - 1) {
     ballot.justify_tip = (CERTIFICATE(ballot.justify_rank, j) -> j : ballot.justify_tip)

@@ -58,6 +58,8 @@
 /* Flags, off unless defined:
  *   INTACT_DISK, OLD_DISK, EMPTY_DISK, MASS_RESTART   the kinds of restart that occur
  *   MASS_RESTORE          all validators restart, any number of them from file copies, which they detect
+ *   MASS_ROLLBACK         any number of validators restart with old disks, after a release quorum has synced a certificate
+ *   NEW_RECORDS           any number of validators restart with newly created records
  *   OLD_DISK_JOINS        the mass-restart timeout also expires on validators with an old disk
  *   ONE_FAULT_AT_A_TIME   no restart occurs while such a validator counts as faulty
  *   OPEN_BEFORE_RESTART   only ballots from before the first restart stay open
@@ -68,6 +70,7 @@
  *   IMPLICIT_FIRST_VIEW   view 1 needs no Join, as in every epoch but the first
  *   LOST_HANDOVER, SECOND_INITIALIZATION, RETIRED_KEY_LEAKS   faults of handover.pml
  *   DEVICE_SNAPSHOT, COPY_BEFORE_POWER_LOSS                    faults of record.pml
+ *   TOTAL_ROLLBACK                                             fault of endorsement.pml
  *   LEMMAS                asserts the steps of the safety argument too
  *   PROGRESS              asserts in every state that an honest leader can finalize
  *   NO_...                removes a rule; see rules.pml */
@@ -82,6 +85,7 @@
 #define NEW_VALIDATOR_VOTE 7
 #define RESTARTED_VALIDATOR_VOTE 8
 #define RESTORE_DETECTED 9
+#define ENDORSEMENT_WITH_ABSENT_HOLDER 10
 #define DROPPED_ORDER_TIP 20
 #ifndef REACH
 #define REACH 0

@@ -47,11 +47,16 @@
 
 #define IS_FINALIZING (IS_SET(NO_SAME_VIEW_COMMIT) || IS_JUSTIFY_IN_VIEW)
 
-/* Join and mass restart. The timeout may expire at any moment, except that an old disk that signs a Join is outside the
- * assumptions. */
+/* Join and mass restart. The timeout may expire at any moment. An old disk signs a Join only with OLD_DISK_JOINS, and
+ * then just the released block is safe. */
+
+/* The record is as it was created. An old disk has the same fields here, but stands for a record with votes. */
+#define HAS_UNUSED_RECORD(v) (!IS_SET(NO_UNUSED_RECORD_CHECK) && v.record.view == 0 && !v.has_old_disk)
+#define IS_BASE_ENDORSED (IS_SET(NO_ENDORSEMENT) || ballot.justify_rank >= released_rank)
 
 #define MAY_JOIN_ABSTAINING(v) \
   (!IS_SET(NO_MASS_RESTART_RULE) && (IS_SET(NO_RECORD_CHECK) || !v.has_empty_disk) && \
+   (!HAS_UNUSED_RECORD(v) || ballot.justify_rank == 0) && IS_BASE_ENDORSED && \
    (IS_SET(OLD_DISK_JOINS) || !v.has_old_disk) && !HAS_BIT(v.stale_ballots, ballot_index))
 #define ACCEPTS_JOIN(v) \
   (VIEW_OF(ballot.rank) >= v.record.view && VIEW_OF(v.record.last_rank) < VIEW_OF(ballot.rank) && \
@@ -79,7 +84,14 @@ inline sign_ballot(v) {
 #endif
   RAISE(v.record.view, VIEW_OF(ballot.rank));
   if
-  :: IS_JOIN(ballot) -> v.joined_view = (v.is_abstaining -> VIEW_OF(ballot.rank) : 0)
+  :: IS_JOIN(ballot) ->
+    v.joined_view = (v.is_abstaining -> VIEW_OF(ballot.rank) : 0);
+    if
+    :: v.is_abstaining && !IS_SET(NO_BASE_ADOPTION) ->
+      RAISE(v.record.lock, ballot.justify_rank);
+      lock_block(v, ballot.justify_rank, JUSTIFY_COMMIT_TIP)
+    :: else
+    fi
   :: else ->
     RAISE(v.record.lock, ballot.justify_rank);
     v.record.last_rank = ballot.rank;

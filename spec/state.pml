@@ -48,6 +48,10 @@ byte certificates[((VIEW_COUNT - 1) * ROUND_COUNT + LONG_ROUND_COUNT + 1) * TIP_
 byte base_counts[VIEW_COUNT + 1];
 byte final_blocks;
 byte restart_count;
+/* The finality certificate that a release quorum of holders has synced. endorsement.pml checks that no Join with a
+ * lower base is endorsed. */
+byte released_rank;
+byte released_block;
 /* Blocks 1 and 2 are interchangeable until a validator votes for one. */
 bit has_branched;
 
