@@ -58,5 +58,15 @@ TEST_F(ProcessTest, NamesAMissingProgram) {
   EXPECT_THAT(get_error_message(spawn_process({get_path("absent")}, get_path("log"))), testing::HasSubstr("absent"));
 }
 
+TEST_F(ProcessTest, ProgramDoesNotStartUnlessTheCallbackReturns) {
+  ProcessIdentity child;
+  const auto fail_recording = [&](const ProcessIdentity& process) {
+    child = process;
+    throw std::runtime_error("no record");
+  };
+  EXPECT_THROW(std::ignore = spawn_process({"/bin/true"}, get_path("log"), fail_recording), std::runtime_error);
+  EXPECT_EQ(get_error_message(wait_for_exit(child)), "exited with code 1");
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -3,7 +3,6 @@
 
 #include "history/outcome_index.hpp"
 #include "storage/record_log.hpp"
-#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
 
@@ -52,8 +51,7 @@ TEST(OutcomeIndexVersionTest, FirstStartMakesTheIndexUnreadableForVersion010) {
   std::string metadata;
   ASSERT_TRUE(std::unique_ptr<rocksdb::DB>(opened)->Get({}, "m", &metadata).ok());
   const auto identity = Reader(as_byte_span(metadata)).read<FileIdentity>();
-  expect_known_failure("a producer of 0.1.0 opens an upgraded data directory",
-                       [&] { EXPECT_GT(identity.format.version, 2); });
+  EXPECT_GT(identity.format.version, 2);
 }
 
 }  // namespace

@@ -229,7 +229,13 @@ Status OutcomeDatabase::load() {
   const auto metadata = Reader(as_byte_span(value)).read<Metadata>();
   recovered_height_ = metadata.height;
   account_rows_ = AccountRowBuilder(metadata.height);
-  return check_file_identity(metadata.identity, {index_format, chain_id_}, directory_, oldest_index_version);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_file_identity(metadata.identity, {index_format, chain_id_}, directory_, oldest_index_version));
+  if (metadata.identity.format.version == index_format.version) return {};
+  // An older program must refuse the data directory before it misreads the blocks that this one is about to store.
+  return convert_status(ingest_rows(*database_, directory_ / staged_table_name, [&](TableWriter& table) {
+    table.add_row(metadata_key, Metadata{.identity = {index_format, chain_id_}, .height = metadata.height});
+  }));
 }
 
 void OutcomeDatabase::ingest_blocks(std::span<const BlockSummaryPtr> blocks) {

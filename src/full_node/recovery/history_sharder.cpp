@@ -85,8 +85,11 @@ bool HistorySharder::claims_segment(uint32_t holder_index, const HeightInterval&
 
 std::set<uint32_t> HistorySharder::select_holders(const HeightInterval& heights) const {
   std::set<uint32_t> holders;
-  for (const uint32_t index : context_.shards.get_shard(heights.lower()).ranking) {
+  const ShardAssignment::Shard shard = context_.shards.get_shard(heights.lower());
+  for (const uint32_t index : shard.ranking) {
     if (index == context_.holder.self_index) break;
+    if (!context_.shards.is_assigned(shard, index) && context_.holder.get_time() < unassigned_retry_times_[index])
+      continue;
     if (context_.holder.get_time() < retry_times_[index] || !claims_segment(index, heights)) continue;
     holders.insert(index);
     if (holders.size() < context_.shards.get_copy_count()) continue;
@@ -120,9 +123,10 @@ void HistorySharder::verify_blocks(const Verification& verification, Height firs
     for (const uint32_t index : verification.holders) {
       if (std::ranges::count(report->passed_holders, index) != 0) continue;
       // An unassigned holder may have deleted its copy meanwhile.
-      if (context_.shards.is_assigned(context_.shards.get_shard(end_height - 1), index) ||
-          claims_segment(index, verification.heights)) {
+      if (context_.shards.is_assigned(context_.shards.get_shard(end_height - 1), index)) {
         retry_times_[index] = context_.holder.get_time() + failed_holder_delay;
+      } else if (claims_segment(index, verification.heights)) {
+        unassigned_retry_times_[index] = context_.holder.get_time() + failed_holder_delay;
       }
     }
   };

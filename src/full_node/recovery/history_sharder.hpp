@@ -70,6 +70,8 @@ class HistorySharder {
   TimePoint next_time_ = TimePoint::min();
   /// For each holder, the time until which it is not checked, after a failure.
   std::vector<TimePoint> retry_times_;
+  /// The same after a failure in a shard that is not assigned to the holder. It applies only to such shards.
+  std::vector<TimePoint> unassigned_retry_times_ = retry_times_;
 };
 
 }  // namespace proofledger

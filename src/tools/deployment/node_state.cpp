@@ -1,5 +1,7 @@
 #include "deployment/node_state.hpp"
 
+#include <sys/stat.h>
+
 #include <boost/json/serialize.hpp>
 
 #include "base/parallel.hpp"
@@ -18,6 +20,16 @@ constexpr unsigned query_thread_count = 64;
 json::value get_member(const json::object& object, std::string_view name) {
   const json::value* member = object.if_contains(name);
   return member != nullptr ? *member : nullptr;
+}
+
+/// Returns the device and inode number of the cluster's directory, which a copy does not share.
+std::string read_directory_id(const ClusterLayout& layout) {
+  struct stat attributes{};
+  if (::stat(layout.root.c_str(), &attributes) != 0) {
+    throw std::filesystem::filesystem_error("cannot read the attributes", layout.root,
+                                            {errno, std::generic_category()});
+  }
+  return fmt::format("{}/{}", attributes.st_dev, attributes.st_ino);
 }
 
 bool has_node_name(const json::object& status, NodeId node) {
@@ -81,13 +93,18 @@ std::optional<ProcessRecord> load_process_record(const ClusterLayout& layout, No
   // Records are replaced atomically but not synced, so only a reboot, which stops every process, can corrupt one.
   const auto document = read_json_file(layout.get_process_file(node));
   if (!document) return std::nullopt;
+  // A record of version 0.2.0 or earlier has no directory_id.
+  const std::string directory_id = get_string_member(document->as_object(), "directory_id");
+  if (!directory_id.empty() && directory_id != read_directory_id(layout)) return std::nullopt;
   return ProcessRecord{{document->at("pid").to_number<pid_t>(), document->at("start_token").as_string().c_str()},
                        document->at("fault").as_string().c_str()};
 }
 
 void save_process_record(const ClusterLayout& layout, NodeId node, const ProcessRecord& record) {
-  const json::object document{
-      {"pid", record.process.pid}, {"start_token", record.process.start_token}, {"fault", record.fault}};
+  const json::object document{{"pid", record.process.pid},
+                              {"start_token", record.process.start_token},
+                              {"fault", record.fault},
+                              {"directory_id", read_directory_id(layout)}};
   replace_text_file(layout.get_process_file(node), json::serialize(document) + '\n', Durability::unsynced);
 }
 

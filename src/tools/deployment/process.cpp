@@ -1,7 +1,7 @@
 #include "deployment/process.hpp"
 
 #include <fcntl.h>
-#include <spawn.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -74,41 +74,65 @@ void wait_until_stopped(std::vector<ProcessIdentity>& processes, Duration timeou
   }
 }
 
-}  // namespace
-
-Result<ProcessIdentity> spawn_process(const std::vector<std::string>& arguments,
-                                      const std::filesystem::path& log_file) {
-  std::filesystem::create_directories(log_file.parent_path());
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
+/// Runs in a forked child, and so calls only async-signal-safe functions. Executes the program once the parent sends a
+/// byte on `socket_descriptor`, and otherwise exits. Sends errno if that fails.
+[[noreturn]] void execute_on_request(int socket_descriptor, char* const* arguments, const char* log_file) {
+  char request = 0;
+  if (TEMP_FAILURE_RETRY(::read(socket_descriptor, &request, 1)) != 1) ::_exit(1);
+  ::setsid();
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) std::signal(signal_number, SIG_DFL);
   sigset_t signals;
   sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  constexpr int error_descriptor = STDERR_FILENO + 1;
+  ::dup2(socket_descriptor, error_descriptor);
+  ::fcntl(error_descriptor, F_SETFD, FD_CLOEXEC);
+  const auto redirect_stream = [](int descriptor, const char* path, int flags) {
+    const int opened_descriptor = ::open(path, flags, 0644);
+    return opened_descriptor >= 0 && ::dup2(opened_descriptor, descriptor) >= 0;
+  };
+  if (redirect_stream(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+      redirect_stream(STDOUT_FILENO, log_file, O_WRONLY | O_CREAT | O_APPEND) &&
+      ::dup2(STDOUT_FILENO, STDERR_FILENO) >= 0) {
+    ::closefrom(error_descriptor + 1);
+    ::execv(arguments[0], arguments);
+  }
+  const int error = errno;
+  ::send(error_descriptor, &error, sizeof(error), MSG_NOSIGNAL);
+  ::_exit(1);
+}
 
+}  // namespace
+
+Result<ProcessIdentity> spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_file,
+                                      const ProcessCallback& on_created) {
+  const auto make_spawn_error = [&](int error) {
+    return make_error("spawn_failed", "cannot start {} with the log {}: {}", arguments.front(), log_file.string(),
+                      std::generic_category().message(error));
+  };
+  std::filesystem::create_directories(log_file.parent_path());
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(),
                          [](const std::string& argument) { return const_cast<char*>(argument.c_str()); });
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, arguments.front().c_str(), &actions, &attributes, argument_pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    return make_error("spawn_failed", "cannot start {} with the log {}: {}", arguments.front(), log_file.string(),
-                      std::generic_category().message(error));
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) return make_spawn_error(errno);
+  const auto close_socket = [](const int* descriptor) { ::close(*descriptor); };
+  const std::unique_ptr<int, decltype(close_socket)> parent_socket(sockets.data());
+  const pid_t pid = ::fork();
+  if (pid == 0) {
+    ::close(*parent_socket);
+    execute_on_request(sockets[1], argument_pointers.data(), log_file.c_str());
   }
+  int error = errno;
+  ::close(sockets[1]);
+  if (pid < 0) return make_spawn_error(error);
   // The child is not yet reaped, so its pid cannot have been reused.
-  return ProcessIdentity{pid, read_statistics(pid).value_or(ProcessStatistics{}).start_token};
+  ProcessIdentity process{pid, read_statistics(pid).value_or(ProcessStatistics{}).start_token};
+  if (on_created) on_created(process);
+  ::send(*parent_socket, "x", 1, MSG_NOSIGNAL);
+  if (TEMP_FAILURE_RETRY(::read(*parent_socket, &error, sizeof(error))) <= 0) return process;
+  std::ignore = wait_for_exit(process);
+  return make_spawn_error(error);
 }
 
 ProcessState get_process_state(const ProcessIdentity& process) {

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,9 +30,13 @@ enum class ProcessState : uint8_t {
   stopped,
 };
 
+using ProcessCallback = std::function<void(const ProcessIdentity&)>;
+
 /// Starts the program arguments[0] in its own session, with default signal handling and no inherited descriptor.
-/// Standard output and standard error are appended to `log_file`.
-Result<ProcessIdentity> spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_file);
+/// Standard output and standard error are appended to `log_file`. The program starts only after `on_created` has
+/// returned, so not at all if the caller is killed before.
+Result<ProcessIdentity> spawn_process(const std::vector<std::string>& arguments, const std::filesystem::path& log_file,
+                                      const ProcessCallback& on_created = {});
 
 /// A zombie is stopped, and so is a process whose pid now belongs to another.
 ProcessState get_process_state(const ProcessIdentity& process);
