@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades clusters that version 0.1.0 writes under load. PROOFLEDGER_OLD_BIN_DIRECTORY has that version's programs."""
+"""Upgrades clusters that version 0.1.0 or 0.2.0 writes under load. PROOFLEDGER_OLD_BIN_DIRECTORY has its programs."""
 
 import json
 import os
@@ -78,7 +78,8 @@ class UpgradeCheck(ClusterTestCase):
         audit = cluster.run_command("audit")
         skipped_count = audit["transaction_count"] - len(read_stream(self.archive_url, audit["finalized_height"]))
         print(f"{skipped_count} transfers of wallet 110 were skipped")
-        self.assertGreater(skipped_count, 0)
+        # Only the rules of version 0.1.0 skip them. Later versions are recognized by their voting records' markers.
+        self.assertEqual(skipped_count > 0, not (cluster.directory / "data/validator-0/voting-sequence").exists())
         for sender in (120, 121):
             self.start_payout(sender).wait_for_json()
         cluster.run_command("wallet", "cancel-nonces", wallet=113, first=5, last=500)

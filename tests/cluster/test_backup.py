@@ -55,7 +55,8 @@ class BackupTest(ClusterTestCase):
         self.assert_audit_passes(self.cluster)
 
     def test_restored_validator_has_no_voting_record_and_rejoins(self):
-        self.assertEqual(self.back_up("validator-2", "validator")["excluded_files"], ["voting-record"])
+        self.assertEqual(self.back_up("validator-2", "validator")["excluded_files"],
+                         ["voting-record", "voting-start-id"])
         self.erase_node("validator-2")
         self.cluster.run_command("restore", self.get_path("validator"), node="validator-2")
         self.cluster.restart_node("validator-2")

@@ -43,8 +43,7 @@ class ProcessEnvironmentTest(DaemonTestCase):
         second_process = self.start_daemon(stderr=subprocess.PIPE)
         error_output = second_process.communicate(timeout=TIMEOUT_SECONDS)[1]
         self.assertEqual(second_process.returncode, 1)
-        with expect_known_failure("with a closed standard stream, log_file releases the directory lock"):
-            self.assertIn("data_directory_in_use", error_output)
+        self.assertIn("data_directory_in_use", error_output)
 
     def test_sigterm_during_the_start_is_a_graceful_stop(self):
         self.prepare_node("producer-3", wallets=100_000)

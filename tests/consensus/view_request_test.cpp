@@ -12,15 +12,18 @@ TEST(JoinRequestTest, NeedsTheLeaderAndEnoughDistinctCandidates) {
   const auto make_request = [&](uint32_t index, View view) {
     return sign_view_request(context, index, chain.get_signing_key(make_producer_id(index)), view);
   };
-  const auto verify = [&](uint32_t signer, std::vector<ViewRequest> view_requests) {
+  const auto verify = [&](uint32_t signer, std::vector<ViewRequest> view_requests,
+                          std::vector<JoinEndorsement> endorsements = {}) {
     JoinRequest request{.join = {.view = 2, .base_tip = make_reference(context.genesis_header)},
                         .base = make_genesis_certificate(context),
-                        .view_requests = std::move(view_requests)};
+                        .view_requests = std::move(view_requests),
+                        .endorsements = std::move(endorsements)};
     request.signature =
         chain.get_signing_key(make_producer_id(signer)).sign(hash_join_request(context.chain_id, request).bytes);
     return get_error_code(verify_join_request(context, request));
   };
   EXPECT_EQ(verify(1, {make_request(0, 2), make_request(3, 7)}), "ok");
+  EXPECT_EQ(verify(1, {make_request(0, 2), make_request(3, 7)}, {JoinEndorsement{}}), "join_invalid");
   EXPECT_EQ(verify(0, {make_request(0, 2), make_request(3, 2)}), "leader_signature_invalid");
   EXPECT_EQ(verify(1, {make_request(1, 2)}), "view_requests_invalid");
   EXPECT_EQ(verify(1, {make_request(1, 2), make_request(1, 3)}), "view_requests_invalid");

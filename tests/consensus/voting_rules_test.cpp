@@ -299,6 +299,17 @@ TEST_F(VotingRulesTest, ViewCertificateEndsAbstentionOnlyAfterJoiningAndIfItCove
   EXPECT_TRUE(rules.rejoin_by_view_certificate(challenge, view_join));
 }
 
+TEST_F(VotingRulesTest, EndorsedBaseBindsLaterViews) {
+  const QuorumCertificate base = make_certificate({1, 4}, trunk[2], {1, 3});
+  view_join = make_join(2, base);
+  ASSERT_EQ(join(view_join, true), "ok");
+  rules.adopt_endorsed_base(base);
+  ASSERT_TRUE(rules.rejoin_by_view_certificate(challenge, view_join));
+  view_join = make_join(3, genesis);
+  EXPECT_EQ(join(view_join), "base_below_lock");
+  EXPECT_EQ(vote({3, 1}, fork[2], genesis), "lock_not_extended");
+}
+
 TEST_F(VotingRulesTest, EmptyDiskRejoinsOnlyByFinality) {
   rules = VotingRules(std::nullopt, genesis);
   EXPECT_EQ(join(view_join, true), "abstaining");

@@ -84,6 +84,23 @@ RULES = "src/light_node/consensus/voting_rules.cpp"
 OTHER_STATEMENT_TEST = Test("proof_tests", "ProofTest.ValidProofOfAnyOtherStatementDoesNotProveTheExtension")
 
 MUTATIONS = [
+    Mutation("join_endorsement", "src/light_node/validator/voter.cpp", "is_needed && is_endorsed", "is_needed",
+             [make_scenario("RollbackTest.RolledBackSiteWaitsForTheHoldersOfTheUnreachableOne")]),
+    disable_check("endorsement_signature", "src/light_node/consensus/join_endorsement.cpp",
+                  "verify_join_endorsement(chain, join_digest, endorsement)",
+                  [Test("consensus_tests", "JoinEndorsementTest.NeedsDistinctHoldersThatSignedTheJoinAndTheirState")]),
+    disable_condition("endorsed_base", "src/light_node/consensus/producer_engine.cpp",
+                      "has_state_above_base(pending->request.join)",
+                      [Test("validator_tests", "RestartTest.HoldersEndorseNoJoinBelowTheirCertificates")]),
+    Mutation("base_adoption", RULES, "lock_block(get_commit_tip(base.vote), base.vote.rank, {});", "",
+             [make_rule_test("EndorsedBaseBindsLaterViews")]),
+    disable_condition("unused_record", RULES, "is_record_unused_ && is_abstaining_",
+                      [make_scenario("RollbackTest.NewRecordsCountAsEmptyDisks")]),
+    disable_condition("superseded_directory", "src/light_node/consensus/voting_record.cpp",
+                      "!start_id_->is_directory_current()",
+                      [Test("consensus_tests", "StartIdTest.SupersededDirectoryHasNoRecordUntilItIsWritten")]),
+    Mutation("certificate_sync", "src/full_node/availability/release_tracker.cpp", "syncs_.get_quorum_height()",
+             "finality_.height", [make_scenario("RollbackTest.ReleaseQuorumHasSyncedTheCertificateOfAReceipt")]),
     disable_check("proof-check", EXTENSION, "verifier.verify(proof)",
                   [make_scenario("ByzantineTest.NothingFinalizesWhileAllProducersForge")]),
     disable_check("custody-check", EXTENSION, "verify_custody_certificate(chain, extension.custody)",

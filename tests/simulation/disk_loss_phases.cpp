@@ -11,9 +11,6 @@ namespace {
 using MemberList = std::vector<ClusterMember*>;
 using BackupMap = std::map<NodeId, DiskBackup>;
 
-/// Limits only the clusters with hubs. The CPU time of replacing every validator is quadratic in their count.
-constexpr size_t replaced_validator_count_max = 30;
-
 /// Returns the members of the last epoch that have `role`, in a random order.
 MemberList shuffle_members(SimulatedCluster& cluster, NodeRole role, SeededRandom& random) {
   MemberList members;
@@ -25,12 +22,16 @@ MemberList shuffle_members(SimulatedCluster& cluster, NodeRole role, SeededRando
   return members;
 }
 
-/// Returns file copies. A rollback of the block device is undetectable, so only a minority may have one.
+/// Returns images of the block devices, whose restore a node cannot detect.
 BackupMap back_up_disks(const MemberList& members) {
   BackupMap backups;
-  for (const ClusterMember* member : members) {
-    backups.emplace(member->get_id(), member->back_up_disk()).first->second.image.identities.clear();
-  }
+  for (const ClusterMember* member : members) backups.emplace(member->get_id(), member->back_up_disk());
+  return backups;
+}
+
+BackupMap back_up_files(const MemberList& members) {
+  BackupMap backups = back_up_disks(members);
+  for (auto& [id, backup] : backups) backup.image.identities.clear();
   return backups;
 }
 
@@ -70,8 +71,7 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
   const size_t signer_count = cluster.get_plan().get_last_chain().membership.custody_policy.signer_count_min;
   const size_t count_min = std::min(ClusterChecker::copy_count_min, signer_count - 1);
   for (const NodeRole role : {NodeRole::producer, NodeRole::validator}) {
-    MemberList members = shuffle_members(cluster, role, random);
-    if (role == NodeRole::validator) members.resize(std::min(members.size(), replaced_validator_count_max));
+    const MemberList members = shuffle_members(cluster, role, random);
     // Each backfill lengthens the chain for the next, so the cost grows exponentially with the number of holders.
     const size_t replacement_count = cluster.get_settings().producer.unsharded_block_count == 0 ? members.size() : 4;
     const BackupMap backups = back_up_disks(members);
@@ -133,7 +133,7 @@ void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random) {
       online_validators.push_back(validator);
     }
   }
-  const BackupMap old_validator_disks = back_up_disks(online_validators);
+  const BackupMap old_validator_disks = back_up_files(online_validators);
   const BackupMap old_holder_disks = back_up_disks(random.draw_chance(70) ? holders : MemberList());
   cluster.run_for(random.draw_duration({200ms, 3s}));
 
@@ -157,6 +157,53 @@ void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random) {
   start_members(holders);
   start_members(validators);
   RecoveryOperator(cluster).recover_if_halted();
+}
+
+void roll_back_failure_domain(SimulatedCluster& cluster, SeededRandom& random) {
+  const ChainContext& chain = cluster.get_plan().get_last_chain();
+  const MemberList holders = shuffle_members(cluster, NodeRole::producer, random);
+  const MemberList validators = shuffle_members(cluster, NodeRole::validator, random);
+  const auto get_domain = [&](const ClusterMember* holder) {
+    return chain.membership.producers[holder->get_id().index].failure_domain;
+  };
+  MemberList rolled_back_members;
+  MemberList unreachable_members;
+  MemberList restarted_members;
+  const bool has_power_loss = random.draw_chance(70);
+  for (ClusterMember* holder : holders) {
+    if (holder->is_byzantine) holder->restart();
+    if (get_domain(holder) == get_domain(holders.front())) {
+      rolled_back_members.push_back(holder);
+    } else if (get_domain(holder) == get_domain(holders.back())) {
+      unreachable_members.push_back(holder);
+    } else if (has_power_loss) {
+      restarted_members.push_back(holder);
+    }
+  }
+  const unsigned rolled_back_percent = random.draw_chance(50) ? 100 : 75;
+  for (ClusterMember* validator : validators) {
+    if (validator->is_byzantine) validator->restart();
+    (random.draw_chance(rolled_back_percent) ? rolled_back_members : unreachable_members).push_back(validator);
+  }
+  cluster.wait_until_ready();
+  const BackupMap images = back_up_disks(rolled_back_members);
+  if (!restarted_members.empty() && random.draw_chance(50)) restarted_members.front()->host.crash();
+  cluster.run_for(random.draw_duration({200ms, 3s}));
+  // RollbackTest.UnreleasedFinalBlockIsKept has the case of a final block that no holder has released.
+  const TimePoint load_end_time = cluster.get_simulator().get_time() + 2s;
+  cluster.wait_until("every final block is released", [&] {
+    if (cluster.get_simulator().get_time() >= load_end_time) cluster.stop_load();
+    return holders.front()->get_number("finalized_height") >= cluster.get_finalized_height();
+  });
+
+  for (const MemberList* members : {&rolled_back_members, &unreachable_members, &restarted_members}) {
+    for (const ClusterMember* member : *members) member->host.lose_power();
+  }
+  for (const auto& [id, image] : images) cluster.get_member(id).restore_disk(image);
+  start_members(rolled_back_members);
+  start_members(restarted_members);
+  cluster.run_for(random.draw_duration({1s, 6s}));
+  start_members(unreachable_members);
 }
 
 void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
@@ -207,6 +254,33 @@ void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {
   const Height height = cluster.get_finalized_height();
   cluster.wait_until("the chain resumes", [&] { return cluster.get_finalized_height() > height; });
   start_members(validators);
+}
+
+void recover_from_unused_records(SimulatedCluster& cluster) {
+  const auto get_chain = [&]() -> const ChainContext& {
+    return cluster.get_plan().get_chain(cluster.get_final_epoch());
+  };
+  const auto is_validator = [&](const ClusterMember& member) {
+    return member.get_id().role == NodeRole::validator && member.host.is_running() && member.is_member_of(get_chain());
+  };
+  const auto has_unused_record = [&](const ClusterMember& member) {
+    if (!is_validator(member)) return false;
+    const std::optional<VotingRecord> record = member.read_durable_voting_record();
+    return record && record->view == 0;
+  };
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 200ms) {
+    if (std::ranges::none_of(cluster.get_members(), has_unused_record)) return;
+    cluster.run_for(200ms);
+  }
+  uint64_t stake = 0;
+  for (const ClusterMember& member : cluster.get_members() | std::views::filter(is_validator)) {
+    if (member.get_fault_name().empty() && member.get_number("has_voting_record") == 1)
+      stake += member.get_number("validator_stake");
+  }
+  if (get_chain().is_quorum(stake)) return;
+  RecoveryOperator governance(cluster);
+  const Status status = governance.apply_draft(governance.create_draft({.accepted_warnings = {"witnesses_missing"}}));
+  PROOFLEDGER_CHECK(status, "cannot apply the recovery: {}", status.error().message);
 }
 
 }  // namespace proofledger

@@ -18,8 +18,16 @@ void erase_signers_before_proof(SimulatedCluster& cluster, SeededRandom& random)
 /// may halt. Then the other nodes and the holders' newest disks return, and governance ends a halt.
 void roll_back_majority(SimulatedCluster& cluster, SeededRandom& random);
 
+/// Rolls back the block devices of one failure domain's holders and of most validators, in the middle of a round, while
+/// another domain and the other validators become unreachable. Finality may halt until those return.
+void roll_back_failure_domain(SimulatedCluster& cluster, SeededRandom& random);
+
 /// Erases validators with a third of the stake or more in the middle of a round, while others are offline and the
 /// holders may lose their newest certificates. Governance signs two recoveries, and applies the second or both.
 void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random);
+
+/// A validator that has never signed counts as an empty disk, which FaultInjector does not budget for. Signs a recovery
+/// only if such a one abstains, and the honest validators with voting records are no quorum.
+void recover_from_unused_records(SimulatedCluster& cluster);
 
 }  // namespace proofledger

@@ -155,16 +155,17 @@ ScenarioReport run_random_scenario(uint64_t seed, const ScenarioParts& parts) {
     cluster.run_for(random.draw_duration({0s, fault_interval_max}));
   }
   injector.stop_faults();
+  recover_from_unused_records(cluster);
   cancel_refused_removal(cluster);
   const Height final_height = cluster.get_finalized_height();
   cluster.finish();
   check_member_copies(cluster, final_height);
   // One disk does not have a sharded history.
   const std::array phases{replace_disks_in_turn, is_sharded ? replace_disks_in_turn : erase_signers_before_proof,
-                          roll_back_majority, lose_voting_records};
-  if (const uint64_t phase_index = seed % 5; parts.has_disk_loss_phase && phase_index < phases.size()) {
+                          roll_back_majority, lose_voting_records, roll_back_failure_domain};
+  if (parts.has_disk_loss_phase) {
     cluster.start_load({.transactions_per_second = 50, .currency_operation_percent = 20});
-    phases.at(phase_index)(cluster, random);
+    phases.at(seed % phases.size())(cluster, random);
     cluster.finish();
   }
   wait_for_complete_headers(cluster);

@@ -104,11 +104,15 @@ bool ReactiveAdversary::start_view(const QuorumCertificate& base) {
     request.view_requests.push_back(
         sign_view_request(chain, index, chain_.get_signing_key(make_producer_id(index)), view));
   }
+  const Hash digest = hash_join(chain.chain_id, request.join);
+  for (uint32_t index = 0; index < chain.membership.producers.size(); ++index) {
+    request.endorsements.push_back(
+        sign_join_endorsement(digest, index, chain_.get_signing_key(make_producer_id(index)), true));
+  }
   const SigningKey leader_key = chain_.get_signing_key(make_producer_id(chain.get_leader(view)));
   request.signature = leader_key.sign(hash_join_request(chain.chain_id, request).bytes);
   ++ballot_count_;
   send_message(draw_receivers(), request);
-  const Hash digest = hash_join(chain.chain_id, request.join);
   simulator_.run_for(vote_timeout);
   if (!aggregate_signatures(digest)) simulator_.run_for(2 * ConsensusSettings().mass_restart_timeout);
   challenges_->remove_expired();

@@ -98,6 +98,31 @@ TEST_F(RestartTest, RestoredCopiesAndALaggingValidatorStartNoView) {
   EXPECT_TRUE(cluster.get_producer(0).started_views.empty());
 }
 
+TEST_F(RestartTest, HoldersEndorseNoJoinBelowTheirCertificates) {
+  const ChainContext& chain = cluster.chain.get_context();
+  std::set<Hash> outdated_digests;
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.filters[make_producer_id(index)] = [&](NodeId, ConsensusMessage& message) {
+      if (auto* request = std::get_if<JoinRequest>(&message)) {
+        request->base = make_genesis_certificate(chain);
+        request->join.base_rank = {};
+        request->join.base_tip = make_reference(chain.genesis_header);
+        request->signature = cluster.chain.get_signing_key(make_producer_id(chain.get_leader(request->join.view)))
+                                 .sign(hash_join_request(chain.chain_id, *request).bytes);
+        if (request->join.challenge_root != Hash()) outdated_digests.insert(hash_join(chain.chain_id, request->join));
+      } else if (const auto* status = std::get_if<ProducerStatus>(&message);
+                 status != nullptr && status->endorsed_join) {
+        EXPECT_FALSE(outdated_digests.contains(status->endorsed_join->join_digest));
+      }
+      return true;
+    };
+    cluster.get_validator_host(index).restart();
+  }
+  cluster.simulator.run_for(5s);
+  EXPECT_FALSE(outdated_digests.empty());
+  EXPECT_EQ(cluster.sum_validator_numbers("joins_total"), 0);
+}
+
 TEST(PowerLossTest, IntactDisksRecoverWithAFifthOfTheStakeOffline) {
   ConsensusCluster cluster({.validator_count = 10});
   cluster.run_load(1s);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "chain/release_quorum.hpp"
+
 namespace proofledger {
 
 AnswerQuorums compute_answer_quorums(const Membership& membership) {
@@ -9,11 +11,7 @@ AnswerQuorums compute_answer_quorums(const Membership& membership) {
       static_cast<size_t>(std::ranges::count(membership.producers, false, &ProducerMember::is_vacant));
   const size_t fault_count = (holder_count - 1) / 3;
   const size_t signer_count = membership.custody_policy.signer_count_min;
-  size_t release_count = (holder_count + fault_count) / 2 + 1;
-  // A policy below the default asks for receipts with that few holders.
-  if (signer_count < make_default_custody_policy(membership.producers).signer_count_min) {
-    release_count = std::min(release_count, signer_count);
-  }
+  const size_t release_count = compute_release_count(membership);
   const size_t byzantine_safe_count = holder_count + fault_count + 1 - release_count;
   const size_t available_count = holder_count - std::max(fault_count, (holder_count + 3) / 4);
   // Intersects every release quorum and every custody certificate.

@@ -37,7 +37,8 @@ void FreshnessMonitor::send_probe() {
 }
 
 void FreshnessMonitor::set_heights(const Heights& heights) {
-  if (std::exchange(heights_, heights).finalized == heights.finalized) return;
+  const Heights previous = std::exchange(heights_, heights);
+  if (previous.finalized == heights.finalized && previous.finalizable == heights.finalizable) return;
   for (size_t count = probes_.size(); count > 0; --count) {
     if (evaluate_probe(count - 1)) return;
   }
@@ -74,12 +75,12 @@ Status FreshnessMonitor::handle_report(uint32_t sender_index, HeightReport repor
 }
 
 // A holder that reports a higher height counts like a silent one, so a false report cannot block a confirmation.
-std::vector<uint32_t> FreshnessMonitor::list_reached_holders(const OpenProbe& probe) const {
-  if (heights_.finalized < context_.chain->base_header.height) return {};
+std::vector<uint32_t> FreshnessMonitor::list_reached_holders(const OpenProbe& probe, Height height) const {
+  if (height < context_.chain->base_header.height) return {};
   const std::vector<ProducerMember>& holders = context_.chain->membership.producers;
   std::vector<uint32_t> indexes;
   for (const auto& [index, report] : probe.reports) {
-    if (index < holders.size() && !holders[index].is_vacant() && report.final_height <= heights_.finalized) {
+    if (index < holders.size() && !holders[index].is_vacant() && report.final_height <= height) {
       indexes.push_back(index);
     }
   }
@@ -93,7 +94,8 @@ bool FreshnessMonitor::is_keeping_up(const OpenProbe& probe, std::span<const uin
   // A custody policy can let half of the holders or fewer finalize blocks. They keep admitting transactions.
   std::vector<CustodyAttestation> passed_holders;
   for (const uint32_t index : reached_indexes) {
-    if (probe.reports.at(index).final_height < heights_.finalized) passed_holders.push_back({.producer_index = index});
+    if (probe.reports.at(index).final_height < heights_.finalizable)
+      passed_holders.push_back({.producer_index = index});
   }
   return passed_holders.size() >= membership.custody_policy.signer_count_min;
 }
@@ -121,11 +123,10 @@ bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, std::span<const uint
 
 bool FreshnessMonitor::evaluate_probe(size_t probe_index) {
   const OpenProbe& probe = probes_[probe_index];
-  const std::vector<uint32_t> reached_indexes = list_reached_holders(probe);
-  if (is_keeping_up(probe, reached_indexes)) {
+  if (is_keeping_up(probe, list_reached_holders(probe, heights_.finalizable))) {
     freshness_end_time_ = std::max(freshness_end_time_, probe.send_time + freshness_timeout);
   }
-  if (!is_confirmed(probe, reached_indexes)) return false;
+  if (!is_confirmed(probe, list_reached_holders(probe, heights_.finalized))) return false;
   for (size_t index = 0; index <= probe_index; ++index) close_oldest_probe(/*is_confirmed=*/true);
   return true;
 }

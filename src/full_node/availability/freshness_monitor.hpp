@@ -21,6 +21,8 @@ class FreshnessMonitor {
     Height finalized = 0;
     /// The highest height that is known to be final; empty until a certificate covers the restart challenge.
     std::optional<Height> known_final;
+    /// At least `finalized`. The state would have this height if no release waited for the sync of a certificate.
+    Height finalizable = 0;
   };
   using ConfirmationHandler = std::function<void(bool is_confirmed)>;
 
@@ -49,9 +51,9 @@ class FreshnessMonitor {
 
   void send_probe();
   HeightReport make_report(uint64_t probe_id) const;
-  /// Returns the holders, in ascending order, whose reported final height this one has reached. Returns none unless
-  /// it has reached its own, and the base of its epoch.
-  std::vector<uint32_t> list_reached_holders(const OpenProbe& probe) const;
+  /// Returns the holders, in ascending order, whose reported final height is at most `height`. Returns none unless
+  /// that holds for this one, and for the base of its epoch.
+  std::vector<uint32_t> list_reached_holders(const OpenProbe& probe, Height height) const;
   bool is_keeping_up(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
   bool is_confirmed(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
   /// Returns true if the probe is confirmed. It is then closed, with all earlier ones.

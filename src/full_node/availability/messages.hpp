@@ -138,6 +138,8 @@ struct ReleaseGrant {
   RankedHeight proposal;
   /// The sender knows that the block at this height is final, and has it on disk.
   Height stored_height = 0;
+  /// The sender has synced a finality certificate for this height.
+  Height synced_height = 0;
 };
 
 /// A CustodyCertificate is sent on connect, for each certified fork.

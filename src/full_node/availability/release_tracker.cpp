@@ -7,12 +7,16 @@
 
 namespace proofledger {
 
-ReleaseTracker::ReleaseTracker(const HolderContext& context, const BlockTree& tree, Height final_height)
+ReleaseTracker::ReleaseTracker(const HolderContext& context, const BlockTree& tree, HeaderStore& header_store)
     : context_(context),
       tree_(tree),
-      finality_{.height = final_height},
+      finality_{.height = header_store.get_last_header().height},
       granted_heights_(producer_count_max),
-      grantors_(producer_count_max) {
+      grantors_(producer_count_max),
+      syncs_(context, header_store, [this] {
+        send_grants();
+        update_released_height();
+      }) {
   context.runtime.scheduler.schedule_periodic(holder_status_interval, [this] { send_grants(); });
 }
 
@@ -29,17 +33,22 @@ void ReleaseTracker::handle_proposal(const Vote& vote) {
 
 void ReleaseTracker::handle_finalized(const FinalityProof& proof) {
   finality_ = {proof.certificate.vote.epoch, proof.certificate.vote.rank, proof.headers.back().height};
+  syncs_.start_sync();
   send_grants();
   update_released_height();
 }
 
 void ReleaseTracker::handle_grant(uint32_t sender_index, const ReleaseGrant& grant) {
   grantors_[sender_index].last_grant = grant;
+  syncs_.set_peer_height(sender_index, grant.synced_height);
   if (released_height_ < finality_.height) update_released_height();
 }
 
 void ReleaseTracker::start_epoch(std::span<const uint32_t> replaced_indexes) {
-  for (const uint32_t index : replaced_indexes) grantors_[index] = {};
+  for (const uint32_t index : replaced_indexes) {
+    grantors_[index] = {};
+    syncs_.set_peer_height(index, 0);
+  }
   update_released_height();
 }
 
@@ -57,10 +66,10 @@ Height ReleaseTracker::find_replicated_height() const {
 
 void ReleaseTracker::send_grants() {
   sent_stored_height_ = get_stored_height();
-  const SharedBytes full_grant =
-      encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, proposal_, sent_stored_height_});
+  const SharedBytes full_grant = encode_shared<OrderingMessage>(
+      ReleaseGrant{finality_.height, proposal_, sent_stored_height_, syncs_.get_own_height()});
   const SharedBytes final_grant =
-      encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, {}, sent_stored_height_});
+      encode_shared<OrderingMessage>(ReleaseGrant{finality_.height, {}, sent_stored_height_, syncs_.get_own_height()});
   for (uint32_t index = 0; index < context_.peers.get_count(); ++index) {
     if (index == context_.self_index || !context_.peers.is_connected(index)) continue;
     // Reads wait for the finality of whatever a silent holder was granted.
@@ -89,8 +98,10 @@ void ReleaseTracker::update_released_height() {
   std::ranges::sort(heights, std::greater());
   const Height height = std::min(
       {heights[compute_answer_quorums(membership).release_count - 1], finality_.height, find_replicated_height()});
-  if (height <= released_height_) return;
-  released_height_ = height;
+  const Height synced_height = std::min(height, syncs_.get_quorum_height());
+  if (height <= releasable_height_ && synced_height <= released_height_) return;
+  releasable_height_ = std::max(releasable_height_, height);
+  released_height_ = std::max(released_height_, synced_height);
   context_.request_update();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "availability/peer_table.hpp"
+#include "availability/finality_sync_tracker.hpp"
 #include "ordering/block_tree.hpp"
 
 namespace proofledger {
@@ -13,10 +13,12 @@ namespace proofledger {
 /// holders have confirmed that they store the final block.
 class ReleaseTracker {
  public:
-  ReleaseTracker(const HolderContext& context, const BlockTree& tree, Height final_height);
+  ReleaseTracker(const HolderContext& context, const BlockTree& tree, HeaderStore& header_store);
 
   /// Never falls.
   Height get_released_height() const { return released_height_; }
+  /// Returns the height that is released once enough holders have synced its finality certificate.
+  Height get_releasable_height() const { return releasable_height_; }
   /// Returns, by holder index, the highest proposed height that this process has granted.
   std::span<const Height> get_granted_heights() const {
     return std::span(granted_heights_).first(context_.peers.get_count());
@@ -52,9 +54,11 @@ class ReleaseTracker {
   RankedHeight finality_;
   RankedHeight proposal_;
   Height released_height_ = 0;
+  Height releasable_height_ = 0;
   Height sent_stored_height_ = 0;
   std::vector<Height> granted_heights_;
   std::vector<Grantor> grantors_;
+  FinalitySyncTracker syncs_;
 };
 
 }  // namespace proofledger

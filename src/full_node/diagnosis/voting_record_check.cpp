@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "chain/membership.hpp"
@@ -44,13 +45,23 @@ std::optional<Finding> check_voting_records(std::span<const NodeReport> reports,
 }
 
 std::string format_quorum_advice(std::span<const NodeReport> reports) {
+  const auto awaits_holders = [](const NodeReport& report) {
+    return find_number_member(report.status, "awaits_holders") == 1;
+  };
+  if (std::ranges::any_of(reports, awaits_holders)) {
+    return fmt::format(
+        "Restarted validators wait for the absent holders, which may have later final blocks. Start or reconnect "
+        "those; failing that, {}",
+        recovery_advice);
+  }
   const size_t lost_count = map_lost_stakes(reports).size();
   if (lost_count != 0) {
     return fmt::format("{} of them run without a voting record. Start or reconnect the others; failing that, {}",
                        lost_count, recovery_advice);
   }
   return fmt::format(
-      "Start or reconnect those that are down. If they run, and their status has has_voting_record 0, {}",
+      "Start or reconnect those that are down. If they run, and their status has awaits_holders 1, start the absent "
+      "holders. If it has has_voting_record 0, {}",
       recovery_advice);
 }
 

@@ -82,7 +82,8 @@ void ChangeGuard::record_pending_change(const MembershipDelta& delta, View view)
   if (delta.producers.empty()) return;
   if (std::exchange(pending_height_, tree_.get_final_height()) != tree_.get_final_height()) pending_views_.clear();
   const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
-  if (!pending_views_.insert(view).second || pending_views_.size() <= faulty_count_max + 1) return;
+  // Neither the view in which the change was first seen nor the one that has just begun counts as a whole view.
+  if (!pending_views_.insert(view).second || pending_views_.size() <= faulty_count_max + 2) return;
   suspended_delta_ = delta;
   suspension_end_time_ = holder_.get_time() + suspension_duration;
 }

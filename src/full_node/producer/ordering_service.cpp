@@ -61,7 +61,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                      },
                  .on_probe = std::bind_front(&DelayMeter::handle_probe, &delay_meter_)}),
       custody_(holder_, tree_),
-      releases_(holder_, tree_, dependencies.final_height),
+      releases_(holder_, tree_, dependencies.header_store),
       lane_(holder_.runtime, {.chain_id = holder_.chain->chain_id,
                               .producer_index = holder_.self_index,
                               .key = holder_.key,

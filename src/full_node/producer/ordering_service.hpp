@@ -21,6 +21,7 @@ class OrderingService {
     BlockStore& block_store;
     const Pipeline& pipeline;
     std::filesystem::path evidence_directory;
+    HeaderStore& header_store;
     /// The height of the last header in the header store.
     Height final_height = 0;
     StageTimer& stage_timer;

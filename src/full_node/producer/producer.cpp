@@ -36,6 +36,21 @@ void warn_if_archives_are_missing(const Runtime& runtime, const ChainContext& ch
       failure_domains.size(), settings.retention_archive_count);
 }
 
+/// Lowers a pruned height of the headers that would delete blocks whose pruning this holder has not verified.
+Status limit_pruned_height(FileSystem& file_system, const std::filesystem::path& data_directory, const Hash& chain_id,
+                           const BlockStore& block_store) {
+  const auto header_height = read_pruned_height(file_system, data_directory / "headers", chain_id);
+  PROOFLEDGER_RETURN_IF_ERROR(header_height);
+  const auto verified_height = read_pruned_height(file_system, data_directory, chain_id);
+  PROOFLEDGER_RETURN_IF_ERROR(verified_height);
+  if (*header_height <= *verified_height) return {};
+  const std::vector<BlockKey> keys = block_store.list_next_blocks(*verified_height + 1);
+  if (!keys.empty() && keys.front().height <= *header_height) {
+    write_pruned_height(file_system, data_directory / "headers", chain_id, keys.front().height - 1);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const ChainContext& chain,
@@ -50,14 +65,16 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   if (epochs->get_chain()->membership.producers.at(options.producer_index).is_archive) {
     remove_pruned_height(runtime.file_system, header_directory);
   }
+  auto block_store = BlockStore::open(runtime.file_system, options.data_directory / "blocks", chain.chain_id,
+                                      options.producer.block_segment_height_count);
+  PROOFLEDGER_RETURN_IF_ERROR(block_store);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      limit_pruned_height(runtime.file_system, options.data_directory, chain.chain_id, **block_store));
   auto header_store =
       HeaderStore::open(runtime.file_system, header_directory, chain, options.consensus.header_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
   // If the pruned height has fallen, queries would take the index's missing rows for an absence of transactions.
   outcome_index.discard_if_pruned_above((*header_store)->get_pruned_height());
-  auto block_store = BlockStore::open(runtime.file_system, options.data_directory / "blocks", chain.chain_id,
-                                      options.producer.block_segment_height_count);
-  PROOFLEDGER_RETURN_IF_ERROR(block_store);
   auto state = load_ledger_state(runtime, *epochs, options, **header_store);
   PROOFLEDGER_RETURN_IF_ERROR(state);
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",

@@ -37,6 +37,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .block_store = *block_store_,
                  .pipeline = pipeline_,
                  .evidence_directory = options_.data_directory / "evidence",
+                 .header_store = *header_store_,
                  .final_height = header_store_->get_last_header().height,
                  .stage_timer = stage_timer_,
                  .leader_timeout = options_.consensus.leader_timeout,
@@ -368,8 +369,13 @@ void ProducerNode::update() {
   track_initial_tail();
   ordering_.update_window(std::min(proving_.get_proven_height(), pending_height_));
   if (catch_up_height_) {
+    const ReleaseTracker& releases = ordering_.get_releases();
+    const Height height = pipeline_.get_finalized_height();
+    const Height finalizable_height = height == releases.get_released_height()
+                                          ? std::min(releases.get_releasable_height(), pipeline_.get_committed_height())
+                                          : height;
     ordering_.get_freshness().set_heights(
-        {pipeline_.get_finalized_height(), std::max(*catch_up_height_, final_headers_.get_final_height())});
+        {height, std::max(*catch_up_height_, final_headers_.get_final_height()), finalizable_height});
   }
   stage_timer_.record_heights(
       {.available = pending_height_, .proven = proving_.get_proven_height(), .certified = ordered_height_});

@@ -1,6 +1,7 @@
 #include "recovery/history_pruner.hpp"
 
 #include "recovery/copy_map.hpp"
+#include "storage/pruned_height_file.hpp"
 
 namespace proofledger {
 namespace {
@@ -121,9 +122,11 @@ void HistoryPruner::finish_verification(Height height) {
 void HistoryPruner::prune_stores(Height height) {
   is_active_ = true;
   queue_.submit(
-      [this, height] {
+      [this, height, chain_id = context_.holder.chain->chain_id] {
         // A snapshot is listed as soon as it is renamed, which can be before its name is durable.
         context_.holder.runtime.file_system.sync_directory(context_.snapshot_directory);
+        write_pruned_height(context_.holder.runtime.file_system, context_.snapshot_directory.parent_path(), chain_id,
+                            height);
         context_.header_store.prune_through(height);
         context_.outcome_index.prune_through(height);
         context_.block_store.prune_through(height);

@@ -17,7 +17,8 @@ struct RetentionPolicy {
 /// above it, enough archives claim to have indexed it, and they have passed a check for each of its final blocks
 /// that this holder has. Blocks that it never had cost no copy, so a new producer skips them without a check.
 ///
-/// The pruned height of the header store is the commit point. The other stores follow it, again after each start.
+/// The pruned height of the header store is the commit point. The other stores follow it, again after each start. A
+/// validator writes that file too, so a second one, at the top of the data directory, first records the verification.
 class HistoryPruner {
  public:
   HistoryPruner(RecoveryContext& context, JobQueue& queue, const RetentionPolicy& policy);

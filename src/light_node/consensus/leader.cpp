@@ -38,6 +38,18 @@ void Leader::add_certificate(const QuorumCertificate& certificate) {
   round_duration_ += (sample - round_duration_) / 2;
 }
 
+Status Leader::add_endorsement(const EndorsedJoin& endorsed_join) {
+  const ChainContext& chain = dependencies_.context.chain;
+  const auto& [join_digest, endorsement] = endorsed_join;
+  const auto position =
+      std::ranges::lower_bound(endorsements_, endorsement.holder_index, {}, &JoinEndorsement::holder_index);
+  const bool is_known = position != endorsements_.end() && position->holder_index == endorsement.holder_index;
+  if (is_known || join_digest != hash_join(chain.chain_id, join_)) return {};
+  PROOFLEDGER_RETURN_IF_ERROR(verify_join_endorsement(chain, join_digest, endorsement));
+  endorsements_.insert(position, endorsement);
+  return {};
+}
+
 std::optional<TimePoint> Leader::advance() {
   std::optional<TimePoint> next_time;
   if (dependencies_.follower.get_certified_view() == view_) {
@@ -59,22 +71,36 @@ void Leader::request_joins() {
   const TimePoint now = dependencies_.context.get_time();
   const QuorumCertificate base = follower.get_highest_certificate();
   if (bases_.contains(base.vote.rank)) {
-    const Duration interval = std::min<Duration>(join_retry_step * join_attempt_, join_retry_interval_max);
+    if (!has_published_endorsements_ && has_endorsement_quorum(chain.membership, endorsements_)) {
+      join_time_ = now;
+      return publish_join(endorsements_);
+    }
+    const Duration interval = std::min<Duration>(join_retry_step * join_count_, join_retry_interval_max);
     if (now < join_time_ + interval || !follower.get_challenge_router().has_due_challenges()) return;
   }
   bases_.emplace(base.vote.rank, base);
   join_time_ = now;
-  JoinRequest request{.join = {.epoch = chain.membership.epoch,
-                               .view = view_,
-                               .base_rank = base.vote.rank,
-                               .base_tip = get_commit_tip(base.vote),
-                               .challenge_root = follower.get_challenge_router().cover_challenges(),
-                               .leader_incarnation = dependencies_.incarnation},
+  ++join_count_;
+  join_ = {.epoch = chain.membership.epoch,
+           .view = view_,
+           .base_rank = base.vote.rank,
+           .base_tip = get_commit_tip(base.vote),
+           .challenge_root = follower.get_challenge_router().cover_challenges(),
+           .leader_incarnation = dependencies_.incarnation};
+  endorsements_.clear();
+  publish_join({});
+}
+
+void Leader::publish_join(std::vector<JoinEndorsement> endorsements) {
+  has_published_endorsements_ = !endorsements.empty();
+  JoinRequest request{.join = join_,
                       .attempt = ++join_attempt_,
-                      .base = base,
-                      .view_requests = view_requests_};
-  request.signature = dependencies_.identity_key.sign(hash_join_request(chain.chain_id, request).bytes);
-  follower.publish_join_request(std::move(request));
+                      .base = bases_.at(join_.base_rank),
+                      .view_requests = view_requests_,
+                      .endorsements = std::move(endorsements)};
+  request.signature =
+      dependencies_.identity_key.sign(hash_join_request(dependencies_.context.chain.chain_id, request).bytes);
+  dependencies_.follower.publish_join_request(std::move(request));
 }
 
 bool Leader::needs_empty_proposal() const {

@@ -24,11 +24,14 @@ class Leader {
   bool is_valid() const;
   /// Queues `certificate` for the next call of advance(), which sends it unless a proposal carries it.
   void add_certificate(const QuorumCertificate& certificate);
+  /// Ignores an endorsement of any Join but the latest. Fails if the signature is invalid.
+  Status add_endorsement(const EndorsedJoin& endorsed_join);
   /// Sends whatever is due. Returns when to call again, if that is before the next periodic call.
   std::optional<TimePoint> advance();
 
  private:
   void request_joins();
+  void publish_join(std::vector<JoinEndorsement> endorsements);
   bool needs_empty_proposal() const;
   Duration get_proposal_interval(bool has_open_proposal) const;
   /// Adds the blocks to commit to `proposal`, or moves it to the round that drops ordered blocks. Returns false if the
@@ -44,6 +47,12 @@ class Leader {
   std::vector<ViewRequest> view_requests_;
 
   uint64_t join_attempt_ = 0;
+  /// Distinct Joins, each of which takes one or two attempts.
+  uint64_t join_count_ = 0;
+  /// The latest Join, and its endorsements in ascending order of holder_index.
+  Join join_;
+  std::vector<JoinEndorsement> endorsements_;
+  bool has_published_endorsements_ = false;
   TimePoint join_time_;
   /// The base of each attempt; the view certificate may be for any of them.
   std::map<Rank, QuorumCertificate> bases_;

@@ -61,7 +61,8 @@ Hash hash_join(const Hash& chain_id, const Join& join) {
 }
 
 Hash hash_join_request(const Hash& chain_id, const JoinRequest& request) {
-  return hash_values(join_request_domain, chain_id, request.join, request.attempt, request.base, request.view_requests);
+  return hash_values(join_request_domain, chain_id, request.join, request.attempt, request.base, request.view_requests,
+                     request.endorsements);
 }
 
 Hash hash_heartbeat(const ChainContext& chain, const Heartbeat& heartbeat) {
@@ -102,6 +103,10 @@ Status verify_join_request(const ChainContext& chain, const JoinRequest& request
       join.base_tip != get_commit_tip(request.base.vote) || join.base_rank.view >= join.view) {
     return make_error("join_invalid", "join for view {} has a wrong epoch ({}) or base (view {})", join.view,
                       join.epoch, join.base_rank.view);
+  }
+  if (!request.endorsements.empty()) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        verify_endorsement_quorum(chain, hash_join(chain.chain_id, join), request.endorsements));
   }
   return verify_view_requests(chain, join.view, request.view_requests);
 }

@@ -7,6 +7,7 @@
 
 #include "chain/block_link.hpp"
 #include "chain/vote_tips.hpp"
+#include "consensus/join_endorsement.hpp"
 #include "overlay/messages.hpp"
 #include "proof/proof.hpp"
 
@@ -65,6 +66,8 @@ struct JoinRequest {
   QuorumCertificate base;
   /// Exactly get_view_request_threshold() requests for join.view or above, in ascending order of producer_index.
   std::vector<ViewRequest> view_requests;
+  /// Empty, or a quorum for `join`. The leader repeats a Join that covers challenges once it has them.
+  std::vector<JoinEndorsement> endorsements;
   /// By the leader of join.view, over hash_join_request().
   Signature signature;
 };
@@ -143,6 +146,11 @@ struct SignedHeartbeat {
   Signature signature;
 };
 
+struct EndorsedJoin {
+  Hash join_digest;
+  JoinEndorsement endorsement;
+};
+
 /// Every producer sends this to every other producer, periodically and when it changes.
 struct ProducerStatus {
   /// The highest view that the sender knows to be requested or certified.
@@ -160,6 +168,8 @@ struct ProducerStatus {
   bool is_draining = false;
   /// About once a second: the validators whose votes passed through the sender. See VoteParticipation.
   std::optional<SignerSet> voters;
+  /// The pending Join, if it covers challenges and the sender endorses it.
+  std::optional<EndorsedJoin> endorsed_join;
 };
 
 inline constexpr size_t header_response_count_max = 256;

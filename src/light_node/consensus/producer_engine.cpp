@@ -186,6 +186,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       PROOFLEDGER_RETURN_IF_ERROR(follower_.get_aggregator().get_participation().set_peer_voters(
           peer.index, *status.voters, context_.get_time()));
     }
+    if (leader_ && status.endorsed_join) PROOFLEDGER_RETURN_IF_ERROR(leader_->add_endorsement(*status.endorsed_join));
     request_missed_state(peer, status.state);
     if (status.view_request || !status.is_leading || status.is_draining) update_engine();
     return {};
@@ -263,12 +264,32 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     while (std::exchange(needs_update_, false)) {
       update_view();
       report_to_host();
+      endorse_pending_join();
       if (leader_) {
+        if (endorsed_join_) std::ignore = leader_->add_endorsement(*endorsed_join_);
         if (const auto next_time = leader_->advance()) schedule_update(*next_time - context_.get_time());
       }
     }
     is_updating_ = false;
     send_status();
+  }
+
+  void endorse_pending_join() {
+    const std::optional<PendingJoin>& pending = follower_.get_pending_join();
+    if (!pending || pending->request.join.challenge_root == Hash() || has_state_above_base(pending->request.join)) {
+      return endorsed_join_.reset();
+    }
+    if (endorsed_join_ && endorsed_join_->join_digest == pending->digest) return;
+    const bool is_recovered = follower_.get_recovery_height().has_value();
+    endorsed_join_ = {pending->digest,
+                      sign_join_endorsement(pending->digest, context_.self.index, identity_key_, is_recovered)};
+    next_status_time_ = TimePoint::min();
+  }
+
+  bool has_state_above_base(const Join& join) const {
+    // The certificate of the final header may be damaged, or from an epoch whose hand-over is lost.
+    return follower_.get_highest_certificate().vote.rank > join.base_rank ||
+           follower_.get_headers().get_final_header().height > join.base_tip.height;
   }
 
   void update_view() {
@@ -382,7 +403,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
             .view_request = pacemaker_.get_own_request(),
             .state = follower_.get_sync_state(),
             .overdue_challenges = challenge_monitor_.list_challenges(),
-            .is_draining = pacemaker_.is_draining()};
+            .is_draining = pacemaker_.is_draining(),
+            .endorsed_join = endorsed_join_};
   }
 
   void send_status() {
@@ -424,6 +446,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   /// Rank of the highest certificate when entered_view_ was entered.
   Rank entry_rank_;
   Hash join_digest_;
+  std::optional<EndorsedJoin> endorsed_join_;
   View reported_view_ = 0;
   Rank reported_rank_;
   Rank reported_proposal_rank_;

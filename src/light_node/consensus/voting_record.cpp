@@ -13,6 +13,7 @@
 // Without such proof, an unreadable slot may have held the newest record, and the file counts as an empty disk.
 //
 // So does a restored copy: a record that does not name the SequenceMarker beside it, or is older than that marker.
+// And so does the record of a superseded directory, whose StartId is not the key's.
 
 namespace proofledger {
 namespace {
@@ -133,20 +134,23 @@ bool is_newest(const Slot& slot, const Slot& other) {
 }  // namespace
 
 VotingRecordFile::VotingRecordFile(FileSystem& file_system, std::filesystem::path directory, const ChainContext& chain,
-                                   const PublicKey& identity_key)
+                                   const PublicKey& identity_key, std::optional<StartId> start_id)
     : file_system_(file_system),
       directory_(std::move(directory)),
       chain_id_(chain.chain_id),
       identity_key_(identity_key),
       marker_(file_system, directory_ / marker_directory_name),
+      start_id_(std::move(start_id)),
       sequence_(marker_.get_sequence()) {}
 
 Result<std::unique_ptr<VotingRecordFile>> VotingRecordFile::open(FileSystem& file_system,
                                                                  const std::filesystem::path& directory,
                                                                  const ChainContext& chain,
-                                                                 const PublicKey& identity_key) {
+                                                                 const PublicKey& identity_key,
+                                                                 std::optional<StartId> start_id) {
   file_system.create_directories(directory);
-  std::unique_ptr<VotingRecordFile> file(new VotingRecordFile(file_system, directory, chain, identity_key));
+  std::unique_ptr<VotingRecordFile> file(
+      new VotingRecordFile(file_system, directory, chain, identity_key, std::move(start_id)));
   if (file_system.exists(directory / file_name)) PROOFLEDGER_RETURN_IF_ERROR(file->load_record());
   return file;
 }
@@ -181,6 +185,10 @@ Status VotingRecordFile::load_record() {
       restored_record_ = std::move(payload->record);
       continue;
     }
+    if (start_id_ && !start_id_->is_directory_current()) {
+      restored_record_ = std::move(payload->record);
+      continue;
+    }
     loaded_record_ = std::move(payload->record);
     newest_slot_index_ = index;
     loaded_slot_bytes_ = std::move(slot_bytes[index]);
@@ -206,6 +214,8 @@ void VotingRecordFile::write_slot(size_t index, ByteSpan bytes) {
 void VotingRecordFile::write_record(const VotingRecord& record) {
   written_record_ = record;
   if (!newest_slot_index_) discard_file();
+  // Only now, because a superseded record must be gone before its directory is current again.
+  if (start_id_) std::exchange(start_id_, std::nullopt)->store_next_id();
   if (!marker_.get_identity()) marker_.create_marker();
   Payload payload{chain_id_, identity_key_, record, marker_.get_identity()};
   Bytes data = encode(payload);

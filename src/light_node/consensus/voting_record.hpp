@@ -6,6 +6,7 @@
 #include "chain/block_link.hpp"
 #include "chain/certificate.hpp"
 #include "consensus/sequence_marker.hpp"
+#include "consensus/start_id.hpp"
 
 namespace proofledger {
 
@@ -34,13 +35,15 @@ struct VotingRecord {
 /// The file that holds a validator's VotingRecord; docs/consensus.md has its format. Blocking; one call at a time.
 class VotingRecordFile {
  public:
-  /// Fails if the file belongs to another chain or validator, or has an unknown format version.
+  /// Fails if the file belongs to another chain or validator, or has an unknown format version. Without
+  /// `start_id`, a superseded directory is not detected.
   static Result<std::unique_ptr<VotingRecordFile>> open(FileSystem& file_system, const std::filesystem::path& directory,
-                                                        const ChainContext& chain, const PublicKey& identity_key);
+                                                        const ChainContext& chain, const PublicKey& identity_key,
+                                                        std::optional<StartId> start_id = {});
 
-  /// Returns true if the directory has a record, usable or not, or the marker of one.
-  bool exists() const { return file_ != nullptr || marker_.get_identity().has_value(); }
-  /// Returns an intact record that open() ignored because it is a copy, and so may lack later signatures.
+  /// Returns true if a write_record() was ever completed in the directory, whether or not its record is still usable.
+  bool exists() const { return loaded_record_ || restored_record_ || marker_.get_sequence() != 0; }
+  /// Returns an intact record that open() ignored because it is a copy or superseded, and so may lack later signatures.
   const std::optional<VotingRecord>& get_restored_record() const { return restored_record_; }
   /// Returns the record found by open(); nothing if the file is missing or restored, or its newest record may be lost.
   /// It may come from a torn write, so call write_record() before the first signature even if the record is unchanged.
@@ -54,7 +57,7 @@ class VotingRecordFile {
 
  private:
   VotingRecordFile(FileSystem& file_system, std::filesystem::path directory, const ChainContext& chain,
-                   const PublicKey& identity_key);
+                   const PublicKey& identity_key, std::optional<StartId> start_id);
 
   Status load_record();
   void discard_file();
@@ -66,6 +69,8 @@ class VotingRecordFile {
   PublicKey identity_key_;
   std::unique_ptr<File> file_;
   SequenceMarker marker_;
+  /// Nothing after the first write_record().
+  std::optional<StartId> start_id_;
   std::optional<VotingRecord> restored_record_;
   std::optional<VotingRecord> loaded_record_;
   std::optional<VotingRecord> written_record_;

@@ -65,6 +65,7 @@ Status check_justify_is_recent(const Vote& vote, const Join& view_join) {
 VotingRules::VotingRules(std::optional<VotingRecord> record, const QuorumCertificate& genesis_certificate)
     : has_record_(record.has_value()),
       is_epoch_left_(record && record->get_epoch() > genesis_certificate.vote.epoch),
+      is_record_unused_(record && record->get_epoch() == 0 && record->view == 0),
       record_(record && record->get_epoch() == genesis_certificate.vote.epoch
                   ? std::move(*record)
                   : VotingRecord{.lock = genesis_certificate}) {}
@@ -99,6 +100,17 @@ Status VotingRules::accept_join(const Join& join, bool is_stalled) {
   record_.leader_incarnation = join.leader_incarnation;
   joined_view_ = join.view;
   return {};
+}
+
+// A rolled-back record would otherwise let the validator vote in a later view whose base is not endorsed.
+void VotingRules::adopt_endorsed_base(const QuorumCertificate& base) {
+  if (!is_abstaining_) return;
+  raise_lock(base);
+  lock_block(get_commit_tip(base.vote), base.vote.rank, {});
+}
+
+void VotingRules::discard_unused_record() {
+  if (is_record_unused_ && is_abstaining_) has_record_ = false;
 }
 
 void VotingRules::rejoin_as_first_process() {

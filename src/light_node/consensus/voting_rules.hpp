@@ -47,8 +47,13 @@ class VotingRules {
   Status accept_vote(const Vote& vote, const Proposal& proposal, const QuorumCertificate& justify,
                      const Join& view_join, const ChainEvidence& evidence);
   /// On success, the caller makes get_record() durable and then signs `join`, whose base must be verified.
-  /// `is_stalled` says that the chain has made no progress without this validator.
+  /// `is_stalled` says that the chain has made no progress without this validator, and that the holders endorse `join`.
   Status accept_join(const Join& join, bool is_stalled);
+  /// Raises the locks of an abstaining validator to the endorsed `base` of the Join that it has just accepted.
+  void adopt_endorsed_base(const QuorumCertificate& base);
+  /// Makes a record without any signature count as an empty disk. Call it once the key may have voted: such a record
+  /// may have been created after the loss of one with votes.
+  void discard_unused_record();
 
   /// For a process that is known to be the first of its validator in this epoch; see restart_challenge.hpp.
   void rejoin_as_first_process();
@@ -81,6 +86,8 @@ class VotingRules {
   bool has_record_;
   /// The validator has signed in a later epoch, and has lost the hand-overs that lead there.
   bool is_epoch_left_;
+  /// The loaded record is as it was created.
+  bool is_record_unused_;
   VotingRecord record_;
   bool is_abstaining_ = true;
   /// Rule (a) has applied, so safety no longer depends on the age of the disk.

@@ -20,6 +20,7 @@ struct TopLevelSettings {
   std::string genesis_file;
   std::string key_file;
   std::string data_directory;
+  std::string start_id_file;
   std::string genesis_accounts_file;
   std::string http_address;
   std::string token_registry_file;
@@ -46,6 +47,7 @@ struct TopLevelSettings {
     visit("log_level", log_level);
     visit("log_file", log_file);
     visit("network_thread_count", network_thread_count, 0, 64);
+    if (expected_role == NodeRole::validator) visit("start_id_file", start_id_file);
     if (expected_role != NodeRole::producer) return;
     visit("genesis_accounts_file", genesis_accounts_file);
     visit("token_registry_file", token_registry_file);
@@ -129,6 +131,7 @@ Result<NodeConfig> convert_document(toml::table document, const std::filesystem:
       .genesis_file = directory / values.genesis_file,
       .key_file = directory / values.key_file,
       .data_directory = directory / values.data_directory,
+      .start_id_file = resolve_optional(values.start_id_file),
       .genesis_accounts_file = role == NodeRole::producer ? directory / values.genesis_accounts_file : "",
       .http_address = values.http_address,
       .token_registry_file = resolve_optional(values.token_registry_file),

@@ -28,6 +28,8 @@ struct NodeConfig {
   std::filesystem::path genesis_file;
   std::filesystem::path key_file;
   std::filesystem::path data_directory;
+  /// Validators only, and empty if the file does not set it. See get_start_id_file().
+  std::filesystem::path start_id_file;
   /// Producers only.
   std::filesystem::path genesis_accounts_file;
   std::string http_address;

@@ -1,5 +1,7 @@
 #include "node/daemon.hpp"
 
+#include <unistd.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
@@ -10,9 +12,12 @@
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/permissions.hpp"
+#include "files/standard_streams.hpp"
+#include "net/host.hpp"
 #include "node/abort_handler.hpp"
 #include "node/argument_parsing.hpp"
 #include "node/client_access.hpp"
+#include "node/directory_identity.hpp"
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
 
@@ -34,6 +39,18 @@ Status check_new_chain(const ChainContext& chain, const KeySeed& key_seed) {
   });
 }
 
+/// The file is first written before a signature, which can be long after the start.
+Status check_start_id_file(const NodeConfig& config) {
+  if (config.self.role != NodeRole::validator) return {};
+  const std::filesystem::path file = get_start_id_file(config);
+  std::filesystem::path directory = file.parent_path();
+  while (!std::filesystem::exists(directory)) directory = directory.parent_path();
+  if (std::filesystem::is_directory(directory) && ::access(directory.c_str(), W_OK) == 0) return {};
+  return make_error("config_invalid",
+                    "cannot write {}: set start_id_file to a writable, persistent path outside data_directory",
+                    file.string());
+}
+
 Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
                     bool is_initializing, bool is_development, const std::optional<InstallationTarget>& installation,
                     const char* const* arguments) {
@@ -48,7 +65,12 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   PROOFLEDGER_RETURN_IF_ERROR(check_anonymous_access(*config, **chain));
   const auto https_context = load_https_context(*config);
   PROOFLEDGER_RETURN_IF_ERROR(https_context);
-  if (is_checking) return {};
+  FileSystem& file_system = get_native_file_system();
+  const auto check_paths = [&] {
+    return check_directory_identity(file_system, config->data_directory, (*chain)->chain_id, definition.role)
+        .and_then([&] { return check_start_id_file(*config); });
+  };
+  if (is_checking) return check_paths();
   if (is_initializing && !is_development) PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
   if (installation) {
     return install_node(config_path, *config, *installation).map([](const InstalledNode& node) {
@@ -57,15 +79,20 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   }
   const auto lock = DataDirectoryLock::acquire(config->data_directory);
   PROOFLEDGER_RETURN_IF_ERROR(lock);
+  PROOFLEDGER_RETURN_IF_ERROR(check_paths());
   restrict_to_owner(config->data_directory);
   restrict_genesis_accounts(config->genesis_accounts_file);
   restart_after_abort_on_full_disk(config->data_directory, arguments);
-  return is_initializing ? definition.initialize(environment) : run_nodes(definition, environment, *https_context);
+  if (!is_initializing) return run_nodes(definition, environment, *https_context);
+  PROOFLEDGER_RETURN_IF_ERROR(definition.initialize(environment));
+  store_directory_identity(file_system, config->data_directory, (*chain)->chain_id, definition.role);
+  return {};
 }
 
 }  // namespace
 
 int run_daemon(int argc, const char* const* argv, const DaemonDefinition& definition) {
+  reserve_standard_descriptors();
   const std::string role_name = get_role_name(definition.role);
   std::string config_path;
   bool is_checking = false;
@@ -84,7 +111,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   app.add_flag("--check", is_checking, "Check the configuration, the key and the genesis, and exit")->excludes(install);
   if (definition.initialize) {
     app.add_flag("--initialize", is_initializing,
-                 "Create the first voting record of a new key and exit; never use it after a disk loss")
+                 "Create the first voting record of a validator of the genesis, and exit")
         ->excludes(install);
     app.add_flag("--development", is_development, "Accept a genesis that guarantees under three copies of a block")
         ->needs("--initialize");

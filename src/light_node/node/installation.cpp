@@ -16,8 +16,8 @@
 #include "net/host.hpp"
 #include "node/config_table.hpp"
 
-// The node's user can write to its data directory only. This code runs as root and so never opens a path inside that
-// directory, where a compromised node could have put a symbolic link to another node's key.
+// The node's user can write only to its data and start id directories. This code runs as root and so never opens a path
+// inside them, where a compromised node could have put a symbolic link to another node's key.
 
 namespace proofledger {
 namespace {
@@ -144,7 +144,30 @@ void write_config_directory(const fs::path& directory, toml::table document, con
   get_native_file_system().sync_directory(directory);
 }
 
+fs::path get_default_start_id_file(const fs::path& key_file) {
+  fs::path file = fs::absolute(key_file).lexically_normal().concat(".start-id");
+  const fs::path config_root = file.parent_path().parent_path();
+  if (!config_root.native().ends_with("/etc/proofledger")) return file;
+  return config_root.parent_path().parent_path() / "var/lib/proofledger-start-ids" /
+         file.lexically_relative(config_root);
+}
+
+/// Copies `source`, if it exists, so that a moved data directory keeps its voting record.
+void install_start_id(const fs::path& source, const fs::path& destination, const Permissions& user) {
+  const fs::path directory = destination.parent_path();
+  create_shared_directory(directory.parent_path());
+  fs::remove_all(directory);
+  get_native_file_system().create_directories(directory);
+  if (fs::exists(source)) install_file(source, destination, {user.user_id, user.group_id, 0600});
+  set_permissions(directory, {user.user_id, user.group_id, 0700});
+  get_native_file_system().sync_directory(directory);
+}
+
 }  // namespace
+
+fs::path get_start_id_file(const NodeConfig& config) {
+  return config.start_id_file.empty() ? get_default_start_id_file(config.key_file) : fs::absolute(config.start_id_file);
+}
 
 Result<InstalledNode> install_node(const fs::path& config_file, const NodeConfig& config,
                                    const InstallationTarget& target) {
@@ -174,6 +197,10 @@ Result<InstalledNode> install_node(const fs::path& config_file, const NodeConfig
     const fs::path accounts_file = data_root / (node_name + "-genesis-accounts.snapshot");
     install_file(config.genesis_accounts_file, accounts_file, {.group_id = user->group_id, .mode = 0640});
     document->insert_or_assign("genesis_accounts_file", accounts_file.string());
+  }
+  if (config.self.role == NodeRole::validator) {
+    document->erase("start_id_file");
+    install_start_id(get_start_id_file(config), get_default_start_id_file(config_directory / key_file_name), *user);
   }
   // The unit's StateDirectory= changes the owner of moved data recursively, provided that its top has another owner.
   if (!fs::exists(data_directory) || fs::is_empty(data_directory)) {

@@ -19,6 +19,10 @@ struct InstalledNode {
   std::string unit_name;
 };
 
+/// Returns config.start_id_file or its default, which is beside the key. The directory of an installed key is
+/// read-only, so for a key in PREFIX/etc/proofledger/NAME the default is in PREFIX/var/lib/proofledger-start-ids/NAME.
+std::filesystem::path get_start_id_file(const NodeConfig& config);
+
 /// Copies the files that `config` names into PREFIX/etc/proofledger/ROLE-INSTANCE, writes a configuration for the
 /// copies, and creates PREFIX/var/lib/proofledger/ROLE-INSTANCE. `config` is the loaded `config_file`. The role's user
 /// in PREFIX/etc/passwd gets access, and no other. It never replaces an installed node, and creates no voting record.

@@ -132,6 +132,7 @@ const std::vector<CatalogEntry> catalog{
     {"ingress_slow_clients_disconnected_total", "Clients disconnected for not reading"},
     {"abstaining", "1 while the validator may not vote after its start"},
     {"has_voting_record", "0 while the validator has no voting record that it may rely on"},
+    {"awaits_holders", "1 while the restarted validator cannot vote because too few holders endorse the next view"},
     {"validator_stake", "Stake of this validator"},
     {"votes_total", "Votes signed"},
     {"joins_total", "View changes signed"},

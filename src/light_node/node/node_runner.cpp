@@ -5,6 +5,7 @@
 #include "net/host.hpp"
 #include "node/client_access.hpp"
 #include "node/data_directory_monitor.hpp"
+#include "node/directory_identity.hpp"
 #include "node/disk_space.hpp"
 #include "node/halted_node.hpp"
 #include "node/node_endpoints.hpp"
@@ -70,6 +71,9 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
                                                   {https_context, check_header}));
   created = definition.create_node(runtime, environment);
   PROOFLEDGER_RETURN_IF_ERROR(created);
+  if (created->writes_to_disk) {
+    store_directory_identity(runtime.file_system, config.data_directory, chain.chain_id, definition.role);
+  }
   const auto get_status = [&] {
     NodeStatus status = created->node->get_status();
     (*host)->add_status(status);

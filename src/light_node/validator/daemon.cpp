@@ -2,6 +2,7 @@
 
 #include "net/host.hpp"
 #include "node/daemon.hpp"
+#include "node/installation.hpp"
 #include "validator/validator.hpp"
 
 namespace proofledger {
@@ -12,6 +13,7 @@ int run_validator_daemon(int argc, const char* const* argv, const TransportDecor
     options.validator_index = environment.config.self.index;
     options.key_seed = environment.key_seed;
     options.data_directory = environment.config.data_directory;
+    options.start_id_file = get_start_id_file(environment.config);
     return options;
   };
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {

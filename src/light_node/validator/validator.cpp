@@ -35,9 +35,16 @@ Status check_options(const ChainContext& chain, const ValidatorOptions& options)
 }
 
 Result<std::unique_ptr<VotingRecordFile>> open_record_file(FileSystem& file_system, const ChainContext& chain,
-                                                           const ValidatorOptions& options) {
+                                                           const ValidatorOptions& options,
+                                                           std::optional<StartId> start_id) {
   return VotingRecordFile::open(file_system, options.data_directory, chain,
-                                SigningKey(options.key_seed).get_public_key());
+                                SigningKey(options.key_seed).get_public_key(), std::move(start_id));
+}
+
+Result<StartId> load_start_id(FileSystem& file_system, const ChainContext& chain, const ValidatorOptions& options,
+                              const Hash& next_id) {
+  return StartId::load(file_system, {options.data_directory, options.start_id_file, chain.chain_id,
+                                     SigningKey(options.key_seed).get_public_key(), next_id});
 }
 
 /// The files of a validator, which outlive its epochs.
@@ -326,7 +333,15 @@ class ValidatorNode final : public Validator {
 }  // namespace
 
 Status Validator::initialize(FileSystem& file_system, const ChainContext& chain, const ValidatorOptions& options) {
-  const auto record_file = open_record_file(file_system, chain, options);
+  if (!options.start_id_file.empty()) {
+    const auto start_id = load_start_id(file_system, chain, options, {});
+    PROOFLEDGER_RETURN_IF_ERROR(start_id);
+    if (start_id->has_key_signed()) {
+      return make_error("voting_record_exists", "{} shows that the key has signed; start without --initialize",
+                        options.start_id_file.string());
+    }
+  }
+  const auto record_file = open_record_file(file_system, chain, options, std::nullopt);
   PROOFLEDGER_RETURN_IF_ERROR(record_file);
   if ((*record_file)->exists()) {
     return make_error("voting_record_exists", "{} already has a voting record", options.data_directory.string());
@@ -340,11 +355,21 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   auto handover_store = HandoverStore::open(runtime.file_system, options.data_directory, chain);
   PROOFLEDGER_RETURN_IF_ERROR(handover_store);
   PROOFLEDGER_RETURN_IF_ERROR(check_options(*(*handover_store)->get_chain(), options));
-  auto record_file = open_record_file(runtime.file_system, chain, options);
+  std::optional<StartId> start_id;
+  if (!options.start_id_file.empty()) {
+    Hash next_id;
+    runtime.random.fill_bytes(next_id.bytes);
+    auto loaded_id = load_start_id(runtime.file_system, chain, options, next_id);
+    PROOFLEDGER_RETURN_IF_ERROR(loaded_id);
+    start_id = std::move(*loaded_id);
+  }
+  auto record_file = open_record_file(runtime.file_system, chain, options, start_id);
   PROOFLEDGER_RETURN_IF_ERROR(record_file);
   if ((*record_file)->get_restored_record()) {
-    runtime.logger.warn("ignoring the voting record in {}: it is a copy, and may lack later signatures",
-                        options.data_directory.string());
+    runtime.logger.warn(
+        "ignoring the voting record in {}: {}, and may lack later signatures", options.data_directory.string(),
+        !start_id || start_id->is_directory_current() ? "it is a copy"
+                                                      : "it does not match " + options.start_id_file.string());
   }
   if (!(*record_file)->get_loaded_record()) {
     runtime.logger.warn("{} has no intact voting record: abstaining until the other validators finalize a new round",

@@ -13,12 +13,14 @@ struct ValidatorOptions {
   KeySeed key_seed;
   std::filesystem::path data_directory;
   ConsensusSettings consensus;
+  /// The external file of the key's StartId. If it is empty, a superseded data directory is not detected.
+  std::filesystem::path start_id_file;
 };
 
 class Validator : public Node {
  public:
-  /// Creates the first voting record. Call it once for each new key, before or after its admission; never after a disk
-  /// loss, because the key may have signed votes that the new record would not remember. Fails if a record exists.
+  /// Creates the first voting record. It counts as an empty disk once the key may have voted. Fails if a record
+  /// exists, or options.start_id_file shows that the key has signed. An interrupted call can be repeated.
   static Status initialize(FileSystem& file_system, const ChainContext& chain, const ValidatorOptions& options);
 
   /// `chain` is the context of epoch 0, and must outlive the validator. The key must have `options.validator_index` in

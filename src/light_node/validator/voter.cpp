@@ -22,11 +22,14 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
       voting_key_(key_seed),
       record_file_(record_file),
       rules_(record_file.get_newest_record(), make_genesis_certificate(dependencies_.context.chain)),
+      is_genesis_member_(std::ranges::count(dependencies_.context.chain.genesis.membership.validators,
+                                            voting_key_.get_public_key(), &ValidatorMember::voting_key) != 0),
       record_queue_(dependencies_.context.runtime.scheduler.create_job_queue("voting-record", 1)) {
   dependencies_.follower.restore_state(rules_.get_record().view, rules_.get_record().lock);
   if (const auto& restored = record_file.get_restored_record()) {
     dependencies_.follower.restore_state(restored->view, restored->lock);
   }
+  if (is_past_first_ballot()) rules_.discard_unused_record();
 }
 
 void Voter::advance() {
@@ -35,10 +38,16 @@ void Voter::advance() {
   consider_join();
 }
 
+bool Voter::is_past_first_ballot() const {
+  return dependencies_.follower.get_highest_certificate().vote.rank != Rank{} ||
+         (is_genesis_member_ && dependencies_.context.chain.membership.epoch != 0);
+}
+
 void Voter::apply_restart_rules() {
   const Follower& follower = dependencies_.follower;
   spdlog::logger& logger = dependencies_.context.runtime.logger;
   const RestartChallenge& challenge = follower.get_challenge();
+  if (is_past_first_ballot()) rules_.discard_unused_record();
   if (follower.is_first_process()) rules_.rejoin_as_first_process();
   if (const auto& finality = follower.get_finality_certificate();
       finality && rules_.rejoin_by_finality(challenge, *finality)) {
@@ -112,12 +121,15 @@ void Voter::consider_join() {
   const std::pair attempt(join.view, pending->request.attempt);
   if (attempt <= decided_join_) return;
   // An abstaining validator signs only a Join that lets it vote, or the view could start without a voting quorum.
-  const bool may_sign_abstaining = is_stalled() && follower.get_challenge().is_covered_by(join.challenge_root);
-  const Status status = rules_.accept_join(join, may_sign_abstaining);
+  const bool is_needed = is_stalled() && follower.get_challenge().is_covered_by(join.challenge_root);
+  const bool is_endorsed = !pending->request.endorsements.empty();
+  awaits_endorsements_ = is_needed && !is_endorsed && rules_.has_record() && join_count_ == 0;
+  const Status status = rules_.accept_join(join, is_needed && is_endorsed);
   if (!status && status.error().code == "abstaining") return;
   decided_join_ = attempt;
   if (status) {
     ++join_count_;
+    rules_.adopt_endorsed_base(pending->request.base);
     write_and_sign(pending->digest);
   } else {
     dependencies_.context.runtime.logger.debug("refused to join view {}: {}", join.view, status.error().message);
@@ -210,7 +222,8 @@ ConsensusState Voter::get_consensus_state() const {
           .previous_certificate = dependencies_.follower.get_previous_certificate(),
           .stored_epoch = std::max({final_header.epoch, locks.get_epoch(), restored ? restored->get_epoch() : 0}),
           .final_height = final_header.height,
-          .has_record = rules_.has_record(),
+          // Without an endorsed Join, the record may be rolled back, and must not make the validator a witness.
+          .has_record = rules_.has_record() && (!rules_.is_abstaining() || join_count_ != 0),
           .is_abstaining = rules_.is_abstaining(),
           .view = rules_.get_record().view,
           .last_vote_view = rules_.get_record().last_vote_rank.view,
@@ -222,6 +235,7 @@ void Voter::add_status(NodeStatus& status) const {
   status.numbers["view"] = std::max(rules_.get_record().view, dependencies_.follower.get_certified_view());
   status.numbers["abstaining"] = rules_.is_abstaining() ? 1 : 0;
   status.numbers["has_voting_record"] = rules_.has_record() ? 1 : 0;
+  status.numbers["awaits_holders"] = rules_.is_abstaining() && awaits_endorsements_ ? 1 : 0;
   const ConsensusContext& context = dependencies_.context;
   status.numbers["validator_stake"] = context.chain.membership.validators[context.self.index].stake;
   status.numbers["votes_total"] = vote_count_;

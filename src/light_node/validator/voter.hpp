@@ -40,6 +40,8 @@ class Voter {
   };
 
   void apply_restart_rules();
+  /// Returns true if an earlier process may have voted with this key.
+  bool is_past_first_ballot() const;
   bool is_stalled();
   void consider_proposals();
   void consider_join();
@@ -51,6 +53,7 @@ class Voter {
   BlsSigningKey voting_key_;
   VotingRecordFile& record_file_;
   VotingRules rules_;
+  bool is_genesis_member_;
   JobQueue& record_queue_;
   size_t running_job_count_ = 0;
   /// The record of the latest queued write; nothing until this process has written one.
@@ -69,6 +72,8 @@ class Voter {
   /// When this validator first saw a Join, for stall_view_, that no quorum certificate has followed.
   std::optional<TimePoint> stall_start_;
   View stall_view_ = 0;
+  /// The last Join that this validator left unsigned lacked only the holders' endorsements.
+  bool awaits_endorsements_ = false;
   uint64_t vote_count_ = 0;
   uint64_t join_count_ = 0;
 };

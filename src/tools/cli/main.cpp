@@ -2,9 +2,11 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "files/standard_streams.hpp"
 
 int main(int argument_count, char** arguments) try {
   using namespace proofledger;
+  reserve_standard_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
 
   CommandLine command_line;

@@ -32,11 +32,11 @@ std::vector<std::string> make_daemon_arguments(const Cluster& cluster, NodeId no
   return arguments;
 }
 
-Result<StartedNode> spawn_node(const Cluster& cluster, const NodePlan& node,
-                               const std::vector<std::string>& arguments) {
+Result<StartedNode> spawn_node(const Cluster& cluster, const NodePlan& node, const std::vector<std::string>& arguments,
+                               const ProcessCallback& on_created = {}) {
   const fs::path log_file = cluster.layout.get_log_file(node.id);
   const uint64_t log_offset = fs::exists(log_file) ? fs::file_size(log_file) : 0;
-  return spawn_process(arguments, log_file).map([&](const ProcessIdentity& process) {
+  return spawn_process(arguments, log_file, on_created).map([&](const ProcessIdentity& process) {
     return StartedNode{node, process, log_offset};
   });
 }
@@ -62,11 +62,9 @@ Status initialize_host(const Cluster& cluster, const HostPlan& host, bool is_rep
   run_in_parallel(statuses.size(), get_core_count(), [&](size_t index) {
     const NodePlan& node = cluster.nodes[index];
     if (node.host.name != host.name || node.id.role != NodeRole::validator) return;
-    const fs::path directory = cluster.layout.get_data_directory(node.id);
-    // After an interrupted attempt the record may exist, and the daemon then refuses to replace it.
-    const bool was_attempted = fs::exists(directory) && !fs::is_empty(directory);
     const Status status = run_daemon_once(cluster, node, "", {"--initialize", "--development"});
-    if (!was_attempted) statuses[index] = status;
+    // After an interrupted attempt the record may exist. The error quotes the daemon's log, which names its code.
+    if (!status && status.error().message.find("(voting_record_exists)") == std::string::npos) statuses[index] = status;
   });
   for (const Status& status : statuses) PROOFLEDGER_RETURN_IF_ERROR(status);
   replace_text_file(marker, "", Durability::synced);
@@ -100,10 +98,12 @@ Status start_nodes(const Cluster& cluster, std::span<const NodePlan> nodes, cons
     PROOFLEDGER_RETURN_IF_ERROR(restore_genesis_accounts(cluster, report_progress));
   }
   for (const NodePlan& node : nodes) {
-    const auto spawned = spawn_node(cluster, node, make_daemon_arguments(cluster, node.id, fault));
+    const auto save_record = [&](const ProcessIdentity& process) {
+      save_process_record(cluster.layout, node.id, {process, fault});
+    };
+    const auto spawned = spawn_node(cluster, node, make_daemon_arguments(cluster, node.id, fault), save_record);
     PROOFLEDGER_RETURN_IF_ERROR(spawned);
     started.push_back(*spawned);
-    save_process_record(cluster.layout, node.id, {spawned->process, fault});
   }
   write_node_list(cluster);
   return {};

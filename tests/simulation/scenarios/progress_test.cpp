@@ -48,8 +48,7 @@ TEST_F(MisleadingLeaderTest, MisledHolderIsReadyMostOfTheTime) {
     ready_seconds += holder.get_status().is_ready;
   }
   ASSERT_TRUE(get_successor(2).get_status().is_ready);
-  expect_known_failure("a lying leader keeps a holder unready, and is not replaced",
-                       [&] { EXPECT_GT(ready_seconds, 10); });
+  EXPECT_GT(ready_seconds, 10);
 }
 
 /// One prover thread proves under 50 transfers a second.

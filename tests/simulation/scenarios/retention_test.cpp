@@ -1,5 +1,6 @@
 #include "availability/messages.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "storage/pruned_height_file.hpp"
 #include "storage/record_log.hpp"
 
 namespace proofledger {
@@ -125,6 +126,20 @@ TEST_F(RetentionTest, CorruptPrunedHeightFileLeavesNoHoleInTheIndex) {
   EXPECT_LT(producer.get_number("history_height"), height);
   expect_complete_history(cluster, producer);
   cluster.finish();
+}
+
+TEST(PrunedHeightTest, HeightThatAValidatorWroteDeletesNoBlock) {
+  SimulatedCluster cluster({.settings = {.producer = {.block_segment_height_count = 4}}});
+  cluster.start_load({.transactions_per_second = 200});
+  ClusterMember& producer = cluster.get_member(make_producer_id(1));
+  cluster.wait_until("the producer has several segments", [&] { return producer.get_number("history_height") > 16; });
+  producer.host.crash();
+  write_pruned_height(producer.host.get_file_system(), "/data/headers", cluster.get_chain().chain_id, 8);
+  producer.restart();
+  cluster.finish();
+  producer.scan_durable_blocks();
+  EXPECT_TRUE(producer.has_durable_block({1, cluster.get_checker().get_ledger().get_header(1).ordering_id}));
+  EXPECT_EQ(producer.get_number("pruned_height"), 0);
 }
 
 TEST_F(RetentionTest, PowerLossDuringEachDiskOperationLosesNothing) {

@@ -141,6 +141,9 @@ TEST_F(SnapshotSyncTest, PowerLossDuringDownloadAndBackfillResumes) {
   wait_for_number("backfilled_blocks_total", 50);
   ASSERT_LT(target.get_number("history_height"), target.get_number("finalized_height") / 2);
   target.host.lose_power();
+  // A slow disk may not have synced the headers yet. The snapshot is then loaded only after they are fetched again.
+  SimulatedFileSystem& disk = target.host.get_file_system();
+  for (const auto& [path, content] : disk.copy_durable_image("/data/headers/").files) disk.remove_file(path);
   chunk_counts.clear();
   target.restart();
   expect_recovery();

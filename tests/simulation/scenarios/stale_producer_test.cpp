@@ -39,7 +39,12 @@ TEST(StaleEpochTest, HalfOfThePreviousHoldersDoNotConfirmEachOther) {
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return leader.get_number("epoch") == 1; }, 10s));
   // Delays the jobs that store the final header and the hand-over. Probes are still answered.
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {5s, 5s};
-  cluster.run_for(3s);
+  // The leader needs the new holder, which asks one random producer for the hand-over after each start.
+  ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 200ms) {
+    cluster.run_for(200ms);
+    if (!new_holder.is_admitted()) new_holder.restart();
+  }
   EXPECT_TRUE(leader.get_status().is_ready);
   for (ClusterMember* producer : slow_producers) {
     ASSERT_EQ(producer->get_number("epoch"), 0);

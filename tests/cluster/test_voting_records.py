@@ -1,0 +1,118 @@
+"""Outdated and newly created voting records halt the chain instead of forking it."""
+
+import shutil
+import subprocess
+import unittest
+
+from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, ClusterTestCase, wait_until
+from known_failure import expect_known_failure
+
+
+def run_daemon(cluster, name, *flags):
+    arguments = [BIN_DIRECTORY / f"proofledger-{name.partition('-')[0]}", "--config",
+                 cluster.directory / f"config/{name}.toml", *flags]
+    return subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+
+
+class VotingRecordTest(ClusterTestCase):
+    def save_images(self, cluster):
+        cluster.stop()
+        shutil.copytree(cluster.directory, self.get_path("image"))
+
+    def roll_back_nodes(self, cluster, names):
+        """Acts like the rollback of a block device: the marker keeps its inode, and the start id is rolled back too."""
+        for name in names:
+            directory, image = cluster.directory / "data" / name, self.get_path("image/data") / name
+            for marker in directory.glob("voting-sequence/*"):
+                marker.rename(next(image.glob("voting-sequence/*")))
+            shutil.rmtree(directory)
+            image.rename(directory)
+            for path in self.get_path("image/keys").glob(f"{name}.*"):
+                shutil.copy(path, cluster.directory / "keys")
+
+    def test_superseded_directories_have_no_records(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        names = ["validator-0", "validator-1"]
+        for name in names:
+            cluster.kill_node(name)
+            (cluster.directory / "data" / name).rename(self.get_path(f"old-{name}"))
+            cluster.restart_node(name)
+            wait_until(f"{name} votes", lambda: cluster.fetch_node_status(name)["votes_total"])
+        cluster.stop()
+
+        def swap_directories(saved_prefix, restored_prefix):
+            for name in names:
+                (cluster.directory / "data" / name).rename(self.get_path(f"{saved_prefix}-{name}"))
+                self.get_path(f"{restored_prefix}-{name}").rename(cluster.directory / "data" / name)
+
+        swap_directories("new", "old")
+        self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
+        swap_directories("old", "new")
+        cluster.start()
+
+    def test_new_records_are_useless_after_the_genesis(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        cluster.stop()
+        names = ["validator-0", "validator-1"]
+        for name in names:
+            shutil.rmtree(cluster.directory / "data" / name)
+            self.assertIn("voting_record_exists", run_daemon(cluster, name, "--initialize", "--development").stderr)
+            (cluster.directory / f"keys/{name}.key.start-id").unlink()
+        shutil.rmtree(cluster.directory / "initialized-hosts")
+        cluster.start(no_wait=True)
+        for name in names:
+            self.assertTrue((cluster.directory / "data" / name / "voting-record").exists())
+            wait_until(f"{name} has no record", lambda: cluster.fetch_node_status(name)["has_voting_record"] == 0)
+            self.assertEqual(cluster.fetch_node_status(name)["joins_total"], 0)
+        cluster.run_command("cluster", "recover")
+        self.assert_payment_applies(cluster)
+
+    def test_interrupted_initialization_is_repeated(self):
+        cluster = self.workspace.add_cluster()
+        cluster.run_command("cluster", "create", producers=4, provers=1, validators=1, wallets=10)
+        directory = cluster.directory / "data/validator-0"
+        (directory / "voting-sequence").mkdir(parents=True)
+        (directory / "voting-sequence/0").touch()
+        (directory / "voting-record").mkdir()
+        self.assert_error(cluster.start(expected_exit_code=1), "node_exited", "voting-record")
+        (directory / "voting-record").rmdir()
+        (directory / "voting-record").touch()
+        cluster.start()
+
+    def test_rolled_back_site_waits_for_the_unreachable_one(self):
+        cluster = self.workspace.start_cluster(producers=7, provers=1)
+        site_a, site_b, site_c = ([f"{role}-{index}" for role in ("producer", "validator") for index in indexes]
+                                  for indexes in ([0, 1, 2], [3, 4], [5, 6]))
+        self.save_images(cluster)
+        cluster.start()
+        for name in site_c:
+            cluster.kill_node(name)
+        payment = self.assert_payment_applies(cluster, nonce=7)
+        for name in site_a + site_b:
+            cluster.kill_node(name)
+        self.roll_back_nodes(cluster, site_a)
+        for name in site_a + site_c:
+            cluster.restart_node(name)
+        wait_until("validator-0 has decided on a Join",
+                   lambda: any(map(cluster.fetch_node_status("validator-0").get, ["awaits_holders", "joins_total"])))
+        self.assertEqual(cluster.fetch_node_status("validator-0")["joins_total"], 0)
+        cluster.start()
+        self.assertEqual(cluster.run_command("wallet", "status", wallet=1, nonce=7)["height"], payment["height"])
+        self.assert_audit_passes(cluster)
+
+    def test_rollback_of_every_disk_reverts_no_payment(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.save_images(cluster)
+        cluster.start()
+        self.assert_payment_applies(cluster)
+        balances = cluster.export_balances()
+        cluster.stop()
+        self.roll_back_nodes(cluster, [node["name"] for node in cluster.list_nodes()])
+        cluster.start()
+        resumed_balances = cluster.export_balances()
+        with expect_known_failure("the rollback of every disk cannot be told from a power loss"):
+            self.assertEqual(resumed_balances, balances)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "consensus/voting_record.hpp"
+#include "simulator/simulated_file_system.hpp"
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+class StartIdTest : public testing::Test {
+ protected:
+  void SetUp() override { open_file("/first")->write_record({.view = 1}); }
+
+  std::unique_ptr<VotingRecordFile> open_file(const std::filesystem::path& directory) {
+    const ChainContext& context = chain.get_context();
+    const StartId::Options options{directory, "/keys/id", context.chain_id, key, make_test_hash(++start_count)};
+    return VotingRecordFile::open(disk, directory, context, key, StartId::load(disk, options).value()).value();
+  }
+
+  /// Cuts the power at each step of a first write in /first, and calls `check_result` after each attempt.
+  void interrupt_writes(const std::function<void()>& check_result) {
+    const DiskImage image = disk.copy_image();
+    for (uint64_t operation_count = 0;; ++operation_count) {
+      disk.restore_image(image);
+      try {
+        const auto file = open_file("/first");
+        disk.arm_crash(operation_count);
+        return file->write_record({.view = 3});
+      } catch (const SimulatedCrash&) {
+        disk.lose_power();
+      }
+      SCOPED_TRACE(operation_count);
+      check_result();
+    }
+  }
+
+  TestChain chain;
+  PublicKey key{{1}};
+  SimulatedFileSystem disk;
+  uint64_t start_count = 0;
+};
+
+TEST_F(StartIdTest, SupersededDirectoryHasNoRecordUntilItIsWritten) {
+  open_file("/second")->write_record({.view = 2});
+  EXPECT_FALSE(open_file("/first")->get_loaded_record());
+  EXPECT_EQ(open_file("/first")->get_restored_record(), VotingRecord{.view = 1});
+  open_file("/first")->write_record({.view = 3});
+  EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 3});
+  EXPECT_FALSE(open_file("/second")->get_loaded_record());
+}
+
+TEST_F(StartIdTest, StartWithoutASignatureSupersedesNothing) {
+  open_file("/second");
+  EXPECT_TRUE(open_file("/first")->get_loaded_record());
+}
+
+TEST_F(StartIdTest, RecordWithoutItsExternalFileIsIgnored) {
+  disk.remove_file("/keys/id");
+  EXPECT_FALSE(open_file("/first")->get_loaded_record());
+}
+
+TEST_F(StartIdTest, PowerLossKeepsACurrentRecord) {
+  interrupt_writes([&] { EXPECT_TRUE(open_file("/first")->get_loaded_record()); });
+}
+
+TEST_F(StartIdTest, PowerLossNeverRevivesASupersededRecord) {
+  open_file("/second")->write_record({.view = 2});
+  interrupt_writes([&] { EXPECT_NE(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1}); });
+}
+
+}  // namespace
+}  // namespace proofledger

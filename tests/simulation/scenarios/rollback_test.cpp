@@ -1,0 +1,142 @@
+// Undetected rollbacks and newly created voting records. Sites A, B and C run 3, 2 and 2 of the holders and validators.
+
+#include "chain/release_quorum.hpp"
+#include "simulation/recovery_operator.hpp"
+#include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
+
+namespace proofledger {
+namespace {
+
+using MemberList = std::vector<ClusterMember*>;
+
+class RollbackTest : public LoadedClusterTest {
+ protected:
+  RollbackTest()
+      : LoadedClusterTest({.chain = {.producer_count = 7, .validator_count = 7, .governance_key_count = 1}}) {}
+
+  MemberList select_members(std::initializer_list<uint32_t> indexes,
+                            std::initializer_list<NodeRole> roles = {NodeRole::producer, NodeRole::validator}) {
+    MemberList members;
+    for (const NodeRole role : roles) {
+      for (const uint32_t index : indexes) members.push_back(&cluster.get_member({role, index}));
+    }
+    return members;
+  }
+
+  static void cut_power(const MemberList& members) {
+    for (const ClusterMember* member : members) member->host.lose_power(PowerLossMode::drop_all);
+  }
+
+  static void start_members(const MemberList& members) {
+    for (ClusterMember* member : members) member->start_if_stopped();
+  }
+
+  const MemberList site_a = select_members({0, 1, 2});
+  const MemberList site_b = select_members({3, 4});
+  const MemberList site_c = select_members({5, 6});
+  const MemberList all_sites = select_members({0, 1, 2, 3, 4, 5, 6});
+};
+
+TEST_F(RollbackTest, RolledBackSiteWaitsForTheHoldersOfTheUnreachableOne) {
+  cut_power(site_c);
+  std::map<ClusterMember*, DiskBackup> images;
+  for (ClusterMember* member : site_a) images[member] = member->back_up_disk();
+  wait_for_progress();
+  cut_power(all_sites);
+  for (ClusterMember* member : site_a) member->restore_disk(images.at(member));
+  start_members(site_a);
+  start_members(site_c);
+  expect_finality_halt();
+  EXPECT_EQ(get_validator(0).get_number("joins_total"), 0);
+  EXPECT_EQ(get_validator(0).get_number("awaits_holders"), 1);
+  start_members(select_members({3}, {NodeRole::producer}));
+  wait_for_progress(60s);
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, ReleaseQuorumHasSyncedTheCertificateOfAReceipt) {
+  for (ClusterMember* holder : select_members({0, 1, 2, 3}, {NodeRole::producer})) {
+    holder->host.settings.sync_duration = {100ms, 100ms};
+  }
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.wait_until("the transfer has a receipt", [&] { return submission.record.has_value(); });
+  cut_power(all_sites);
+  start_members(all_sites);
+  const auto has_certificate = [&](const ClusterMember* member) {
+    return member->get_id().role == NodeRole::producer &&
+           member->get_header_store()->get_last_header().height >= submission.height;
+  };
+  EXPECT_GE(std::ranges::count_if(all_sites, has_certificate), compute_release_count(cluster.get_chain().membership));
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, UnreleasedFinalBlockIsKept) {
+  cut_power(site_c);
+  std::map<ClusterMember*, DiskBackup> images;
+  for (ClusterMember* member : site_a) images[member] = member->back_up_disk();
+  // The blocks get custody, and become final only once the holders' disks are too slow to sync a certificate.
+  const MemberList provers = select_members({0, 1, 2, 3}, {NodeRole::prover});
+  cut_power(provers);
+  cluster.run_for(2s);
+  const Height height = cluster.get_leader().get_number("available_height");
+  const MemberList holders = select_members({0, 1, 2, 3, 4}, {NodeRole::producer});
+  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = {60s, 60s};
+  start_members(provers);
+  cluster.wait_until("the blocks are final", [&] { return cluster.get_finalized_height() >= height; });
+  cut_power(all_sites);
+  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = HostSettings().sync_duration;
+  for (ClusterMember* member : site_a) member->restore_disk(images.at(member));
+  for (const MemberList& members : {site_a, site_c, holders}) start_members(members);
+  bool has_forked = false;
+  try {
+    cluster.finish();
+  } catch (const CheckFailure& failure) {
+    ASSERT_THAT(failure.what(), testing::HasSubstr("but another node had"));
+    has_forked = true;
+  }
+  expect_known_failure("a rollback reverts a final block whose certificate no holder has synced",
+                       [&] { EXPECT_FALSE(has_forked); });
+}
+
+TEST_F(RollbackTest, PowerLossThatDestroysOneHolderNeedsNoOperator) {
+  cut_power(all_sites);
+  start_members(select_members({1, 2, 3, 4, 5, 6}));
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, RunningHoldersResumeRestartedValidatorsWithoutASite) {
+  cut_power(site_c);
+  for (uint32_t index = 0; index < 5; ++index) get_validator(index).restart();
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, RecoveryResumesAfterAPowerLossThatDestroysASite) {
+  cut_power(all_sites);
+  start_members(site_a);
+  start_members(site_b);
+  expect_finality_halt(3s);
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({});
+  EXPECT_THAT(governance.list_warnings(draft), testing::Contains("witnesses_missing"));
+  EXPECT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, NewRecordsCountAsEmptyDisks) {
+  for (ClusterMember* validator : select_members({0, 1, 2}, {NodeRole::validator})) {
+    validator->restore_disk({});
+    ASSERT_TRUE(
+        Validator::initialize(validator->host.get_file_system(), cluster.get_chain(),
+                              {.key_seed = make_test_key_seed(validator->get_id()), .data_directory = "/data"}));
+    validator->restart();
+  }
+  expect_finality_halt();
+  EXPECT_EQ(get_validator(0).get_number("joins_total"), 0);
+  EXPECT_EQ(get_validator(0).get_number("has_voting_record"), 0);
+  RecoveryOperator(cluster).recover_if_halted();
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace proofledger
