@@ -82,16 +82,64 @@ TEST(LedgerTimesTest, OutageMovesNoCheckedBlockAfterAGenesisFromAFastClock) {
   ASSERT_EQ(compute_dates(timestamps, 1).estimates, timestamps);
   timestamps.push_back(10);
   const Seconds estimates = compute_dates(timestamps, 1).estimates;
-  expect_known_failure("an outage redates the blocks before a genesis from a fast clock",
-                       [&] { EXPECT_EQ(estimates, timestamps); });
+  EXPECT_EQ(estimates, timestamps);
 }
 
 TEST(LedgerTimesTest, BoundsIncludeTheTrueTimeAfterAllClocksAreCorrected) {
   // The genesis and the first two blocks are from clocks that were a day ahead.
   const Seconds timestamps{1, 2, 20 - day, 21 - day};
   const Dates dates = compute_dates(timestamps, 1);
-  expect_known_failure("blocks after a correction of the clocks get bounds that exclude their true time",
-                       [&] { EXPECT_LE(dates.earliest.back(), timestamps.back()); });
+  EXPECT_LE(dates.earliest.back(), timestamps.back());
+}
+
+TEST(LedgerTimesTest, ClocksThatWereAheadSinceTheGenesisMoveNoBlockAndKeepTheTrueTimeInRange) {
+  constexpr std::array<int64_t, 4> durations{100, 300, day / 3, 2 * day};
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    const int64_t lead = durations.at(random() % durations.size());
+    Seconds true_times;
+    Seconds timestamps;
+    Seconds previous_estimates;
+    int64_t now = -lead;
+    for (int period_index = 0; period_index < 5; ++period_index) {
+      if (period_index > 1) now += durations.at(random() % durations.size());
+      for (uint64_t block_count = 1 + (random() % 200); block_count > 0; --block_count) {
+        true_times.push_back(now += 2);
+        timestamps.push_back(period_index == 0 ? now + lead : now);
+      }
+      const Dates dates = compute_dates(timestamps, 1);
+      ASSERT_TRUE(std::equal(previous_estimates.begin(), previous_estimates.end(), dates.estimates.begin(),
+                             [&](int64_t previous, int64_t current) {
+                               // A closed range ends at or before the newest ledger time.
+                               return std::min(current, previous_estimates.back()) == previous;
+                             }))
+          << seed;
+      previous_estimates = dates.estimates;
+      for (size_t index = 0; period_index > 0 && index < true_times.size(); ++index) {
+        ASSERT_LE(dates.earliest[index], true_times[index] + 60) << seed << " " << period_index << " " << index;
+        ASSERT_GE(dates.latest[index], true_times[index] - 60) << seed << " " << period_index << " " << index;
+      }
+    }
+  }
+}
+
+TEST(LedgerTimesTest, CorrectedClocksGiveExactTimesOnceTheyPassTheEarlierMaximum) {
+  const Dates dates = compute_dates({0, 2, -200, -150, -100, -50, 0, 50}, 1);
+  EXPECT_EQ(dates.earliest.back(), 50);
+  EXPECT_EQ(dates.latest.back(), 50);
+}
+
+TEST(LedgerTimesTest, ClocksThatWereAheadForLongerThanTheirLeadMoveNoBlockAndGetBounds) {
+  const Dates dates = compute_dates({0, 202, 250, 300, 350, 400, 450, 252}, 1);
+  EXPECT_EQ(dates.estimates, (Seconds{0, 202, 250, 300, 350, 400, 450, 450}));
+  EXPECT_EQ(dates.earliest, (Seconds{0, 0, 48, 98, 148, 198, 248, 252}));
+}
+
+TEST(LedgerTimesTest, ReturnOfMostClocksFromTheFutureMovesNoBlock) {
+  ASSERT_EQ(compute_dates({0, year}, 1).estimates[1], year);
+  const Seconds estimates = compute_dates({0, year, 4}, 1).estimates;
+  expect_known_failure("blocks are redated after most clocks jump ahead and return",
+                       [&] { EXPECT_EQ(estimates[1], year); });
 }
 
 TEST(LedgerTimesTest, TimeNeverDecreases) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/assert.hpp"
 
@@ -40,6 +41,10 @@ struct Period {
   /// not decrease from one period with a right clock to the next.
   int64_t origin_ms = 0;
   bool is_trusted = false;
+  /// The holders compared its timestamps with their clocks.
+  bool is_checked = false;
+  /// Checked, but behind the trusted period before it: the holders' clocks were set back, possibly to the true time.
+  bool is_set_back = false;
   /// The start of the next trusted period.
   int64_t limit_ms = 0;
   /// Empty if the timestamps are known to be right.
@@ -102,8 +107,23 @@ bool is_genesis_confirmed(const TimestampRuns& timestamps, int64_t genesis_ms) {
   });
 }
 
-std::vector<Period> classify_periods(const TimestampRuns& timestamps, int64_t genesis_ms) {
+void mark_checked_periods(std::span<Period> periods, Height checked_height) {
+  int64_t trusted_origin_ms = INT64_MIN;
+  for (Period& period : periods) {
+    if (period.is_trusted) trusted_origin_ms = period.origin_ms;
+    period.is_checked = !period.runs.empty() && period.last_height >= checked_height;
+    period.is_set_back = period.is_checked && period.origin_ms < trusted_origin_ms;
+  }
+}
+
+std::vector<Period> classify_periods(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   std::vector<Period> periods;
+  int64_t genesis_ms = limit_timestamp(evidence.genesis_ms);
+  // The genesis never corrects a first run that the holders checked.
+  const std::vector<TimestampRun>& runs = timestamps.runs;
+  if (evidence.checked_height <= (runs.size() > 1 ? runs[1].first_height - 1 : timestamps.last_height)) {
+    genesis_ms = std::min(genesis_ms, limit_timestamp(runs.front().first_ms));
+  }
   // One machine stamped the genesis, so it counts only if another clock agrees with it.
   if (is_genesis_confirmed(timestamps, genesis_ms)) {
     periods.push_back({.first_ms = genesis_ms - step_max_ms, .highest_ms = genesis_ms, .weight = 2 * anchor_weight});
@@ -112,6 +132,7 @@ std::vector<Period> classify_periods(const TimestampRuns& timestamps, int64_t ge
   // The holders have checked the newest block against their clocks.
   periods.back().weight += anchor_weight;
   mark_trusted_periods(periods);
+  mark_checked_periods(periods, evidence.checked_height);
   int64_t limit_ms = ledger_time_max_ms;
   for (size_t count = periods.size(); count > 0; --count) {
     Period& period = periods[count - 1];
@@ -134,7 +155,8 @@ void bound_periods(std::span<Period> periods, int64_t start_ms, int64_t end_ms) 
 }
 
 /// A period is certain if the holders checked it, and neither other periods nor a clock at its end contradict it. The
-/// others are bounded by the certain ones around them.
+/// others are bounded by the certain ones around them. Clocks that were set back count once they have passed the last
+/// certain period.
 void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evidence) {
   if (periods.front().runs.empty()) periods = periods.subspan(1);
   // At most one of the two clocks is wrong.
@@ -143,7 +165,13 @@ void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evid
   for (auto period = periods.begin(); period != periods.end(); ++period) {
     const bool is_disputed = period + 1 == periods.end() ? evidence.disputed_clocks.has_value()
                                                          : has_dispute_bit(period->runs.back().last_ms);
-    if (!period->is_trusted || period->last_height < evidence.checked_height || is_disputed) continue;
+    const bool is_consistent = period->is_trusted || (period->is_set_back && period->highest_ms > start_ms);
+    if (!is_consistent || !period->is_checked || is_disputed) continue;
+    // The genesis may be from one of the clocks that a fall corrected.
+    if (first_uncertain == periods.begin() && first_uncertain != period && first_uncertain->is_checked) {
+      start_ms = std::clamp<int64_t>(period->first_ms - (first_uncertain->highest_ms - first_uncertain->first_ms), 0,
+                                     start_ms);
+    }
     bound_periods({first_uncertain, period}, std::min(start_ms, period->first_ms), period->first_ms);
     first_uncertain = period + 1;
     start_ms = period->highest_ms;
@@ -158,8 +186,16 @@ void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evid
     }
     end_ms = std::max(end_ms, limit_timestamp(clocks->latest_ms));
   }
-  if (!periods.back().is_trusted || periods.back().last_height < evidence.checked_height) end_ms = ledger_time_max_ms;
+  if (!periods.back().is_trusted || !periods.back().is_checked) end_ms = ledger_time_max_ms;
   bound_periods({first_uncertain, periods.end()}, start_ms, end_ms);
+}
+
+/// Returns true if the blocks of `period` keep the dates that they had while it was the newest. `previous_ms` is the
+/// ledger time before it.
+bool has_fixed_dates(const Period& period, const Period* next, int64_t previous_ms) {
+  if (!period.is_checked || period.first_ms > std::max(period.limit_ms, previous_ms + step_max_ms)) return false;
+  // Blocks that never advanced the ledger time are in no closed range, so the next period may move them.
+  return period.highest_ms > previous_ms || next == nullptr || next->is_set_back;
 }
 
 }  // namespace
@@ -184,34 +220,58 @@ uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks) {
 
 LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   if (timestamps.runs.empty()) return;
-  std::vector<Period> periods = classify_periods(timestamps, limit_timestamp(evidence.genesis_ms));
+  std::vector<Period> periods = classify_periods(timestamps, evidence);
   mark_uncertain_periods(periods, evidence);
   int64_t time_ms = 0;
+  int64_t genesis_ms = 0;
+  int64_t previous_highest_ms = 0;
   for (const Period& period : periods) {
     if (period.runs.empty()) {
-      time_ms = std::min(period.highest_ms, period.limit_ms);
+      genesis_ms = period.highest_ms;
+      time_ms = std::min(genesis_ms, period.limit_ms);
       continue;
     }
+    const Period* next = &period == &periods.back() ? nullptr : std::next(&period);
+    const bool is_fixed = has_fixed_dates(period, next, std::max(time_ms, genesis_ms));
     // A wrong clock still measures durations, so its blocks keep their intervals. The newest period is never shifted,
     // because its offset would then apply to all future blocks.
-    const bool is_shifted = !period.is_trusted && &period.runs.back() != &timestamps.runs.back() &&
+    const bool is_shifted = !period.is_trusted && !is_fixed && &period.runs.back() != &timestamps.runs.back() &&
                             (period.first_ms < time_ms || period.first_ms > period.limit_ms);
     const int64_t offset_ms = is_shifted ? time_ms - period.first_ms : 0;
-    const int64_t maximum_ms = std::max(time_ms, period.limit_ms);
+    const int64_t maximum_ms = is_fixed ? int64_t{ledger_time_max_ms} : std::max(time_ms, period.limit_ms);
+    const bool may_be_exact = period.is_set_back || !period.uncertainty;
+    const bool follows_fall = period.first_ms < std::exchange(previous_highest_ms, period.highest_ms);
+    if (may_be_exact && period.first_ms < time_ms) {
+      // If the fall corrected all earlier clocks, it may hide an outage of any length, so no lower bound remains.
+      limit_earliest_times(period.is_set_back && follows_fall ? 0 : period.first_ms);
+    }
+    int64_t highest_ms = 0;
     for (const TimestampRun& run : period.runs) {
       const Correction estimate{offset_ms, time_ms, maximum_ms};
       runs_.push_back({run.first_height, estimate, estimate, estimate});
       time_ms = estimate.apply_to(run.last_ms);
+      if (may_be_exact) runs_.back().earliest = {0, highest_ms, maximum_ms};
+      highest_ms = std::max(highest_ms, limit_timestamp(run.last_ms));
       if (!period.uncertainty) continue;
       const auto [start_ms, end_ms, has_valid_duration] = *period.uncertainty;
       const int64_t duration_ms = has_valid_duration ? period.highest_ms - period.first_ms : 0;
-      if (end_ms - start_ms - duration_ms <= step_max_ms) continue;
+      if (std::max(end_ms - duration_ms, period.first_ms + offset_ms) - start_ms <= step_max_ms) continue;
       has_uncertain_times_ = true;
-      runs_.back().earliest = {start_ms - period.first_ms, start_ms, has_valid_duration ? end_ms : start_ms};
+      if (!may_be_exact) {
+        runs_.back().earliest = {start_ms - period.first_ms, start_ms, has_valid_duration ? end_ms : start_ms};
+      }
       runs_.back().latest = {end_ms - period.highest_ms, has_valid_duration ? start_ms : end_ms, end_ms};
     }
   }
   make_ranges_monotonic(timestamps.runs);
+}
+
+void LedgerTimes::limit_earliest_times(int64_t limit_ms) {
+  has_uncertain_times_ = true;
+  for (DatedRun& run : runs_) {
+    run.earliest.minimum_ms = std::min(run.earliest.minimum_ms, limit_ms);
+    run.earliest.maximum_ms = std::min(run.earliest.maximum_ms, limit_ms);
+  }
 }
 
 void LedgerTimes::make_ranges_monotonic(std::span<const TimestampRun> runs) {

@@ -74,6 +74,8 @@ class LedgerTimes {
   };
 
   const DatedRun& get_run(Height height) const;
+  /// Lowers the earliest time of every block in runs_ to at most `limit_ms`.
+  void limit_earliest_times(int64_t limit_ms);
   /// Raises each end of the ranges to its running maximum.
   void make_ranges_monotonic(std::span<const TimestampRun> runs);
 
