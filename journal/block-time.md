@@ -22,9 +22,8 @@ stall. A liar can thus move a date 5 s ahead, or hold it for about 6 s and a vie
 That alone let a liar give its first blocks after an outage any date within it. A reader cannot repair this: blocks 60 s apart
 hide the outage altogether. So a block over 30 s old now needs evidence of its age: the holder accepted it earlier, found it on its
 disk at the start, or has attestations of f + 1 holders. A tail that had custody passes, because its signers stored it. A leader
-drops a stale block that has not got those attestations in 500 ms, which saves a view change. Two gaps remain, each needing a
-second fault beside the liar: a holder that stores the forged block and restarts before the next block is final, and the
-exemption for blocks on which validators may be locked, after f + 1 failed views.
+drops a stale block that has not got those attestations in 500 ms, which saves a view change.
+[Two gaps](forged-timestamps-after-faults.md) needed a second fault beside the liar.
 
 ## Old blocks
 

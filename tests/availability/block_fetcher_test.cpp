@@ -25,7 +25,7 @@ TEST(BlockFetcherTest, MissingManifestThatHasArrivedCausesNoFurtherWork) {
 
   const OrderedBlockPtr block = create_block(tree.get_tip(), 1, {});
   tree.add_manifest(block->get_manifest());
-  fetcher.update(0, block->block->get_key());
+  fetcher.update(0, 1, block->block->get_key());
   EXPECT_EQ(update_request_count, 0);
 }
 

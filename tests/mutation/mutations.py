@@ -285,6 +285,12 @@ MUTATIONS = [
                [Test("governance_tests", "RecoveryDraftTest.ReportedHeightAboveTheLockOrLaterEpochIsAnError")])
       for name, condition in (("epoch", "tip.epoch <= chain->membership.epoch"),
                               ("height", "tip.final_height <= lock_height"))),
+    Mutation("store-accepted-timestamps", "src/full_node/availability/block_fetcher.cpp",
+             "key.height <= accepted_height_ && tree_.is_on_chain(key)", "tree_.is_on_chain(key)",
+             [make_scenario("RestartCounts/RestartedHolderTimeTest.AttestsNoBackdatedBlock/0")]),
+    Mutation("locked-timestamp-evidence", "src/full_node/producer/block_clock.cpp",
+             "if (is_out_of_range && ", "if (locked_height == 0 && ",
+             [make_scenario("ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture")]),
     Mutation("quorum-continuity", "src/full_node/availability/quorum_continuity.cpp",
              "retained_count >= required_count", "retained_count != 0",
              [make_scenario("HolderAdditionTest.ChangeThatAFaultyLeaderOrdersGetsNoCustody")]),

@@ -26,7 +26,9 @@ BlockFetcher::BlockFetcher(const Dependencies& dependencies)
       stored_height_(dependencies.stored_height),
       leader_index_(context_.self_index) {}
 
-void BlockFetcher::update(Height executed_height, const std::optional<BlockKey>& missing_manifest) {
+void BlockFetcher::update(Height executed_height, Height accepted_height,
+                          const std::optional<BlockKey>& missing_manifest) {
+  accepted_height_ = accepted_height;
   std::set<BlockKey> needed = repairs_;
   const Height last_height = std::min(tree_.get_tip().height, executed_height + download_window);
   for (Height height = executed_height + 1; height <= last_height; ++height) {
@@ -63,6 +65,11 @@ void BlockFetcher::request_repair(const BlockKey& key) {
 bool BlockFetcher::has_data(const BlockKey& key) const {
   const BlockTree::Entry* entry = tree_.find_entry(key);
   return entry != nullptr && entry->data != nullptr;
+}
+
+bool BlockFetcher::may_store_block(const BlockKey& key) const {
+  return (key.height <= accepted_height_ && tree_.is_on_chain(key)) || key.height <= tree_.get_final_height() ||
+         repairs_.contains(key) || std::ranges::find(fork_blocks_, key) != fork_blocks_.end();
 }
 
 BlockFetcher::Download& BlockFetcher::start_download(const BlockKey& key) {
@@ -107,6 +114,10 @@ void BlockFetcher::update_download(const BlockKey& key, Download& download) {
     if (!batch) request.batch_indexes.push_back(index);
   }
   if (download.manifest && request.batch_indexes.empty()) {
+    if (!may_store_block(key)) {
+      if (tree_.find_entry(key) == nullptr) tree_.add_manifest(*download.manifest);
+      return;
+    }
     // If the batches contradict the descriptor, no data can ever match it, and the block never gets custody.
     if (download.is_contradictory) return;
     auto block = assemble_block(download.manifest->descriptor, download.batches);

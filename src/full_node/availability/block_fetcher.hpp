@@ -26,8 +26,9 @@ class BlockFetcher {
   explicit BlockFetcher(const Dependencies& dependencies);
 
   /// Fetches the data of the chain's next blocks above `executed_height`, the ancestry of `missing_manifest`, and
-  /// repairs.
-  void update(Height executed_height, const std::optional<BlockKey>& missing_manifest);
+  /// repairs. It stores no uncertified block above `accepted_height`, because after a restart a stored block counts as
+  /// one whose timestamp was accepted.
+  void update(Height executed_height, Height accepted_height, const std::optional<BlockKey>& missing_manifest);
   /// Sets the holder that is asked when no other claims to have a block.
   void set_leader(uint32_t leader_index) { leader_index_ = leader_index; }
   /// Sets the round-trip time of Channel::bulk that a faulty minority cannot raise. Timeouts grow with it, because a
@@ -66,6 +67,7 @@ class BlockFetcher {
   };
 
   Download& start_download(const BlockKey& key);
+  bool may_store_block(const BlockKey& key) const;
   void read_from_disk(const BlockKey& key);
   void update_download(const BlockKey& key, Download& download);
   void store_block(OrderedBlockPtr block);
@@ -81,6 +83,7 @@ class BlockFetcher {
   JobQueue& read_queue_;
   SourceSelector sources_{context_};
   Height stored_height_;
+  Height accepted_height_ = 0;
   uint32_t leader_index_;
   Duration congestion_delay_{};
   std::map<BlockKey, Download> downloads_;

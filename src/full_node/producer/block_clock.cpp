@@ -44,6 +44,13 @@ std::optional<TimeRange> BlockClock::find_clock_range() const {
   return sample_.wall_times_ms.empty() ? std::nullopt : std::optional(get_range(0, 0));
 }
 
+uint64_t BlockClock::get_median_time_ms() const {
+  const uint64_t own_time_ms = holder_.runtime.scheduler.get_wall_time_ms();
+  if (sample_.wall_times_ms.empty()) return own_time_ms;
+  const TimeRange median = get_range((sample_.wall_times_ms.size() - 1) / 2, own_clock_margin_ms);
+  return std::clamp(own_time_ms, median.earliest_ms, median.latest_ms);
+}
+
 bool BlockClock::has_attestation_timed_out(const BlockKey& key) {
   if (std::exchange(awaited_block_, key) != key) attestation_deadline_ = holder_.get_time() + attestation_timeout;
   return holder_.get_time() >= attestation_deadline_;
@@ -57,15 +64,14 @@ uint64_t BlockClock::get_timestamp(Height height) const {
 
 std::optional<uint64_t> BlockClock::choose_timestamp() {
   if (!sample_clocks()) return std::nullopt;
-  const TimeRange median = get_range((sample_.wall_times_ms.size() - 1) / 2, own_clock_margin_ms);
-  const uint64_t time_ms =
-      std::clamp(holder_.runtime.scheduler.get_wall_time_ms(), median.earliest_ms, median.latest_ms);
+  const uint64_t time_ms = get_median_time_ms();
   const uint64_t parent_ms = get_timestamp(tree_.get_tip().height);
   return encode_clock_dispute(parent_ms <= get_acceptable_range().latest_ms ? std::max(time_ms, parent_ms) : time_ms,
                               get_range(0, 0));
 }
 
-std::optional<Height> BlockClock::find_acceptable_height(Height settled_height, bool is_leader) {
+std::optional<Height> BlockClock::find_acceptable_height(Height certified_height, Height locked_height,
+                                                         bool is_leader) {
   if (!sample_clocks()) return std::nullopt;
   const TimeRange range = get_acceptable_range();
   // Each block causes an update, so a full scan in each would be quadratic in the length of a faulty leader's fork.
@@ -76,12 +82,20 @@ std::optional<Height> BlockClock::find_acceptable_height(Height settled_height, 
   timely_blocks_.erase(timely_blocks_.begin(), timely_blocks_.lower_bound({.height = tree_.get_final_height() + 1}));
   const size_t faulty_count_max = std::max<size_t>((holder_.peers.get_count() - 1) / 3, 1);
   bool awaits_attestations = false;
-  Height height = std::max(settled_height, accepted_tip_.height);
+  Height height = std::max(certified_height, accepted_tip_.height);
   for (; height < tree_.get_tip().height; ++height) {
     const uint64_t timestamp_ms = get_timestamp(height + 1);
-    if (timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height))) break;
+    const bool is_out_of_range =
+        timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height));
     const BlockKey key = tree_.get_key(height + 1);
-    if (timestamp_ms + stale_age_ms >= range.earliest_ms) {
+    if (height < locked_height) {
+      // A locked block had custody, so its honest signers accepted it before the clocks were set back.
+      if (is_out_of_range && !timely_blocks_.contains(key) &&
+          custody_.list_attestations(key).size() <= faulty_count_max)
+        break;
+    } else if (is_out_of_range) {
+      break;
+    } else if (timestamp_ms + stale_age_ms >= range.earliest_ms) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {
       // The tail from before an outage needs new attestations, but a new block must not pass for a part of it.

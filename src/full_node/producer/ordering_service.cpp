@@ -149,7 +149,8 @@ void OrderingService::update_tip() {
     if (!is_leading()) return;
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
     const Height settled_height = find_settled_height();
-    const std::optional<Height> height = clock_.find_acceptable_height(settled_height, is_leading());
+    const std::optional<Height> height =
+        clock_.find_acceptable_height(find_certified_height(), settled_height, is_leading());
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
     const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
@@ -176,12 +177,13 @@ void OrderingService::update_tip() {
 void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
-  fetcher_.update(context_.pipeline.get_executed_height(), missing_manifest_);
-  const Height settled_height = find_settled_height();
+  const std::optional<Height> timely_height =
+      clock_.find_acceptable_height(find_certified_height(), find_settled_height(), is_leading());
+  fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
+                  missing_manifest_);
   const Height accepted_height =
       change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height;
-  custody_.set_attested_height_max(
-      std::min(accepted_height, clock_.find_acceptable_height(settled_height, is_leading()).value_or(0)));
+  custody_.set_attested_height_max(std::min(accepted_height, timely_height.value_or(0)));
   custody_.update();
   releases_.update_stored_height();
 }

@@ -103,7 +103,7 @@ class OrderingService {
   bool is_fork_limit_exceeded();
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
-  /// Returns the height up to which a custody or quorum certificate exempts blocks from BlockClock and ChangeGuard.
+  /// Returns the height up to which blocks are certified, or validators seem locked on them.
   Height find_settled_height() const;
   /// Returns the height up to which the chain has custody, or lies below the view's base.
   Height find_certified_height() const;

@@ -1,4 +1,5 @@
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -82,6 +83,72 @@ TEST_P(OutageTimeTest, LeaderCannotBackdateItsFirstBlocks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ViewOffsets, OutageTimeTest, testing::Values(0, 1, 2));
+
+class ForgedTimeTest : public LoadedClusterTest {
+ protected:
+  /// Sets the clocks, and lets the forger order blocks that get no custody.
+  void forge_blocks(Duration forged_offset, Duration true_offset) {
+    wait_for_progress();
+    for (ClusterMember& member : cluster.get_members()) {
+      member.host.settings.wall_clock_offset = &member == &forger ? forged_offset : true_offset;
+    }
+    cluster.run_for(300ms);
+    custody_height = forger.get_number("available_height");
+    true_ms = get_successor().host.get_runtime().scheduler.get_wall_time_ms();
+    ASSERT_GT(forger.get_number("executed_height"), custody_height);
+  }
+
+  /// Ends the forger's view, and each of the next two before it has a quorum certificate.
+  void fail_views() {
+    for (int count = 0; count < 3; ++count) {
+      const View view = cluster.get_view();
+      ClusterMember& leader = cluster.get_leader();
+      leader.host.pause();
+      for (int step = 0; step < 100'000 && cluster.get_view() == view; ++step) cluster.run_for(100us);
+      leader.host.resume();
+      ASSERT_GT(cluster.get_view(), view);
+    }
+  }
+
+  /// Returns the number of final blocks with a forged timestamp.
+  size_t count_misdated_blocks() {
+    wait_for_progress(60s);
+    size_t count = 0;
+    for (Height height = custody_height + 1; height <= cluster.get_finalized_height(); ++height) {
+      const uint64_t timestamp_ms = cluster.get_checker().get_ledger().get_header(height).timestamp_ms;
+      if (std::abs(static_cast<int64_t>(timestamp_ms - true_ms)) > 600'000) ++count;
+    }
+    return count;
+  }
+
+  ClusterMember& forger = install_faulty_leader("forge-timestamps");
+  Height custody_height = 0;
+  uint64_t true_ms = 0;
+};
+
+class RestartedHolderTimeTest : public ForgedTimeTest, public testing::WithParamInterface<View> {};
+
+TEST_P(RestartedHolderTimeTest, AttestsNoBackdatedBlock) {
+  forge_blocks(0h, 24h);
+  for (View offset = 1; offset <= GetParam(); ++offset) get_successor(offset).restart();
+  EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartCounts, RestartedHolderTimeTest, testing::Values(1, 2, 3));
+
+TEST_F(ForgedTimeTest, FailedViewsAdmitNoBlockFromTheFuture) {
+  forge_blocks(24h, 0h);
+  fail_views();
+  EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
+TEST_F(ForgedTimeTest, FailedViewsAdmitNoBackdatedBlock) {
+  forge_blocks(0h, 24h);
+  fail_views();
+  const size_t count = count_misdated_blocks();
+  expect_known_failure("after failed views, a lying leader's block is dated within an outage",
+                       [&] { EXPECT_EQ(count, 0); });
+}
 
 using StaleTailTest = LoadedClusterTest;
 
