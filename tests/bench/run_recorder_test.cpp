@@ -79,8 +79,7 @@ TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
     for (RunRecorder* recorder : {&whole, &shards.at(index % shards.size())}) {
       recorder->record_scheduled(index * 10ms, 1);
       recorder->record_sent(index * 10ms, index * 10ms + 1ms, 1);
-      // The longest gap is that of the whole run only if the shard with the first receipt has the unresolved transfer.
-      if (index != 78) recorder->record_receipt(index * 10ms, index * 10ms + index * 7919 % 900 * 1ms, make_result(0));
+      if (index != 77) recorder->record_receipt(index * 10ms, index * 10ms + index * 7919 % 900 * 1ms, make_result(0));
     }
   }
   RunRecord merged;
@@ -90,7 +89,21 @@ TEST(RunRecord, MergesShardsFromJsonIntoTheRecordOfTheWholeRun) {
   RunRecord expected = whole.make_report(30s, 40s).record;
   // Each second has the longest gap of any shard, and shard 1 waits longest for its first receipt.
   expected.add_finality_gap(0, 719ms);
-  EXPECT_EQ(format_details(merged), format_details(expected));
+  EXPECT_EQ(format_details(summarize_record(merged).record), format_details(expected));
+}
+
+TEST(RunRecord, ReadsAReportWithoutAdvances) {
+  const BenchReport report = record_run([](Duration time) { return time + 20ms; });
+  boost::json::object details = format_details(report.record);
+  for (const char* name : {"advances", "end_time_us"}) ASSERT_EQ(details.at("record").as_object().erase(name), 1);
+  EXPECT_EQ(summarize_record(read_report_record(details).value()).finality_gap_max, report.finality_gap_max);
+}
+
+TEST(RunRecord, RefusesAnAdvanceOutsideTheRun) {
+  for (const int64_t time_us : {int64_t{-1}, INT64_MAX}) {
+    const RunRecord record{.advances = {{.time_us = time_us}}};
+    EXPECT_EQ(read_report_record(format_details(record)).error().code, ErrorCode("report_invalid"));
+  }
 }
 
 TEST(RunRecord, RefusesAnInconsistentHistogram) {

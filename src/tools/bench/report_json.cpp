@@ -9,10 +9,11 @@ namespace proofledger {
 BOOST_DESCRIBE_STRUCT(LatencyHistogram, (),
                       (first_bucket_index, bucket_counts, finite_count, infinite_count, finite_max_us))
 BOOST_DESCRIBE_STRUCT(SenderClassRecord, (), (latencies, refused_count))
+BOOST_DESCRIBE_STRUCT(HeightAdvance, (), (height, time_us, scheduled_time_min_us))
 BOOST_DESCRIBE_STRUCT(RunRecord, (),
                       (latencies, sent_counts, receipt_counts, elapsed_us, finality_gaps_us, send_lag_max_us,
                        outcome_counts, event_counts, refusal_counts, resend_count, invalid_response_count,
-                       light_senders, heavy_senders))
+                       light_senders, heavy_senders, advances, end_time_us))
 
 namespace {
 
@@ -86,7 +87,18 @@ json::object format_details(const RunRecord& record) {
 }
 
 Result<RunRecord> read_report_record(const json::value& report) try {
-  auto record = json::value_to<RunRecord>(report.at("record"));
+  json::object fields = report.at("record").as_object();
+  // Reports of version 0.2.0 lack these fields.
+  fields.emplace("advances", json::array());
+  fields.emplace("end_time_us", 0);
+  auto record = json::value_to<RunRecord>(json::value(std::move(fields)));
+  const auto is_in_run = [&](int64_t time_us) {
+    return time_us >= 0 && Duration(time_us) <= std::ssize(record.finality_gaps_us) * 1s;
+  };
+  if (!is_in_run(record.end_time_us) || !std::ranges::all_of(record.advances, is_in_run, &HeightAdvance::time_us) ||
+      !std::ranges::all_of(record.advances, is_in_run, &HeightAdvance::scheduled_time_min_us)) {
+    return make_error("report_invalid", "record.advances or record.end_time_us has a time outside the run");
+  }
   for (const auto* latencies : {&record.latencies, &record.light_senders.latencies, &record.heavy_senders.latencies}) {
     if (!std::ranges::all_of(*latencies, &LatencyHistogram::is_valid)) {
       return make_error("report_invalid", "record.latencies has an inconsistent histogram");

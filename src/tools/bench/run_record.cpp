@@ -32,11 +32,32 @@ std::optional<Duration> find_worst_window_p99(const std::vector<LatencyHistogram
   return worst_p99;
 }
 
+// A gap begins with the oldest transfer that was waiting at its end, whose receipt may come much later, or never.
+void add_finality_gaps(RunRecord& record) {
+  Duration gap_end(record.end_time_us);
+  Duration wait_start = gap_end;
+  const auto unresolved = std::ranges::find_if(record.latencies, &LatencyHistogram::infinite_count);
+  if (unresolved != record.latencies.end()) wait_start = (unresolved - record.latencies.begin()) * 1s;
+  for (size_t count = record.advances.size(); count > 0; --count) {
+    const HeightAdvance& advance = record.advances[count - 1];
+    record.add_finality_gap(gap_end / 1s, gap_end - std::max(Duration(advance.time_us), wait_start));
+    gap_end = Duration(advance.time_us);
+    wait_start = std::min(wait_start, Duration(advance.scheduled_time_min_us));
+  }
+  record.add_finality_gap(gap_end / 1s, gap_end - wait_start);
+}
+
 }  // namespace
 
 void SenderClassRecord::merge_from(const SenderClassRecord& other) {
   add_latencies(latencies, other.latencies);
   refused_count += other.refused_count;
+}
+
+void RunRecord::add_advance(const HeightAdvance& advance) {
+  if (advances.empty() || advance.height > advances.back().height) advances.push_back(advance);
+  int64_t& time_min_us = advances.back().scheduled_time_min_us;
+  time_min_us = std::min(time_min_us, advance.scheduled_time_min_us);
 }
 
 void RunRecord::add_finality_gap(size_t second, Duration gap) {
@@ -59,9 +80,16 @@ void RunRecord::merge_from(const RunRecord& other) {
   add_counts(refusal_counts, other.refusal_counts);
   resend_count += other.resend_count;
   invalid_response_count += other.invalid_response_count;
+  end_time_us = std::max(end_time_us, other.end_time_us);
+  std::vector<HeightAdvance> all_advances = other.advances;
+  all_advances.insert(all_advances.end(), advances.begin(), advances.end());
+  std::ranges::stable_sort(all_advances, {}, &HeightAdvance::time_us);
+  advances.clear();
+  for (const HeightAdvance& advance : all_advances) add_advance(advance);
 }
 
 BenchReport summarize_record(RunRecord record) {
+  add_finality_gaps(record);
   LatencyHistogram total;
   for (const LatencyHistogram& histogram : record.latencies) total.merge_from(histogram);
   const Duration elapsed(record.elapsed_us);

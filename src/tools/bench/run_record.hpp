@@ -22,6 +22,14 @@ struct SenderClassRecord {
   void merge_from(const SenderClassRecord& other);
 };
 
+/// The first receipt of a height above all earlier ones.
+struct HeightAdvance {
+  uint64_t height = 0;
+  int64_t time_us = 0;
+  /// Of all receipts from this one until the next advance.
+  int64_t scheduled_time_min_us = 0;
+};
+
 /// The raw measurements of a run, or of one shard of it. Times are offsets from the start of the schedule.
 struct RunRecord {
   /// By the second of the scheduled time.
@@ -42,7 +50,12 @@ struct RunRecord {
   /// Empty in a trace replay.
   SenderClassRecord light_senders;
   SenderClassRecord heavy_senders;
+  std::vector<HeightAdvance> advances;
+  /// When the run stopped waiting.
+  int64_t end_time_us = 0;
 
+  /// Appends `advance`, or adds it to the last one if its height is not above that one's.
+  void add_advance(const HeightAdvance& advance);
   void add_finality_gap(size_t second, Duration gap);
   /// Adds another shard of the same schedule. Counts are summed, and each time becomes the larger of the two.
   void merge_from(const RunRecord& other);
@@ -74,6 +87,7 @@ struct BenchReport {
   RunRecord record;
 };
 
+/// Adds the finality gaps of `record.advances` to those that `record` has from its shards.
 BenchReport summarize_record(RunRecord record);
 
 /// Returns the element at `index`, after growing `values` if it is too short.

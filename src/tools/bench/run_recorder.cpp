@@ -30,25 +30,7 @@ void RunRecorder::record_receipt(Duration scheduled_time, Duration time, const S
   ++progress_.finalized_count;
   ++outcome_counts_[result.get_record().outcome];
   record_.elapsed_us = std::max(record_.elapsed_us, time.count());
-
-  if (advances_.empty() || result.get_height() > advances_.back().height) {
-    advances_.push_back({result.get_height(), time, scheduled_time});
-  }
-  advances_.back().scheduled_time_min = std::min(advances_.back().scheduled_time_min, scheduled_time);
-}
-
-// A gap begins with the oldest transfer that was waiting at its end, whose receipt may come much later, or never.
-void RunRecorder::add_finality_gaps(RunRecord& record, std::optional<Duration> unresolved_time,
-                                    Duration end_time) const {
-  Duration gap_end = end_time;
-  Duration wait_start = unresolved_time.value_or(end_time);
-  for (size_t count = advances_.size(); count > 0; --count) {
-    const HeightAdvance& advance = advances_[count - 1];
-    record.add_finality_gap(gap_end / 1s, gap_end - std::max(advance.time, wait_start));
-    gap_end = advance.time;
-    wait_start = std::min(wait_start, advance.scheduled_time_min);
-  }
-  record.add_finality_gap(gap_end / 1s, gap_end - wait_start);
+  record_.add_advance({result.get_height(), time.count(), scheduled_time.count()});
 }
 
 BenchProgress RunRecorder::take_progress(Duration time) {
@@ -60,11 +42,9 @@ BenchProgress RunRecorder::take_progress(Duration time) {
 
 BenchReport RunRecorder::make_report(Duration schedule_length, Duration end_time) const {
   RunRecord record = record_;
-  const auto unresolved = std::ranges::find_if(record.latencies, &LatencyHistogram::infinite_count);
-  std::optional<Duration> unresolved_time;
-  if (unresolved != record.latencies.end()) unresolved_time = (unresolved - record.latencies.begin()) * 1s;
-  record.elapsed_us = std::max({record.elapsed_us, schedule_length.count(), unresolved_time ? end_time.count() : 0});
-  add_finality_gaps(record, unresolved_time, end_time);
+  const bool has_unresolved = std::ranges::any_of(record.latencies, &LatencyHistogram::infinite_count);
+  record.elapsed_us = std::max({record.elapsed_us, schedule_length.count(), has_unresolved ? end_time.count() : 0});
+  record.end_time_us = end_time.count();
   for (const auto& [outcome, count] : outcome_counts_) record.outcome_counts[get_outcome_name(outcome)] = count;
   return summarize_record(std::move(record));
 }

@@ -33,22 +33,11 @@ class RunRecorder {
   BenchReport make_report(Duration schedule_length, Duration end_time) const;
 
  private:
-  /// The first receipt of a height above all earlier ones.
-  struct HeightAdvance {
-    Height height = 0;
-    Duration time{};
-    /// Of all receipts from this one until the next advance.
-    Duration scheduled_time_min{};
-  };
-
   SenderClassRecord& get_class(bool is_heavy) { return is_heavy ? record_.heavy_senders : record_.light_senders; }
-  /// `unresolved_time` is the start of the second in which the first transfer without a receipt was scheduled.
-  void add_finality_gaps(RunRecord& record, std::optional<Duration> unresolved_time, Duration end_time) const;
 
   RunRecord record_;
   BenchProgress progress_;
   std::map<Outcome, uint64_t> outcome_counts_;
-  std::vector<HeightAdvance> advances_;
 };
 
 }  // namespace proofledger
