@@ -37,6 +37,28 @@ groups:
         annotations:
           summary: Too few holders are up to store new blocks.
 
+      - alert: ProofledgerHolderQuorumShort
+        expr: max by (job) (proofledger_live_holders - proofledger_answer_holders_min) < 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: Too few holders are up for receipts and reads.
+
+      - alert: ProofledgerNoHolderServing
+        expr: max by (job) (proofledger_serving and proofledger_holders) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No running holder answers clients. Run `proofledger diagnose`.
+
+      - alert: ProofledgerHolderUnready
+        # The average also catches a holder that is ready only now and then.
+        expr: avg_over_time(proofledger_ready[1m]) < 0.9 and proofledger_holders
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The holder at {{ $labels.instance }} is running but not ready.
+
       - alert: ProofledgerCopiesLow
         expr: max by (job) (proofledger_block_copies_min) < 3
         for: 1m

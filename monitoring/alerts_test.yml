@@ -234,3 +234,59 @@ tests:
           - exp_labels: {job: proofledger, instance: a, severity: warning}
             exp_annotations:
               summary: The HTTPS certificate of a expires within 14 days, or has expired.
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_live_holders{job="proofledger", instance="a"}
+        values: 8 6 5x3 6x2
+      - series: proofledger_answer_holders_min{job="proofledger", instance="a"}
+        values: 6x8
+      - series: proofledger_live_holders{job="proofledger", instance="isolated"}
+        values: 1x8
+      - series: proofledger_answer_holders_min{job="proofledger", instance="isolated"}
+        values: 6x8
+    alert_rule_test:
+      - {alertname: ProofledgerHolderQuorumShort, eval_time: 1m}
+      - alertname: ProofledgerHolderQuorumShort
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical}
+            exp_annotations:
+              summary: Too few holders are up for receipts and reads.
+      - {alertname: ProofledgerHolderQuorumShort, eval_time: 8m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_serving{job="proofledger", instance="a"}
+        values: 1 1 0x3 1x2
+      - series: proofledger_holders{job="proofledger", instance="a"}
+        values: 4x8
+      - series: proofledger_serving{job="proofledger", instance="validator"}
+        values: 1x8
+    alert_rule_test:
+      - {alertname: ProofledgerNoHolderServing, eval_time: 1m}
+      - alertname: ProofledgerNoHolderServing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical}
+            exp_annotations:
+              summary: No running holder answers clients. Run `proofledger diagnose`.
+      - {alertname: ProofledgerNoHolderServing, eval_time: 8m}
+
+  - interval: 1m
+    input_series:
+      - series: proofledger_ready{job="proofledger", instance="a"}
+        values: 1 1 0x3 1x2
+      - series: proofledger_holders{job="proofledger", instance="a"}
+        values: 4x8
+      - series: proofledger_ready{job="proofledger", instance="validator"}
+        values: 0x8
+    alert_rule_test:
+      - {alertname: ProofledgerHolderUnready, eval_time: 1m}
+      - alertname: ProofledgerHolderUnready
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: a, severity: warning}
+            exp_annotations:
+              summary: The holder at a is running but not ready.
+      - {alertname: ProofledgerHolderUnready, eval_time: 8m}

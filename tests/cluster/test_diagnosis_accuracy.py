@@ -5,8 +5,7 @@ import signal
 import threading
 import time
 
-from harness import ClusterTestCase, poll_until, send_http_request, wait_until
-from known_failure import expect_known_failure
+from harness import ClusterTestCase, send_http_request, wait_until
 
 
 def run_diagnosis(cluster):
@@ -50,9 +49,8 @@ class DiagnosisAccuracyTest(ClusterTestCase):
             return all(name not in finding["nodes"] for finding in findings)
 
         # Some diagnoses name the holder as down, because a pause has delayed its heartbeat.
-        is_omitted = poll_until(is_holder_omitted, timeout_seconds=60)
-        with expect_known_failure("diagnose omits a holder that is not ready"):
-            self.assertFalse(is_omitted)
+        for _ in range(12):
+            self.assertFalse(is_holder_omitted())
 
     def test_archive_reports_a_stopped_prover(self):
         cluster = self.workspace.start_cluster(validators=4, archives=1)
@@ -62,9 +60,7 @@ class DiagnosisAccuracyTest(ClusterTestCase):
             return "provers_down" in list_codes(send_http_request(cluster.get_node(name)["url"] + "/v1/diagnosis")[1])
 
         wait_until("a producer reports the prover", lambda: reports_prover("producer-0"))
-        is_reported = poll_until(lambda: reports_prover("producer-4"), timeout_seconds=3)
-        with expect_known_failure("the diagnosis of an archive omits stopped provers"):
-            self.assertTrue(is_reported)
+        wait_until("the archive reports the prover", lambda: reports_prover("producer-4"))
 
     def test_loss_of_the_newest_final_blocks_is_named(self):
         cluster = self.workspace.start_cluster(validators=4)
@@ -80,21 +76,33 @@ class DiagnosisAccuracyTest(ClusterTestCase):
         cluster.start(no_wait=True)
         wait_until("every holder knows that the payment's block is final",
                    lambda: all(cluster.fetch_node_status(name)["certified_height"] >= height for name in names))
-        is_reported = poll_until(lambda: "blocks_unavailable" in list_codes(run_diagnosis(cluster)), timeout_seconds=15)
-        with expect_known_failure("diagnose does not report that no holder has the newest final blocks"):
-            self.assertTrue(is_reported)
+        wait_until("the loss is reported", lambda: "blocks_unavailable" in list_codes(run_diagnosis(cluster)))
 
-    def test_long_idle_interval_is_not_a_stall(self):
-        cluster = self.workspace.start_cluster(validators=4, no_wait=True,
-                                               set="producer.idle_block_interval_ms=1800000")
-        self.assert_payment_applies(cluster)
-        wait_until("the ledger has been idle for the default of --stall-seconds",
-                   lambda: cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 11_000)
-        state = run_diagnosis(cluster)["state"]
-        with expect_known_failure("with a long idle interval, a healthy ledger is diagnosed as stalled"):
-            self.assertNotEqual(state, "stalled")
+    def test_idle_interval_that_would_look_like_a_stall_is_refused(self):
+        cluster = self.workspace.add_cluster()
+        result = cluster.start_command("cluster", "up", validators=4, wallets=100,
+                                       set="producer.idle_block_interval_ms=5001").wait_for_result()
+        self.assertIn("producer.idle_block_interval_ms is 5001, expected at most 5000", result["error"]["message"])
 
+    def test_longest_idle_interval_is_not_a_stall(self):
+        cluster = self.workspace.start_cluster(validators=4, set="producer.idle_block_interval_ms=5000")
         cluster.kill_node("validator-3")
-        result = cluster.start_command("cluster", "up", timeout=5).wait_for_result()
-        with expect_known_failure("with a long idle interval, cluster up waits for a block and fails"):
-            self.assertNotEqual(result.get("error", {}).get("code"), "start_timeout")
+        cluster.start()
+
+        def is_healthy_while_idle():
+            is_idle = cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 4000
+            return is_idle and run_diagnosis(cluster)["state"] == "healthy"
+
+        wait_until("the ledger is healthy at the end of an idle interval", is_healthy_while_idle)
+
+    def test_too_few_holders_for_receipts_is_a_stall(self):
+        cluster = self.workspace.start_cluster(validators=4, producers=8, provers=1)
+        for index in (5, 6, 7):
+            cluster.kill_node(f"producer-{index}")
+
+        def is_stall_explained():
+            diagnosis = cluster.start_command("diagnose", stall_seconds=4).wait_for_result()
+            codes = list_codes(diagnosis)
+            return diagnosis["state"] == "stalled" and codes == ["producers_down", "holder_quorum_short"]
+
+        wait_until("the diagnosis names the missing quorum of holders", is_stall_explained)

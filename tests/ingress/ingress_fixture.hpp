@@ -161,6 +161,7 @@ class IngressTest : public testing::Test, private IngressHost {
 
  private:
   bool has_caught_up() const override { return is_host_ready; }
+  uint64_t get_median_time_ms() const override { return clock_range ? clock_range->earliest_ms : 0; }
   std::optional<TimeRange> find_clock_range() const override { return clock_range; }
   bool is_ready() const override { return is_host_ready && is_host_fresh; }
   void confirm_state(std::function<void(bool)> on_done) override {

@@ -1,4 +1,6 @@
+#include "ledger/effects.hpp"
 #include "ledger/registry_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -35,6 +37,16 @@ TEST_F(AtomicTransferTest, NeedsTheKeyOfEveryDebitedAccount) {
   EXPECT_EQ(execute(1, AtomicTransfer{.legs = {{9, 1, 5}}}), "unknown_account");
   EXPECT_EQ(execute(1, AtomicTransfer()), "invalid_fields");
   EXPECT_EQ(get_balance(2), test_wallet_balance);
+}
+
+TEST_F(AtomicTransferTest, ValidCosignerSeesTheFailureOfAnotherCosigner) {
+  const Transaction transaction = sign_operation(1, AtomicTransfer{.legs = {{2, 1, 5}, {9, 1, 5}}});
+  ASSERT_EQ(execute(transaction), "unknown_account");
+  std::vector<AccountId> account_ids;
+  list_statement_accounts({.sender = 1, .outcome = Outcome::unknown_account}, transaction, account_ids);
+  EXPECT_EQ(std::ranges::count(account_ids, 9), 0);
+  expect_known_failure("a cosigner's statement omits a failure that another cosigner caused",
+                       [&] { EXPECT_EQ(std::ranges::count(account_ids, 2), 1); });
 }
 
 TEST_F(AtomicTransferTest, CosignatureIsValidForOneNonceAndOneListOfLegs) {

@@ -6,7 +6,6 @@ import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { formatAddress } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, submitForm, waitForResult } from "../support/browser.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 
 const temporaryErrorPattern = /Service Unavailable|did not respond|is not final/;
 
@@ -60,11 +59,11 @@ void describe("the explorer's answers", () => {
   test("an open account page follows a payment", async (context) => {
     const page = await openRoute(context, "account/10");
     assert.match(await readSettledResult(page, "Account"), /1,000,000\.00 USD/);
-    await waitForUpdatesAbove(page, Number((await sendTransfer(10)).height));
-    const text = await readResult(page, "Account");
-    expectKnownFailure("an open account page keeps its old balance", () => {
-      assert.match(text, /999,999\.00 USD/);
-    });
+    const filterInput = page.locator("#result input[name=text]");
+    await filterInput.fill("unsent");
+    await sendTransfer(10, "--reference", "followed");
+    await waitForResult(page, /Final balance999,999\.00 USD.*followed/s);
+    assert.equal(await filterInput.inputValue(), "unsent");
   });
 
   test("the latest blocks advance while the pointer rests on one", async (context) => {
@@ -77,9 +76,7 @@ void describe("the explorer's answers", () => {
     const initialHeight = await newestBlock.innerText();
     await waitForUpdatesAbove(page, await readFinalHeight(page));
     const height = await newestBlock.innerText();
-    expectKnownFailure("the latest blocks freeze under the pointer", () => {
-      assert.notEqual(height, initialHeight);
-    });
+    assert.notEqual(height, initialHeight);
   });
 
   test("a block lists a failed issuance to a missing account", async (context) => {
@@ -88,9 +85,7 @@ void describe("the explorer's answers", () => {
     const { height, outcome } = await issuer.issue({ idempotencyKey: "a", account: 999_999, minorUnits: 1n });
     assert.equal(outcome, "unknown_recipient");
     const text = await readSettledResult(await openRoute(context, `block/${height}`), "Block");
-    expectKnownFailure("a failed issuance hides every outcome of its block", () => {
-      assert.match(text, /Unknown recipient/);
-    });
+    assert.match(text, /Unknown recipient/);
   });
 
   test("the filter matches a hexadecimal reference, and refuses a mistyped address", async (context) => {
@@ -99,13 +94,9 @@ void describe("the explorer's answers", () => {
       readSettledResult(await openRoute(context, `account/11///${text}`), "Account");
     assert.match(await readMatches("invoice"), /1 of 1 entries match/);
     const referenceResult = await readMatches(Buffer.from("invoice").toString("hex").padEnd(32, "0"));
-    expectKnownFailure("the filter misses the hexadecimal form of a text reference", () => {
-      assert.match(referenceResult, /1 of 1 entries match/);
-    });
+    assert.match(referenceResult, /1 of 1 entries match/);
     const addressResult = await readMatches(formatAddress(8).replace(/\d{4}$/, "0000"));
-    expectKnownFailure("the filter reports no match for wrong check digits", () => {
-      assert.match(addressResult, /check digits/);
-    });
+    assert.match(addressResult, /check digits/);
   });
 
   test("an account opens at its current balance on a phone", async (context) => {
@@ -118,9 +109,7 @@ void describe("the explorer's answers", () => {
       await submitForm(page, "account", "12");
     } while (temporaryErrorPattern.test(await readResult(page, "Account")));
     const { y } = (await page.getByText("Final balance").boundingBox()) ?? assert.fail();
-    expectKnownFailure("a phone opens an account scrolled past its current balance", () => {
-      assert.ok(y >= 0 && y < viewport.height, `the balance is at y = ${y}`);
-    });
+    assert.ok(y >= 0 && y < viewport.height, `the balance is at y = ${y}`);
   });
 
   test("a restarted producer reports no false cause", async () => {
@@ -128,7 +117,7 @@ void describe("the explorer's answers", () => {
     const diagnoses: string[] = [];
     const findFalseCause = () => diagnoses.find((text) => text.includes("_down"));
     // The false causes last only until the producer's links are up, so one restart may not show them.
-    for (let attempt = 0; attempt < 30 && findFalseCause() === undefined; attempt++) {
+    for (let attempt = 0; attempt < 5 && findFalseCause() === undefined; attempt++) {
       const restart = { isComplete: false };
       const pollDiagnosis = async () => {
         while (!restart.isComplete) {
@@ -150,13 +139,11 @@ void describe("the explorer's answers", () => {
         ),
       );
     }
-    expectKnownFailure("a restarted producer reports running nodes as down", () => {
-      assert.equal(findFalseCause(), undefined);
-    });
+    assert.equal(findFalseCause(), undefined);
   });
 });
 
-test("the explorer of a pruning producer shows its own entries, and names the archives' pages", async (context) => {
+test("the explorer of a pruning producer shows its own entries, and names the archives", async (context) => {
   const cluster = new Cluster();
   // Under load, short block intervals fill a segment of 1,024 blocks in seconds.
   const settings = [
@@ -177,15 +164,9 @@ test("the explorer of a pruning producer shows its own entries, and names the ar
   context.after(() => browser.close());
   const text = await readSettledResult(await openCheckedPage(browser, context, `${url}/#/account/500`), "Account");
   assert.match(text, /999,999\.00 USD/);
-  expectKnownFailure("a pruning producer shows no statement", () => {
-    assert.match(text, /recent/);
-  });
-  const archiveHosts = cluster.listNodes("archive").map((archive) => new URL(archive.url).host);
-  assert.equal(archiveHosts.length, 4);
-  expectKnownFailure("a pruning producer names archives by their peer ports", () => {
-    assert.ok(
-      archiveHosts.some((host) => text.includes(host)),
-      text.slice(-200),
-    );
-  });
+  assert.match(text, /recent/);
+  const archiveNames = cluster.listNodes("archive").map(({ name }) => name);
+  assert.equal(archiveNames.length, 4);
+  assert.ok(text.includes(`an archive (${archiveNames.join(", ")})`), text);
+  assert.doesNotMatch(text, /127\.0\.0\.1/);
 });

@@ -23,8 +23,9 @@ constexpr double low_stake_percent = 80;
 /// Returns the running producer that knows most, or null. One that has just started understates every age.
 const NodeReport* find_reference_producer(std::span<const NodeReport> reports) {
   const auto get_priority = [](const NodeReport& report) {
-    return std::tuple(report.status.contains("holder_count"), get_number(report, "finalized_height"),
-                      get_number(report, "attesting_new_blocks"), get_number(report, "connected_prover_threads") > 0,
+    return std::tuple(report.status.contains("holder_count"), get_number(report, "starting") == 0,
+                      get_number(report, "finalized_height"), get_number(report, "attesting_new_blocks"),
+                      get_number(report, "connected_prover_threads") > 0,
                       get_number(report, "finalized_height_age_ms"));
   };
   const auto best = std::ranges::max_element(reports, {}, get_priority);
@@ -37,10 +38,17 @@ class Examination {
       : reports_(reports), producer_(producer), stall_ms_(stall_duration / 1ms) {}
 
   void complete_diagnosis(Diagnosis& diagnosis) const {
-    diagnosis.missing_validators = list_missing_validators();
-    for (std::optional<Finding> finding : {check_holders(), check_custody(), check_stake(diagnosis.missing_validators),
-                                           check_provers(), check_proving()}) {
-      if (finding) diagnosis.findings.push_back(std::move(*finding));
+    const size_t node_finding_count = diagnosis.findings.size();
+    add_findings(diagnosis);
+    if (get_field("starting") != 0 && diagnosis.findings.size() > node_finding_count) {
+      // The producer cannot yet tell a member that is down from one that it has not reached.
+      const std::string name = get_node_name(producer_);
+      diagnosis.missing_validators.clear();
+      diagnosis.findings.resize(node_finding_count);
+      diagnosis.findings.push_back(
+          {"producer_starting",
+           fmt::format("{} has just started, and is still connecting or catching up. Try again in 10 s.", name),
+           {name}});
     }
     const uint64_t height = get_field("finalized_height");
     if (!is_stalled()) {
@@ -59,6 +67,17 @@ class Examination {
   }
 
  private:
+  void add_findings(Diagnosis& diagnosis) const {
+    diagnosis.missing_validators = list_missing_validators();
+    for (std::optional<Finding> finding :
+         {check_holders(), check_custody(), check_answer_quorum(), check_stake(diagnosis.missing_validators),
+          check_provers(), check_proving()}) {
+      if (finding) diagnosis.findings.push_back(std::move(*finding));
+    }
+    std::ranges::move(list_history_findings(producer_), std::back_inserter(diagnosis.findings));
+    if (auto finding = check_readiness(diagnosis.findings)) diagnosis.findings.push_back(std::move(*finding));
+  }
+
   uint64_t get_field(std::string_view name) const { return get_number(producer_, name); }
   double get_seconds(std::string_view name) const { return static_cast<double>(get_field(name)) / 1000; }
   double get_percent(uint64_t stake) const {
@@ -112,6 +131,38 @@ class Examination {
                                get_field("custody_signer_count_min"), get_field("live_holder_count"), syncing_count,
                                format_names(names)),
                    names};
+  }
+
+  std::optional<Finding> check_answer_quorum() const {
+    if (get_field("live_holder_count") >= get_field("answer_holder_count_min") || check_custody()) return std::nullopt;
+    const std::vector<std::string> names = list_absent_members(NodeRole::producer);
+    return Finding{
+        "holder_quorum_short",
+        fmt::format("Receipts and reads need {} holders, and {} are up. Bring back {}.",
+                    get_field("answer_holder_count_min"), get_field("live_holder_count"), format_names(names)),
+        names};
+  }
+
+  /// Reports the holders that are not ready, except for those that `findings` name.
+  std::optional<Finding> check_readiness(std::span<const Finding> findings) const {
+    // A stall can make every holder unready.
+    if (is_stalled()) return std::nullopt;
+    std::vector<std::string> names = get_node_list(producer_, "unready_holders");
+    for (const NodeReport& report : reports_) {
+      const boost::json::value* ready = report.status.if_contains("ready");
+      if (!report.status.contains("holder_count") || ready == nullptr || *ready == boost::json::value(true)) continue;
+      if (std::ranges::count(names, get_node_name(report)) == 0) names.push_back(get_node_name(report));
+    }
+    for (const Finding& finding : findings) {
+      for (const std::string& name : finding.nodes) std::erase(names, name);
+    }
+    if (names.empty()) return std::nullopt;
+    return Finding{
+        "holders_unready",
+        fmt::format("Holders are running but not ready: {}. Unless they are starting or stopping, check their "
+                    "load, links and logs.",
+                    format_names(names)),
+        names};
   }
 
   std::optional<Finding> check_stake(std::span<const MissingValidator> validators) const {
@@ -203,8 +254,6 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);
-    std::ranges::move(list_history_findings(*producer), std::back_inserter(diagnosis.findings));
-    if (diagnosis.state == "healthy" && !diagnosis.findings.empty()) diagnosis.state = "degraded";
     return diagnosis;
   }
   diagnosis.state = "unreachable";

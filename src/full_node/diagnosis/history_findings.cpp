@@ -3,11 +3,8 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <sstream>
 
 #include "diagnosis/report_fields.hpp"
-#include "net/http_json.hpp"
-#include "net/printable.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,13 +24,6 @@ constexpr std::array holder_checks{
     HolderCheck{"stalled_holders", "history_stalled",
                 "Holders lack history and make no progress: {}. Check their logs, and their links to the holders that "
                 "have it. Stop or erase no other holder."}};
-
-std::vector<std::string> get_node_list(const NodeReport& report, std::string_view field_name) {
-  std::istringstream text(get_string_member(report.status, field_name));
-  std::vector<std::string> names;
-  for (std::string name; std::getline(text, name, ',');) names.push_back(make_printable(name));
-  return names;
-}
 
 }  // namespace
 

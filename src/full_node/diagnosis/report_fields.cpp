@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "net/http_json.hpp"
 #include "net/printable.hpp"
 
@@ -13,6 +15,13 @@ uint64_t get_number(const NodeReport& report, std::string_view name) {
 
 std::string get_node_name(const NodeReport& report) {
   return make_printable(get_string_member(report.status, "node"));
+}
+
+std::vector<std::string> get_node_list(const NodeReport& report, std::string_view field_name) {
+  std::istringstream text(get_string_member(report.status, field_name));
+  std::vector<std::string> names;
+  for (std::string name; std::getline(text, name, ',');) names.push_back(make_printable(name));
+  return names;
 }
 
 uint64_t get_stored_epoch(const NodeReport& report) {

@@ -10,6 +10,9 @@ uint64_t get_number(const NodeReport& report, std::string_view name);
 /// Returns the node's name in printable ASCII.
 std::string get_node_name(const NodeReport& report);
 
+/// Returns the comma-separated names in the status field `field_name`.
+std::vector<std::string> get_node_list(const NodeReport& report, std::string_view field_name);
+
 /// Returns the highest epoch of the node's hand-overs and headers.
 uint64_t get_stored_epoch(const NodeReport& report);
 

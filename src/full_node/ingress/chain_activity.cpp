@@ -13,17 +13,19 @@ ChainActivity::ChainActivity(const ClientService::Dependencies& dependencies) : 
 
 void ChainActivity::add_final_block(const BlockHeader& header) {
   if (!dependencies_.host.is_ready()) return;
-  const Scheduler& scheduler = dependencies_.runtime.scheduler;
-  const TimePoint now = scheduler.get_time();
+  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  if (!start_time_) start_time_ = now;
   while (!blocks_.empty() && (blocks_.front().time + window_length < now || blocks_.size() == block_count_max)) {
     blocks_.pop_front();
   }
-  const uint64_t latency_ms = std::max(scheduler.get_wall_time_ms(), header.timestamp_ms) - header.timestamp_ms;
+  const uint64_t latency_ms =
+      std::max(dependencies_.host.get_median_time_ms(), header.timestamp_ms) - header.timestamp_ms;
   if (header.outcome_count != 0) blocks_.push_back({now, header.outcome_count, latency_ms});
 }
 
 void ChainActivity::add_status(NodeStatus& status) const {
-  const TimePoint window_start = dependencies_.runtime.scheduler.get_time() - window_length;
+  const TimePoint now = dependencies_.runtime.scheduler.get_time();
+  const TimePoint window_start = now - window_length;
   std::vector<BlockSample> samples;
   uint64_t outcome_count = 0;
   for (const BlockSample& block : blocks_) {
@@ -38,7 +40,9 @@ void ChainActivity::add_status(NodeStatus& status) const {
     }
     return 0;
   };
-  status.numbers["finalized_per_second"] = outcome_count / (window_length / 1s);
+  // After a start, the samples cover only a part of the window.
+  const Duration sampled_length = std::clamp<Duration>(now - start_time_.value_or(now), 1s, window_length);
+  status.numbers["finalized_per_second"] = 1000 * outcome_count / (sampled_length / 1ms);
   status.numbers["finality_latency_p50_ms"] = find_latency_ms(50);
   status.numbers["finality_latency_p99_ms"] = find_latency_ms(99);
 }

@@ -22,6 +22,8 @@ class ChainActivity {
   };
 
   ClientService::Dependencies dependencies_;
+  /// When the first block became final while this producer was ready.
+  std::optional<TimePoint> start_time_;
   /// Of blocks with outcomes.
   std::deque<BlockSample> blocks_;
 };

@@ -8,6 +8,12 @@ namespace proofledger {
 namespace {
 
 Status validate_settings(const ProducerSettings& settings) {
+  // Only new blocks show that an idle ledger works, and 10 s without one count as a stall.
+  constexpr Duration idle_block_interval_max = 5s;
+  if (settings.idle_block_interval > idle_block_interval_max) {
+    return make_error("config_invalid", "producer.idle_block_interval_ms is {}, expected at most {}",
+                      settings.idle_block_interval / 1ms, idle_block_interval_max / 1ms);
+  }
   if (settings.merge_arity == 1 || settings.merge_arity > merge_child_count_max) {
     return make_error("config_invalid", "producer.merge_arity is {}, expected 0 or 2 to {}", settings.merge_arity,
                       merge_child_count_max);

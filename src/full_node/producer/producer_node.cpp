@@ -8,6 +8,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration tick_interval = 20ms;
+/// For this long after a start, a member without a link may still be connecting.
+constexpr Duration startup_timeout = 10s;
 /// One update executes and finalizes about this many transactions each before other events get their turn.
 constexpr uint64_t update_transaction_count_max = 32768;
 /// Bounds the memory of a producer that replays final blocks faster than it can commit or index them.
@@ -103,7 +105,9 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
   broadcast_status();
   runtime.scheduler.schedule(0s, [this] { connect_peers(); });
   runtime.scheduler.schedule_periodic(tick_interval, [this] { handle_tick(); });
+  runtime.scheduler.schedule(startup_timeout, [this] { is_starting_ = false; });
   runtime.scheduler.schedule_periodic(holder_status_interval, [this] {
+    if (is_starting_ && is_ready() && has_all_links()) is_starting_ = false;
     broadcast_status();
     if (has_all_final_blocks()) ordering_.restore_forks();
   });
@@ -238,7 +242,6 @@ void ProducerNode::on_challenge_joined() {
 void ProducerNode::on_finalized(const FinalityProof& proof) {
   final_headers_.handle_finalized(proof);
   ordering_.get_releases().handle_finalized(proof);
-  finality_time_ = holder_.get_time();
   request_update();
 }
 
@@ -534,6 +537,7 @@ void ProducerNode::finalize_blocks() {
     ordering_.handle_finalized(*block.ordered);
     pending_height_ = std::max(pending_height_, header.height);
     finalized_transaction_count_ += header.transaction_count;
+    finality_time_ = holder_.get_time();
     stage_timer_.record_finalized(header.height);
     clients_->on_block_finalized(block.committed);
     recovery_.handle_finalized(block.committed);
@@ -564,7 +568,9 @@ void ProducerNode::broadcast_status() {
                               .index_gap = recovery_.get_index_gap(),
                               .pruned_height = header_store_->get_pruned_height(),
                               .history = recovery_.get_history_claim(),
-                              .is_draining = is_draining});
+                              .is_draining = is_draining,
+                              .is_ready = is_ready(),
+                              .absent_prover_indexes = proving_.list_absent_provers()});
 }
 
 }  // namespace proofledger

@@ -60,6 +60,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   }
 
   bool has_caught_up() const override;
+  uint64_t get_median_time_ms() const override { return ordering_.get_context().clock.get_median_time_ms(); }
   std::optional<TimeRange> find_clock_range() const override {
     return ordering_.get_context().clock.find_clock_range();
   }
@@ -83,6 +84,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   }
 
   std::optional<Height> find_final_height() const override;
+  Height get_certified_height() const override {
+    return std::max(certified_height_, final_headers_.get_final_height());
+  }
   bool has_current_state() const override;
   void request_snapshot() override { snapshots_.request_snapshot(); }
   bool is_writing_snapshot() const override { return snapshots_.is_writing(); }
@@ -114,6 +118,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void report_pending_blocks();
   void finalize_blocks();
   void broadcast_status();
+  bool has_all_links() const;
   void add_holder_status(NodeStatus& status) const;
 
   ProducerOptions options_;
@@ -141,7 +146,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool is_leading_ = false;
   bool is_draining_ = false;
   bool is_challenge_joined_ = false;
-  /// When a block last became final, or when the process started.
+  /// True from the start until this holder is ready and has all its links, or startup_timeout has passed.
+  bool is_starting_ = true;
+  /// When the pipeline last finalized a block, or when the process started.
   TimePoint finality_time_ = holder_.get_time();
   /// Height of the commit tip of the highest quorum certificate. Consensus may need the headers up to it.
   Height certified_height_ = 0;

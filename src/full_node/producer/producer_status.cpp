@@ -1,3 +1,4 @@
+#include "availability/answer_quorums.hpp"
 #include "producer/producer_node.hpp"
 
 namespace proofledger {
@@ -6,7 +7,8 @@ NodeStatus ProducerNode::get_status() const {
   NodeStatus status;
   consensus_->add_status(status);
   clients_->add_status(status);
-  proving_.add_status(status);
+  const uint64_t time_ms = ordering_.get_context().clock.get_median_time_ms();
+  proving_.add_status(status, time_ms);
   stage_timer_.add_status(status);
   recovery_.add_status(status);
   add_holder_status(status);
@@ -14,14 +16,15 @@ NodeStatus ProducerNode::get_status() const {
   status.is_ready = is_ready() && has_history;
   status.is_restoring_history = is_ready() && !has_history;
   status.numbers["finalized_height"] = pipeline_.get_finalized_height();
-  status.numbers["finalized_height_age_ms"] = (holder_.get_time() - finality_time_) / 1ms;
+  uint64_t& age_ms = status.numbers["finalized_height_age_ms"];
+  age_ms = (holder_.get_time() - finality_time_) / 1ms;
   // A restart does not end a stall. Until this process sees a new block become final, the block's own time counts.
   if (const Height height = pipeline_.get_finalized_height();
       height > 0 && height >= final_headers_.get_final_height() && height <= catch_up_height_.value_or(height)) {
-    const uint64_t time_ms = holder_.runtime.scheduler.get_wall_time_ms();
-    status.numbers["finalized_height_age_ms"] =
-        time_ms - std::min(time_ms, pipeline_.find_header(height)->timestamp_ms);
+    age_ms = std::max(age_ms, time_ms - std::min(time_ms, pipeline_.find_header(height)->timestamp_ms));
   }
+  status.numbers["starting"] = is_starting_;
+  status.numbers["idle_block_interval_ms"] = options_.producer.idle_block_interval / 1ms;
   status.numbers["stake_total"] = holder_.chain->total_stake;
   status.numbers["unproven_transfers_max"] = ordering_.get_context().tail_size_max;
   status.numbers["admission_window_transfers"] = ordering_.get_window_size();
@@ -43,6 +46,12 @@ NodeStatus ProducerNode::get_status() const {
   return status;
 }
 
+bool ProducerNode::has_all_links() const {
+  NodeStatus status;
+  add_holder_status(status);
+  return status.absent_members.empty() && proving_.list_absent_provers().empty();
+}
+
 void ProducerNode::add_holder_status(NodeStatus& status) const {
   const Membership& membership = holder_.chain->membership;
   uint64_t& holder_count = status.numbers["holder_count"];
@@ -50,12 +59,15 @@ void ProducerNode::add_holder_status(NodeStatus& status) const {
   for (uint32_t index = 0; index < membership.producers.size(); ++index) {
     if (membership.producers[index].is_vacant()) continue;
     ++holder_count;
+    if (membership.producers[index].is_archive) status.node_lists["archives"].push_back(make_producer_id(index));
     if (peers_.is_live(index)) {
       ++live_count;
     } else {
       status.absent_members.push_back({make_producer_id(index)});
     }
   }
+  const AnswerQuorums quorums = compute_answer_quorums(membership);
+  status.numbers["answer_holder_count_min"] = std::max(quorums.release_count, quorums.read_count);
   status.numbers["custody_signer_count_min"] = membership.custody_policy.signer_count_min;
   status.numbers["custody_satisfiable"] = ordering_.get_context().custody.can_live_holders_certify();
 }

@@ -177,20 +177,36 @@ bool ProvingService::is_leader_stalling() const {
          worker_.get_longest_running_time() < timeout;
 }
 
-void ProvingService::add_status(NodeStatus& status) const {
+std::vector<uint32_t> ProvingService::list_absent_provers() const {
+  const HolderContext& holder = context_.holder;
+  const Membership& membership = holder.chain->membership;
+  const auto is_absent = [&](uint32_t prover_index) {
+    if (!membership.producers[holder.self_index].is_archive) return !provers_.is_connected(prover_index);
+    int absent_majority = 0;
+    for (const uint32_t index : holder.chain->leader_candidates) {
+      if (!holder.peers.is_live(index)) continue;
+      const std::vector<uint32_t>& indexes = holder.peers.get_status(index).absent_prover_indexes;
+      absent_majority += std::ranges::binary_search(indexes, prover_index) ? 1 : -1;
+    }
+    return absent_majority >= 0;
+  };
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < membership.provers.size(); ++index) {
+    if (!membership.provers[index].is_vacant() && is_absent(index)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+void ProvingService::add_status(NodeStatus& status, uint64_t wall_time_ms) const {
   status.numbers["proven_height"] = get_proven_height();
   status.numbers["prover_threads"] = provers_.count_owned_threads();
   status.numbers["connected_prover_threads"] = provers_.count_connected_threads();
   uint64_t& unproven_age_ms = status.numbers["unproven_age_ms"];
   if (const Height oldest_height = get_proven_height() + 1; context_.is_provable(oldest_height)) {
     const uint64_t timestamp_ms = context_.get_block(oldest_height).descriptor.timestamp_ms;
-    unproven_age_ms = std::max(context_.holder.runtime.scheduler.get_wall_time_ms(), timestamp_ms) - timestamp_ms;
+    unproven_age_ms = std::max(wall_time_ms, timestamp_ms) - timestamp_ms;
   }
-  const Membership& membership = context_.holder.chain->membership;
-  for (uint32_t index = 0; index < membership.provers.size(); ++index) {
-    if (membership.producers[context_.holder.self_index].is_archive || membership.provers[index].is_vacant()) continue;
-    if (!provers_.is_connected(index)) status.absent_members.push_back({make_prover_id(index)});
-  }
+  for (const uint32_t index : list_absent_provers()) status.absent_members.push_back({make_prover_id(index)});
   status.numbers["repeated_prover_jobs_total"] = provers_.get_repeated_job_count();
   status.numbers["repeated_leased_transfers"] = scheduler_ ? scheduler_->get_repeated_transaction_count() : 0;
 }

@@ -54,7 +54,11 @@ class ProvingService {
   /// not slow here. An honest leader would have leased it to this producer.
   bool is_leader_stalling() const;
   bool has_leases() const { return worker_.has_leases(); }
-  void add_status(NodeStatus& status) const;
+  /// Returns the provers to which this producer has no link. An archive has no such links, so it returns those that
+  /// at least half of the live producers report.
+  std::vector<uint32_t> list_absent_provers() const;
+  /// `wall_time_ms` is the holders' median clock.
+  void add_status(NodeStatus& status, uint64_t wall_time_ms) const;
 
  private:
   Status handle_grant(uint32_t sender_index, const LeaseGrant& grant);

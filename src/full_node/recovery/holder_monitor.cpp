@@ -34,6 +34,8 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
   context.holder.runtime.scheduler.schedule_periodic(sample_interval, [this] {
     sampled_heights_.pop_front();
     sampled_heights_.push_back(context_.pipeline.get_finalized_height());
+    sampled_certified_heights_.pop_front();
+    sampled_certified_heights_.push_back(context_.host.get_certified_height());
   });
 }
 
@@ -115,6 +117,7 @@ void HolderMonitor::add_status(NodeStatus& status) const {
   std::vector<NodeId>& lagging_holders = status.node_lists["lagging_holders"];
   std::vector<NodeId>& restoring_holders = status.node_lists["restoring_holders"];
   std::vector<NodeId>& stalled_holders = status.node_lists["stalled_holders"];
+  std::vector<NodeId>& unready_holders = status.node_lists["unready_holders"];
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
     if (!peers.is_live(index)) continue;
     const HistoryClaim& claim = peers.get_status(index).history;
@@ -122,6 +125,8 @@ void HolderMonitor::add_status(NodeStatus& status) const {
       lagging_holders.push_back(make_producer_id(index));
     } else if (claim.state != HistoryState::complete) {
       (claim.state == HistoryState::stalled ? stalled_holders : restoring_holders).push_back(make_producer_id(index));
+    } else if (!peers.get_status(index).is_ready) {
+      unready_holders.push_back(make_producer_id(index));
     }
   }
 }
@@ -130,14 +135,22 @@ void HolderMonitor::add_copy_counts(NodeStatus& status) const {
   const PeerTable& peers = context_.holder.peers;
   std::vector<HeightSet> holdings;
   size_t holder_count = 0;
+  Height stored_height = context_.pipeline.get_finalized_height();
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
     if (context_.get_holder(index).is_vacant()) continue;
     ++holder_count;
-    if (peers.is_live(index)) holdings.push_back(get_held_heights(peers.get_status(index)));
+    if (!peers.is_live(index)) continue;
+    holdings.push_back(get_held_heights(peers.get_status(index)));
+    stored_height = std::max(stored_height, peers.get_status(index).durable_height);
   }
   // Heartbeats may not cover the blocks of the last second yet.
   HeightSet final_heights;
   final_heights += HeightInterval(1, sampled_heights_[sample_count - 2] + 1);
+  // The pipeline stops before a final block that no holder has.
+  if (sampled_heights_.front() == context_.pipeline.get_finalized_height() &&
+      stored_height < sampled_certified_heights_.front()) {
+    final_heights += HeightInterval(stored_height + 1, sampled_certified_heights_.front() + 1);
+  }
   const std::vector<HeightSet> groups = group_by_copy_count(final_heights, holdings);
   uint64_t& block_count = status.numbers["under_replicated_blocks"];
   for (size_t count = 0; count < std::min({size_t{block_copy_count_min}, holder_count, groups.size()}); ++count) {

@@ -30,6 +30,8 @@ class HolderMonitor {
   const RecoveryContext& context_;
   /// The own finalized height in each of the last seconds, oldest first.
   std::deque<Height> sampled_heights_;
+  /// The certified height at the same times.
+  std::deque<Height> sampled_certified_heights_ = sampled_heights_;
 };
 
 }  // namespace proofledger

@@ -20,6 +20,8 @@ class RecoveryHost {
 
   /// Returns the height that consensus has finalized, or nothing while it still fetches many final headers.
   virtual std::optional<Height> find_final_height() const = 0;
+  /// Returns the highest height that a quorum certificate commits. Its header and data may be missing here.
+  virtual Height get_certified_height() const = 0;
   /// Returns true if the producer has a ledger state that is no older than the chain was at the producer's start.
   virtual bool has_current_state() const = 0;
   /// Writes a snapshot of the finalized state, unless one is being written or has ended recently.

@@ -25,6 +25,8 @@ class IngressHost {
   virtual bool has_caught_up() const = 0;
   /// Returns the lowest and the highest wall clock of the live holders, if known.
   virtual std::optional<TimeRange> find_clock_range() const = 0;
+  /// Returns their median, by which blocks are stamped.
+  virtual uint64_t get_median_time_ms() const = 0;
   /// Returns true if the producer has caught up, and other holders have recently confirmed its state.
   virtual bool is_ready() const = 0;
   /// Calls `on_done(true)` once the executor has finalized the blocks that other holders knew to be final after this

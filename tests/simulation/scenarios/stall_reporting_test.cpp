@@ -2,7 +2,6 @@
 
 #include "diagnosis/diagnosis.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,8 +22,7 @@ TEST_F(StallReportingTest, FinalityAgeGrowsWithoutAReleaseQuorum) {
   const Height height = producer.get_number("finalized_height");
   cluster.run_for(2 * default_stall_duration);
   ASSERT_EQ(producer.get_number("finalized_height"), height);
-  expect_known_failure("a producer that gives no receipts reports recent finality",
-                       [&] { EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms); });
+  EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms);
 }
 
 TEST_F(StallReportingTest, FinalityAgeGrowsAfterARestartWithASlowClock) {
@@ -34,8 +32,7 @@ TEST_F(StallReportingTest, FinalityAgeGrowsAfterARestartWithASlowClock) {
   producer.host.settings.wall_clock_offset = -1h;
   producer.restart();
   expect_finality_halt(2 * default_stall_duration);
-  expect_known_failure("one slow clock silences the stall alert",
-                       [&] { EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms); });
+  EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms);
 }
 
 TEST_F(StallReportingTest, FastClockDoesNotAgeUnprovenBlocks) {
@@ -45,8 +42,17 @@ TEST_F(StallReportingTest, FastClockDoesNotAgeUnprovenBlocks) {
     cluster.run_for(1ms);
     age_ms_max = std::max(age_ms_max, producer.get_number("unproven_age_ms"));
   }
+  EXPECT_LT(producer.get_number("finality_latency_p99_ms"), stall_ms);
   cluster.finish(5s);
-  expect_known_failure("a fast clock reports proving_behind", [&] { EXPECT_LT(age_ms_max, stall_ms); });
+  EXPECT_LT(age_ms_max, stall_ms);
+}
+
+TEST_F(StallReportingTest, RestartedProducerReportsTheTrueRate) {
+  producer.restart();
+  cluster.wait_until_ready();
+  cluster.run_for(3s);
+  EXPECT_NEAR(static_cast<double>(producer.get_number("finalized_per_second")), 200, 60);
+  cluster.finish();
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ import { formatCount, formatDuration, formatTime } from "./format.js";
 const pollIntervalMs = 1000;
 const sampleCountMax = 60;
 const latestBlockCount = 5;
-/** An idle ledger finalizes a block every 2 s. */
-const delayAgeMs = 4000;
+/** Finality counts as delayed this long after the next block of an idle ledger was due. */
+const delayMarginMs = 2000;
 
 const stages = [
   { title: "Executed", field: "executed_height", meaning: "Balances applied" },
@@ -86,7 +86,8 @@ function describeHealth(status, diagnosis) {
   if (diagnosis?.state === "stalled") return ["error", "Finality stalled"];
   if (!status.serving || diagnosis === undefined) return ["warning", "Producer not ready"];
   if (diagnosis.state !== "healthy") return ["warning", "Degraded"];
-  return status.finalized_height_age_ms > delayAgeMs ? ["warning", "Finality delayed"] : ["good", "Live"];
+  const isDelayed = status.finalized_height_age_ms > status.idle_block_interval_ms + delayMarginMs;
+  return isDelayed ? ["warning", "Finality delayed"] : ["good", "Live"];
 }
 
 /**
@@ -166,13 +167,17 @@ async function updateLatestBlocks(finalizedHeight) {
     (_, index) => finalizedHeight - index,
   );
   const blocks = await Promise.all(heights.map((height) => fetchJson(`v1/blocks/${height}`))).catch(() => undefined);
-  // A link stays in place while the user points at it.
-  if (blocks === undefined || getElement("blocks").querySelector("a:hover, a:focus") !== null) return;
+  const section = getElement("blocks");
+  section.classList.toggle("stale", blocks === undefined);
+  // Replacing a link while its button is pressed would lose the click.
+  if (blocks === undefined || section.querySelector("a:active") !== null) return;
+  const focusedIndex = [...section.querySelectorAll("a")].findIndex((link) => link === document.activeElement);
   const table = createTable(blocks, [
     { title: "Height", render: (block) => createLink(formatCount(block.height), "block", block.height) },
     { title: "Outcomes", isNumber: true, render: (block) => formatCount(block.outcome_count) },
     { title: "Time", render: (block) => formatTime(block.timestamp_ms) },
     { title: "State root", render: (block) => createCode(`${block.state_root.slice(0, 32)}…`) },
   ]);
-  getElement("blocks").replaceChildren(createElement("h2", "", "Latest final blocks"), table);
+  section.replaceChildren(createElement("h2", "", "Latest final blocks"), table);
+  section.querySelectorAll("a")[focusedIndex]?.focus({ preventScroll: true });
 }

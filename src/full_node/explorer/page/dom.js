@@ -34,6 +34,21 @@ export function replaceChangedContent(element, content) {
   if (element.textContent !== content.textContent) element.replaceChildren(content);
 }
 
+/**
+ * Keeps each child that is unchanged, and with it the focus and the input of a form.
+ *
+ * @param {HTMLElement} element
+ * @param {Element[]} children
+ */
+export function replaceChangedChildren(element, children) {
+  for (const [index, child] of children.entries()) {
+    const previous = element.children.item(index);
+    if (previous === null) element.append(child);
+    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
+  }
+  for (const child of [...element.children].slice(children.length)) child.remove();
+}
+
 /** @param {(string | number)[]} segments */
 export function formatRoute(segments) {
   return `#/${segments.map(encodeURIComponent).join("/")}`;

@@ -37,14 +37,21 @@ async function fetchMoneyFormatter(accountId) {
 }
 
 /**
- * A scoped token may be unable to read the currency of every account.
+ * An account may not exist, and a scoped token may be unable to read its currency.
  *
+ * @param {number[]} accountIds
+ */
+function fetchAmountFormatter(accountIds) {
+  const formatMinorUnits = (/** @type {string} */ minorUnits) => `${minorUnits} minor units`;
+  return Promise.any(accountIds.map(fetchMoneyFormatter)).catch(() => formatMinorUnits);
+}
+
+/**
  * @param {string} minorUnits
  * @param {number[]} accountIds
  */
 async function fetchAmountText(minorUnits, accountIds) {
-  const formatMoney = await Promise.any(accountIds.map(fetchMoneyFormatter)).catch(() => undefined);
-  return formatMoney?.(minorUnits) ?? `${minorUnits} minor units`;
+  return (await fetchAmountFormatter(accountIds))(minorUnits);
 }
 
 /** @param {{sender: number, recipient: number, amount: string}[]} legs */
@@ -81,7 +88,7 @@ export async function* lookUpBlock(heightText = "", offsetText = "0") {
   const rows = page.outcomes.map(describeEntry);
   const accountIds = new Set(rows.filter((row) => row.amount).map((row) => row.currencyAccount));
   const formatters = Object.fromEntries(
-    await Promise.all([...accountIds].map(async (accountId) => [accountId, await fetchMoneyFormatter(accountId)])),
+    await Promise.all([...accountIds].map(async (accountId) => [accountId, await fetchAmountFormatter([accountId])])),
   );
   yield createTable(rows, [
     { title: "Index", render: (row) => formatCount(row.index) },
@@ -115,6 +122,7 @@ export async function* lookUpAccount(accountText = "", fromDate = "", toDate = "
     Frozen: final.is_frozen ? "Yes" : "No",
     "Public key": createCode(final.key),
   });
+  yield refreshRequest;
   yield* renderStatement(accountId, { fromDate, toDate, text }, cursor, formatMoney);
 }
 

@@ -2,7 +2,7 @@
 
 import { ApiError, setToken } from "./api.js";
 import { runDashboard } from "./dashboard.js";
-import { createElement, formatRoute, getElement, replaceChangedContent } from "./dom.js";
+import { createElement, formatRoute, getElement, replaceChangedChildren } from "./dom.js";
 import { lookUpAccount, lookUpBlock, lookUpTransfer, refreshRequest } from "./lookups.js";
 
 const refreshIntervalMs = 1000;
@@ -30,7 +30,8 @@ async function runLookup([kind, ...segments], parent) {
     return needsRefresh ? "provisional" : "complete";
   } catch (error) {
     parent.append(createErrorMessage(error));
-    return error instanceof ApiError && [401, 403].includes(error.status) ? "unauthorized" : "failed";
+    if (error instanceof ApiError && [401, 403].includes(error.status)) return "unauthorized";
+    return needsRefresh ? "provisional" : "failed";
   }
 }
 
@@ -39,6 +40,7 @@ async function renderRoute() {
   // A look-up that is still running keeps the replaced element, so its late results never appear.
   const result = /** @type {HTMLElement} */ (getElement("result").cloneNode());
   getElement("result").replaceWith(result);
+  result.classList.remove("stale");
   result.hidden = !route[0];
   getElement("blocks").hidden = !result.hidden;
   tokenForm.hidden = true;
@@ -47,7 +49,7 @@ async function renderRoute() {
   result.ariaBusy = "true";
   let state = await runLookup(route, result);
   result.ariaBusy = "false";
-  if (result.isConnected) result.scrollIntoView({ block: "nearest" });
+  if (result.isConnected) result.scrollIntoView({ block: result.offsetHeight > innerHeight ? "start" : "nearest" });
   if (state === "provisional") state = await refreshUntilComplete(route, result);
   if (state === "unauthorized" && result.isConnected) {
     tokenForm.hidden = false;
@@ -67,7 +69,14 @@ async function refreshUntilComplete(route, result) {
     if (document.hidden) continue;
     const content = document.createDocumentFragment();
     const state = await runLookup(route, content);
-    replaceChangedContent(result, content);
+    // After an error, the previous content stays below it, marked as stale, so that a form keeps its input.
+    result.querySelector(":scope > .refresh-error")?.remove();
+    result.classList.toggle("stale", state === "failed");
+    if (state === "failed") {
+      result.prepend(createElement("p", "error refresh-error", `Not up to date. ${content.lastChild?.textContent}`));
+    } else {
+      replaceChangedChildren(result, [...content.children]);
+    }
     if (state === "complete" || state === "unauthorized") return state;
   }
 }

@@ -1,9 +1,9 @@
 // An account's statement, newest first. The producer selects the dates, and the page matches the text.
 
-import { fetchPaymentData } from "./api.js";
+import { ApiError, fetchJson, fetchPaymentData } from "./api.js";
 import { createCode, createElement, createFieldList, createLink, createTable, getElement } from "./dom.js";
 import { createAccountLink, createOutcome, describeEntry, listCounterparties } from "./entries.js";
-import { formatAddress, formatCount, formatName, formatTime } from "./format.js";
+import { formatAddress, formatCount, formatName, formatTime, parseAccountId } from "./format.js";
 
 /** @typedef {{fromDate: string, toDate: string, text: string}} Filter Both dates are inclusive, in UTC. */
 
@@ -12,6 +12,9 @@ const searchPageSize = 200;
 const searchedEntryCountMax = 5000;
 const referenceSize = 16;
 const dayMs = 86_400_000;
+
+/** @type {{key: string, result: Awaited<ReturnType<typeof fetchRows>>} | undefined} */
+let lastSearch;
 
 /**
  * @param {number} accountId
@@ -22,7 +25,16 @@ const dayMs = 86_400_000;
 export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   yield createElement("h2", "", "Statement, newest first");
   yield createFilterForm(accountId, filter);
-  const { rows, searchedCount, nextCursor, isRangeUncertain } = await fetchRows(accountId, filter, cursor);
+  // Such a text is too long for a reference, so it must be a valid address.
+  if (/^pl-[\d-]{14,}$/i.test(filter.text)) parseAccountId(filter.text.toLowerCase());
+  const { query, firstPage, pruningNote } = await fetchFirstPage(accountId, filter, cursor);
+  if (pruningNote !== undefined) yield createElement("p", "warning", pruningNote);
+  // A refresh searches the older pages again only if the first one has changed.
+  const key = JSON.stringify([accountId, query, filter.text, cursor, firstPage.entries, "covering_range" in firstPage]);
+  const search =
+    lastSearch?.key === key ? lastSearch : { key, result: await fetchRows(accountId, query, filter.text, firstPage) };
+  lastSearch = search;
+  const { rows, searchedCount, nextCursor, isRangeUncertain } = search.result;
   if (isRangeUncertain) {
     const note = "Some entries have estimated times, so this period may lack some. Clear the dates to list them all.";
     yield createElement("p", "warning", note);
@@ -79,21 +91,50 @@ function createFilterForm(account, filter) {
  * @param {Filter} filter
  * @param {string} cursor
  */
-async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
-  const query = {
+async function fetchFirstPage(accountId, { fromDate, toDate, text }, cursor) {
+  const commonQuery = {
     order: "descending",
     limit: String(text === "" ? pageSize : searchPageSize),
-    ...(fromDate && { from_time: addDays(fromDate, 0) }),
     ...(toDate && { to_time: addDays(toDate, 1) }),
+    ...(cursor && { cursor }),
   };
+  const fetchFrom = async (/** @type {Record<string, string>} */ start) => {
+    const query = { ...commonQuery, ...start };
+    return { query, firstPage: await fetchPaymentData(`v1/accounts/${accountId}/statement`, query) };
+  };
+  try {
+    return { ...(await fetchFrom(fromDate ? { from_time: addDays(fromDate, 0) } : {})), pruningNote: undefined };
+  } catch (error) {
+    if (!(error instanceof ApiError && error.status === 410)) throw error;
+  }
+  const { pruned_height: prunedHeight, archives } = await fetchJson("v1/status");
+  const holders = archives ? `an archive (${archives.replaceAll(",", ", ")})` : "a holder with more history";
+  const pruningNote =
+    `This producer has pruned the entries up to block ${formatCount(prunedHeight)}. ` +
+    `For those, open the explorer of ${holders}; “proofledger cluster status” lists the URLs.`;
+  try {
+    return { ...(await fetchFrom({ from_height: String(prunedHeight + 1) })), pruningNote };
+  } catch (error) {
+    throw error instanceof ApiError && error.status === 410 ? new Error(pruningNote) : error;
+  }
+}
+
+/**
+ * @param {number} accountId
+ * @param {Record<string, string>} query
+ * @param {string} text
+ * @param {any} firstPage The response to `query`.
+ */
+async function fetchRows(accountId, query, text, firstPage) {
   const rows = [];
   let searchedCount = 0;
   let isRangeUncertain = false;
   /** @type {string | undefined} */
-  let nextCursor = cursor;
+  let nextCursor = "";
   while (nextCursor !== undefined && rows.length < pageSize && searchedCount < searchedEntryCountMax) {
     const path = `v1/accounts/${accountId}/statement`;
-    const page = await fetchPaymentData(path, { ...query, ...(nextCursor && { cursor: nextCursor }) });
+    /** @type {any} */
+    const page = nextCursor === "" ? firstPage : await fetchPaymentData(path, { ...query, cursor: nextCursor });
     for (const { entry, change, balance } of page.entries) {
       const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
       const row = { ...describeEntry(entry), change, balance, timeText };
@@ -108,13 +149,16 @@ async function fetchRows(accountId, { fromDate, toDate, text }, cursor) {
 }
 
 /**
- * @param {{counterparties: number[], reference?: string}} row
+ * @param {{counterparties: number[], reference?: string, operation: {reference?: string}}} row
  * @param {string} text In lower case.
  */
-function matchesText({ counterparties, reference = "" }, text) {
+function matchesText({ counterparties, reference = "", operation }, text) {
   const names = counterparties.flatMap((accountId) => [String(accountId), formatAddress(accountId)]);
   const isUuid = /^[0-9a-f-]{36}$/.test(text);
-  return names.includes(text) || reference.toLowerCase().includes(isUuid ? text.replaceAll("-", "") : text);
+  const referenceText = isUuid ? text.replaceAll("-", "") : text;
+  return (
+    names.includes(text) || reference.toLowerCase().includes(referenceText) || operation.reference === referenceText
+  );
 }
 
 /**
