@@ -11,7 +11,7 @@ parent needs an earlier acceptance or f + 1 attestations. Still open: a block th
 it within an outage. Refusing it would halt the chain for good if a locked block had one silent signer and one with a lost disk:
 the one remaining attestation looks like that of a liar.
 
-**Test.** `RestartedHolderTimeTest.AttestsNoBackdatedBlock` and `ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture`.
+**Test.** `ForgedTimeTest.RestartedHolderAttestsNoBackdatedBlock` and `ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture`.
 `FailedViewsAdmitNoBackdatedBlock` is expected to fail.
 
 **Cost.** If most clocks are set back while a locked block has no known custody certificate and at most f signers left, finality

@@ -287,7 +287,7 @@ MUTATIONS = [
                               ("height", "tip.final_height <= lock_height"))),
     Mutation("store-accepted-timestamps", "src/full_node/availability/block_fetcher.cpp",
              "key.height <= accepted_height_ && tree_.is_on_chain(key)", "tree_.is_on_chain(key)",
-             [make_scenario("RestartCounts/RestartedHolderTimeTest.AttestsNoBackdatedBlock/0")]),
+             [make_scenario("ForgedTimeTest.RestartedHolderAttestsNoBackdatedBlock")]),
     Mutation("locked-timestamp-evidence", "src/full_node/producer/block_clock.cpp",
              "if (is_out_of_range && ", "if (locked_height == 0 && ",
              [make_scenario("ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture")]),

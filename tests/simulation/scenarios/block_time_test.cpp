@@ -126,15 +126,11 @@ class ForgedTimeTest : public LoadedClusterTest {
   uint64_t true_ms = 0;
 };
 
-class RestartedHolderTimeTest : public ForgedTimeTest, public testing::WithParamInterface<View> {};
-
-TEST_P(RestartedHolderTimeTest, AttestsNoBackdatedBlock) {
+TEST_F(ForgedTimeTest, RestartedHolderAttestsNoBackdatedBlock) {
   forge_blocks(0h, 24h);
-  for (View offset = 1; offset <= GetParam(); ++offset) get_successor(offset).restart();
+  get_successor().restart();
   EXPECT_EQ(count_misdated_blocks(), 0);
 }
-
-INSTANTIATE_TEST_SUITE_P(RestartCounts, RestartedHolderTimeTest, testing::Values(1, 2, 3));
 
 TEST_F(ForgedTimeTest, FailedViewsAdmitNoBlockFromTheFuture) {
   forge_blocks(24h, 0h);

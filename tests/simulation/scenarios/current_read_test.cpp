@@ -123,6 +123,23 @@ TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader)
   EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
 }
 
+TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal) {
+  install_faulty_leader("understate-heights");
+  wait_for_progress();
+  const ClusterMember& producer = get_successor(2);
+  for (const View offset : {1, 2, 3}) get_successor(offset).host.settings.job_duration = {500ms, 500ms};
+  Height height = 0;
+  cluster.wait_until("a validator is ahead of all honest holders", [&] {
+    height = get_validator(0).get_header_store()->get_last_header().height;
+    return std::ranges::all_of(std::array<View, 3>{1, 2, 3}, [&](View offset) {
+      return get_successor(offset).get_header_store()->get_last_header().height + 1 < height;
+    });
+  });
+  const Height read_height = client.read_height(producer).value_or(height);
+  expect_known_failure("a read omits a block that a validator has shown as final",
+                       [&] { EXPECT_GE(read_height, height); });
+}
+
 TEST_F(CurrentReadTest, HalfOfTheHoldersReleaseNoBlockThatOnlyTheyKnowToBeFinal) {
   const ClusterMember& leader = cluster.get_leader();
   const Height height = partition_at_finality({&get_successor(2).host, &get_successor(3).host});
