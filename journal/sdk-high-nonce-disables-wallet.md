@@ -11,6 +11,7 @@ leave fewer than 2^32 windows is refused before it is signed. A cancellation is 
 this stays unusable for the SDK.
 
 **Test.** `sdk/test/cluster/other-senders.test.ts`: "after another sender has used the last nonce", and "a store whose next nonce
-is too high".
+is too high". "has cancelled all its claim nonces" is an expected failure: a second range of claim nonces would not fence the
+workers of 0.2.0, which know only the first.
 
 **Cost.** None.

@@ -175,24 +175,34 @@ async function fetchStreamPage(
 }
 
 /**
- * Producers derive `time_ms` from many headers, so it can differ from the verified timestamp. Such a time stands only if
- * a second producer reports it too. Otherwise the timestamp replaces it, with bounds that include the claim.
+ * Producers derive `time_ms` and its bounds from many headers, so no receipt proves them. They stand only if a second
+ * producer reports them too. Otherwise the verified timestamp replaces the time, with bounds that include both claims.
  */
 async function verifyTimes(session: Session, { producer, outcomes }: StreamPage, account?: number): Promise<void> {
   const getTimestamp = ({ receipt }: StreamedOutcome) => Number(receipt?.proof.finality.headers[0]?.timestamp_ms);
-  const unverified = outcomes.filter((outcome) => outcome.time_ms !== getTimestamp(outcome));
+  const listTimes = ({ time_ms, earliest_time_ms = time_ms, latest_time_ms = time_ms }: StreamedOutcome) => [
+    time_ms,
+    earliest_time_ms,
+    latest_time_ms,
+  ];
+  const unverified = outcomes.filter((outcome) =>
+    listTimes(outcome).some((timeMs) => timeMs !== getTimestamp(outcome)),
+  );
   const [start] = unverified;
   if (start === undefined) return;
   const secondPage = await session.pool.runSecondQuery(producer, (other) =>
     fetchStreamPage(session, other, start, { account, verify: false, follow: false, limit: outcomes.length }),
   );
-  const secondTimes = new Map(secondPage?.outcomes.map(({ height, time_ms }) => [height, time_ms]));
-  for (const outcome of unverified.filter(({ height, time_ms }) => secondTimes.get(height) !== time_ms)) {
-    const claimedMs = outcome.time_ms;
+  const secondTimesByHeight = new Map(secondPage?.outcomes.map((outcome) => [outcome.height, listTimes(outcome)]));
+  for (const outcome of unverified) {
+    const secondTimes = secondTimesByHeight.get(outcome.height) ?? [];
+    if (listTimes(outcome).every((timeMs, index) => timeMs === secondTimes[index])) continue;
+    const times = [...listTimes(outcome), ...secondTimes, getTimestamp(outcome)];
     outcome.time_ms = getTimestamp(outcome);
-    if (outcome.earliest_time_ms === undefined && Math.abs(claimedMs - outcome.time_ms) <= timeAccuracyMs) continue;
-    outcome.earliest_time_ms = Math.min(outcome.earliest_time_ms ?? claimedMs, outcome.time_ms);
-    outcome.latest_time_ms = Math.max(outcome.latest_time_ms ?? claimedMs, outcome.time_ms);
+    const isAccurate = times.every((timeMs) => Math.abs(timeMs - outcome.time_ms) <= timeAccuracyMs);
+    if (outcome.earliest_time_ms === undefined && isAccurate) continue;
+    outcome.earliest_time_ms = Math.min(...times);
+    outcome.latest_time_ms = Math.max(...times);
   }
 }
 

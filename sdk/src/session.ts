@@ -43,6 +43,7 @@ export interface Timeouts {
 
 /** A producer charges a query quota for each 1,024 rows. */
 export const statusRowCountMax = 1024;
+const concurrentQueryCountMax = 64;
 const concurrentProofCountMax = 256;
 /** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
 const accountHedgeDelayMs = 250;
@@ -172,15 +173,50 @@ export class Session {
 
   /** Returns the outcomes of nonces that are known to be used. A producer that lacks one of them has failed. */
   async fetchOutcomes(sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
-    const keys = nonces.map((nonce) => ({ sender, nonce: String(nonce) }));
     const outcomes: FinalOutcome[] = [];
-    const queryProducer = async (producer: Producer) => {
-      const { statuses } = await this.#queryStatusPage(producer, keys, outcomes.length);
-      if (statuses.every((status) => status.status === "final")) return statuses;
-      throw new VerificationError("response_invalid", `${producer.url} has no receipt for a used nonce of ${sender}`);
-    };
-    while (outcomes.length < keys.length) outcomes.push(...(await this.runQuery(queryProducer)));
+    const queryProducer = (producer: Producer) =>
+      this.#queryOutcomePage(producer, sender, nonces.slice(outcomes.length));
+    while (outcomes.length < nonces.length) outcomes.push(...(await this.runQuery(queryProducer)));
     return outcomes;
+  }
+
+  /**
+   * The same, without each nonce whose errors, one from each producer, satisfy `canOmit`. One missing receipt fails a
+   * whole page, and heights need not ascend with nonces, so each remaining nonce is then queried alone.
+   */
+  async fetchAvailableOutcomes(
+    sender: number,
+    nonces: readonly bigint[],
+    canOmit: (errors: Error[]) => boolean,
+  ): Promise<FinalOutcome[]> {
+    const fetchPage = (page: readonly bigint[]) =>
+      this.pool.runOptionalQuery(
+        this.timeouts.timeoutMs,
+        (producer) => this.#queryOutcomePage(producer, sender, page),
+        canOmit,
+      );
+    const outcomes: FinalOutcome[] = [];
+    while (outcomes.length < nonces.length) {
+      const page = await fetchPage(nonces.slice(outcomes.length));
+      if (page === undefined) break;
+      outcomes.push(...page);
+    }
+    if (nonces.length === 1) return outcomes;
+    for (let offset = outcomes.length; offset < nonces.length; offset += concurrentQueryCountMax) {
+      const pages = await Promise.all(
+        nonces.slice(offset, offset + concurrentQueryCountMax).map((nonce) => fetchPage([nonce])),
+      );
+      outcomes.push(...pages.flatMap((page) => page ?? []));
+    }
+    return outcomes;
+  }
+
+  /** Returns the outcomes of a prefix of `nonces`. */
+  async #queryOutcomePage(producer: Producer, sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
+    const keys = nonces.map((nonce) => ({ sender, nonce: String(nonce) }));
+    const { statuses } = await this.#queryStatusPage(producer, keys, 0);
+    if (statuses.every((status) => status.status === "final")) return statuses;
+    throw new VerificationError("response_invalid", `${producer.url} has no receipt for a used nonce of ${sender}`);
   }
 
   #queryStatusPage(producer: Producer, keys: readonly NonceKey[], offset: number) {

@@ -63,6 +63,28 @@ export class ProducerPool {
     }
   }
 
+  /** Like `runQuery`, but returns undefined once `isConclusive` accepts the errors of one attempt at each producer. */
+  async runOptionalQuery<Value>(
+    timeoutMs: number,
+    query: (producer: Producer) => Promise<Value>,
+    isConclusive: (errors: Error[]) => boolean,
+  ): Promise<Value | undefined> {
+    const retryState = this.createRetryState(timeoutMs);
+    for (;;) {
+      const errors: Error[] = [];
+      for (const producer of this.#listProducers(this.#currentIndex)) {
+        this.#checkOpen();
+        try {
+          return await query(producer);
+        } catch (error) {
+          errors.push(toError(error));
+        }
+      }
+      if (isConclusive(errors)) return undefined;
+      await retryState.waitBeforeRetry(errors[0] as Error);
+    }
+  }
+
   /**
    * Checks an answer of `firstProducer` that has no proof, such as the absence of a transaction. Tries each other
    * producer once, and returns undefined if none satisfies `query`. With `hedgeDelayMs`, the next attempt starts after
@@ -73,8 +95,7 @@ export class ProducerPool {
     query: (producer: Producer) => Promise<Value>,
     hedgeDelayMs?: number,
   ): Promise<Value | undefined> {
-    const producers = [...this.#producers.slice(this.#secondIndex), ...this.#producers.slice(0, this.#secondIndex)];
-    const others = producers.filter((producer) => producer !== firstProducer);
+    const others = this.#listProducers(this.#secondIndex).filter((producer) => producer !== firstProducer);
     const attempts: Promise<Value>[] = [];
     for (const producer of others) {
       this.#checkOpen();
@@ -89,6 +110,10 @@ export class ProducerPool {
     }
     this.#checkOpen();
     return undefined;
+  }
+
+  #listProducers(firstIndex: number): Producer[] {
+    return [...this.#producers.slice(firstIndex), ...this.#producers.slice(0, firstIndex)];
   }
 
   #checkOpen(): void {

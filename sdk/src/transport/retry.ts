@@ -13,6 +13,17 @@ export function isHistoryUnavailable(error: unknown): error is LedgerError {
   return error instanceof LedgerError && (error.code === "pruned" || error.code === "before_checkpoint");
 }
 
+/**
+ * Returns whether `errors`, one from each producer, show that none can serve a receipt now: two call it too old or lost,
+ * or one does and no other answers.
+ */
+export function isHistoryUnreachable(errors: readonly Error[]): boolean {
+  const isDenial = (error: Error): boolean =>
+    (error instanceof RefusalError && error.code === "unavailable") || isHistoryUnavailable(error);
+  const hasOtherRefusal = errors.some((error) => error instanceof RefusalError && !isDenial(error));
+  return errors.filter(isDenial).length >= (hasOtherRefusal ? 2 : 1);
+}
+
 /** Decides whether and when an operation is attempted again. */
 export class RetryState {
   readonly #deadlineMs: number;

@@ -1,7 +1,7 @@
 import { LedgerError } from "../errors.js";
 import { encodeOperation, getLastNonce } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
-import { isHistoryUnavailable } from "../transport/retry.js";
+import { isHistoryUnavailable, isHistoryUnreachable } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { indexOutcomes } from "./external-index.js";
 import { listEnclosingRanges } from "./import-progress.js";
@@ -19,10 +19,10 @@ import {
 import {
   findAssignments,
   findRecords,
+  findReservedOperations,
   hasSignedTransactions,
   insertRecords,
-  type LegacyBoundary,
-  loadLegacyBoundary,
+  loadLegacyNonceEnd,
   type StoreRecord,
 } from "./store-records.js";
 import type { StoreView } from "./store-view.js";
@@ -62,14 +62,14 @@ export class ExternalHistory {
     const account = options.waitsForPending
       ? await this.#waitForPendingNonces(view)
       : (await session.fetchRecentAccount(accountId)).account;
-    const legacy = await loadLegacyBoundary(view, account.height);
+    const legacyNonceEnd = await loadLegacyNonceEnd(view);
     const usedRanges = await fetchUsedRanges(session, account, firstNonce);
     const skippedRanges = options.skipsOwnWindow ? await listAllocatedRanges(view) : [claimNonces];
     let ranges = subtractRanges(usedRanges, skippedRanges);
     try {
       while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
         this.#importingRanges = ranges;
-        await this.#importPage(view, listNonces(ranges, statusRowCountMax), legacy);
+        await this.#importPage(view, listNonces(ranges, statusRowCountMax), legacyNonceEnd);
       }
     } catch (error) {
       throw isHistoryUnavailable(error)
@@ -114,17 +114,20 @@ export class ExternalHistory {
     }
   }
 
-  async #importPage(view: StoreView, nonces: bigint[], legacy: LegacyBoundary): Promise<void> {
+  async #importPage(view: StoreView, nonces: bigint[], legacyNonceEnd: bigint): Promise<void> {
     const candidates = listEnclosingRanges(nonces);
     const records = await findRecords(view, [...candidates.keys()]);
     const savedRanges = new Map([...candidates].filter((_, index) => records[index] !== undefined));
     for (const range of savedRanges.values()) view.progress.addRange(range);
 
     const missing = view.progress.listMissingRanges(nonces.map((nonce) => ({ first: nonce, last: nonce })));
-    const outcomes = await this.#fetchOutcomes(view, listNonces(missing, nonces.length), legacy);
+    const missingNonces = listNonces(missing, nonces.length);
+    const operations = await findReservedOperations(view, missingNonces, legacyNonceEnd);
+    const outcomes = await this.#fetchOutcomes(missingNonces, operations, legacyNonceEnd);
     // A cancellation is the outcome of each nonce that it covers.
     const distinctOutcomes = [...new Map(outcomes.map((outcome) => [outcome.transaction.nonce, outcome])).values()];
-    await indexOutcomes(view, await selectExternalOutcomes(view, distinctOutcomes), legacy);
+    const legacyOperations = new Map([...operations].filter(([nonce]) => nonce < legacyNonceEnd));
+    await indexOutcomes(view, await selectExternalOutcomes(view, distinctOutcomes), legacyOperations);
 
     for (const range of missing) view.progress.addRange(range);
     for (const { transaction } of distinctOutcomes) {
@@ -138,33 +141,27 @@ export class ExternalHistory {
   }
 
   /**
-   * A receipt that no producer can prove any more is an error, except where the store accounts for the nonce itself, and
-   * for the payouts of a wallet that has `firstNonce` or an older version's store.
+   * Omits a receipt that no reachable producer has if the store reserved its nonce, or if it is a payout's and the wallet
+   * has `firstNonce`. Omits the rest of an older version's history only if every producer has pruned it.
    */
-  async #fetchOutcomes(view: StoreView, nonces: bigint[], legacy: LegacyBoundary): Promise<FinalOutcome[]> {
+  async #fetchOutcomes(
+    nonces: bigint[],
+    reservedOperations: Map<bigint, string>,
+    legacyNonceEnd: bigint,
+  ): Promise<FinalOutcome[]> {
     const { session, accountId, firstNonce } = this.dependencies;
-    const assignments = await findAssignments(view, nonces);
-    const isOptional = (nonce: bigint) =>
-      nonce < nonceLimit ? nonce < legacy.nonceEnd || assignments.has(nonce) : firstNonce > 0n || legacy.nonceEnd > 0n;
-    const requiredNonces = nonces.filter((nonce) => !isOptional(nonce));
+    const isOptional = (nonce: bigint) => (nonce < nonceLimit ? reservedOperations.has(nonce) : firstNonce > 0n);
+    const isLegacy = (nonce: bigint) => (nonce < nonceLimit ? nonce < legacyNonceEnd : legacyNonceEnd > 0n);
+    const otherNonces = nonces.filter((nonce) => !isOptional(nonce));
     return [
-      ...(await session.fetchOutcomes(accountId, requiredNonces)),
-      ...(await this.#fetchAvailableOutcomes(nonces.filter(isOptional))),
-    ];
-  }
-
-  /** Producers prune the oldest blocks, so this omits a prefix of `nonces`, which it finds by bisection. */
-  async #fetchAvailableOutcomes(nonces: bigint[]): Promise<FinalOutcome[]> {
-    try {
-      return await this.dependencies.session.fetchOutcomes(this.dependencies.accountId, nonces);
-    } catch (error) {
-      if (!isHistoryUnavailable(error)) throw error;
-    }
-    if (nonces.length === 1 || (await this.#fetchAvailableOutcomes(nonces.slice(-1))).length === 0) return [];
-    const middle = nonces.length >> 1;
-    return [
-      ...(await this.#fetchAvailableOutcomes(nonces.slice(0, middle))),
-      ...(await this.#fetchAvailableOutcomes(nonces.slice(middle))),
+      ...(await session.fetchOutcomes(
+        accountId,
+        otherNonces.filter((nonce) => !isLegacy(nonce)),
+      )),
+      ...(await session.fetchAvailableOutcomes(accountId, otherNonces.filter(isLegacy), (errors) =>
+        errors.every(isHistoryUnavailable),
+      )),
+      ...(await session.fetchAvailableOutcomes(accountId, nonces.filter(isOptional), isHistoryUnreachable)),
     ];
   }
 }

@@ -3,9 +3,8 @@
 
 import { encodeOperation, type Operation } from "../format/ledger.js";
 import type { FinalOutcome } from "../verification/proofs.js";
-import { encodeTaggedOperation, getKeyTag, type Intent } from "./intent.js";
+import { encodeTaggedOperation, getKeyTag, type Intent, matchesStoredOperation } from "./intent.js";
 import { deriveReference } from "./requests.js";
-import type { LegacyBoundary } from "./store-records.js";
 import type { StoreView } from "./store-view.js";
 
 export interface ExternalTransaction {
@@ -31,16 +30,18 @@ const isKeyedKind: Record<Operation["kind"], boolean> = {
   change_registry: false,
 };
 
+/** `legacyOperations` has, by nonce, what versions 0.1.0 and 0.2.0 reserved in this store. */
 export async function indexOutcomes(
   view: StoreView,
   outcomes: readonly FinalOutcome[],
-  legacy?: LegacyBoundary,
+  legacyOperations?: ReadonlyMap<bigint, string>,
 ): Promise<void> {
   const entries = outcomes.flatMap((outcome) => {
     const { nonce, operation } = outcome.transaction;
     if (!isKeyedKind[operation.kind]) return [];
     const value = BigInt(nonce).toString(16).padStart(nonceDigitCount, "0") + encodeOperation(operation);
-    const isLegacy = legacy !== undefined && BigInt(nonce) < legacy.nonceEnd && outcome.height <= legacy.height;
+    const stored = legacyOperations?.get(BigInt(nonce));
+    const isLegacy = stored !== undefined && matchesStoredOperation(stored, operation, getKeyTag(outcome.transaction));
     const keys = listOutcomeKeys(outcome, isLegacy);
     return keys.map((key) => ({ idempotencyKey: key, operation: value }));
   });
@@ -63,7 +64,7 @@ export async function findByReference(view: StoreView, reference: string): Promi
 }
 
 /**
- * A legacy transaction may be the store's own. It is indexed with its key tag, so that it matches a repetition of its key
+ * A legacy transaction equals its reservation. It is indexed with its key tag, so that it matches a repetition of its key
  * but not the next period's equal payment. Legacy rotations have no tag. A reference is shorter than any operation.
  */
 function listOutcomeKeys({ transaction, outcome }: FinalOutcome, isLegacy: boolean): string[] {

@@ -10,6 +10,7 @@ import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
 const formatVersion = "1";
 /** Each open `FileStore` takes one of LMDB's reader slots, which have 64 bytes each in the lock file. */
 const readerCountMax = 4000;
+const pageSize = 4096;
 
 /**
  * A store in a directory on a local disk, which up to 4,000 processes on one machine may share. It is an LMDB
@@ -84,14 +85,32 @@ export class FileStore implements PaymentStore {
     return Promise.resolve(BigInt(this.#database.get(walletId) ?? 0));
   }
 
+  *listReservations(walletId: string): Iterable<Reservation[]> {
+    // A key's JSON starts with a quotation mark, and "#" is the next character.
+    for (let start = `${walletId}/"`; ;) {
+      this.#database.resetReadTxn();
+      const entries = [
+        ...this.#database.getRange({ start, exclusiveStart: true, end: `${walletId}/#`, limit: pageSize }),
+      ];
+      const lastEntry = entries.at(-1);
+      if (lastEntry === undefined) return;
+      start = lastEntry.key;
+      yield entries.flatMap(({ value }) => parseReservation(value) ?? []);
+    }
+  }
+
   close(): Promise<void> {
     return this.#database.close();
   }
 
   #readReservation(walletId: string, idempotencyKey: string): Reservation | undefined {
-    const [nonce, operation] = this.#database.get(getRecordKey(walletId, idempotencyKey))?.split(" ") ?? [];
-    return nonce === undefined || operation === undefined ? undefined : { operation, nonce: BigInt(nonce) };
+    return parseReservation(this.#database.get(getRecordKey(walletId, idempotencyKey)));
   }
+}
+
+function parseReservation(value: string | undefined): Reservation | undefined {
+  const [nonce, operation] = value?.split(" ") ?? [];
+  return nonce === undefined || operation === undefined ? undefined : { operation, nonce: BigInt(nonce) };
 }
 
 /** JSON escapes unpaired surrogates, which UTF-8 would map to one replacement character. */

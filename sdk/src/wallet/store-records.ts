@@ -8,12 +8,8 @@ import type { Reservation } from "./store.js";
 
 export type StoreRecord = [key: string, hexadecimalValue?: string];
 
-/** Versions 0.1.0 and 0.2.0 stored no assignments, so any transaction within these bounds may be the store's own. */
-export interface LegacyBoundary {
-  nonceEnd: bigint;
-  height: number;
-}
-
+/** The lowest store id of version 0.2.0, which records 0 for another store's window. */
+const legacyStoreIdMin = 2n ** 62n;
 /** One record for each page of nonces that has an assignment spares a search the other pages. */
 const pageSize = 1024n;
 
@@ -40,13 +36,21 @@ export async function insertAssignments(view: StoreView, reservations: readonly 
 }
 
 /** Returns the stored operation of each of `nonces` that has an assignment. */
-export async function findAssignments(view: StoreView, nonces: readonly bigint[]): Promise<Map<bigint, string>> {
-  const keys = nonces.map((nonce) => `nonce/${nonce}`);
-  const assignments = new Map<bigint, string>();
+export function findAssignments(view: StoreView, nonces: readonly bigint[]): Promise<Map<bigint, string>> {
+  return findOperations(view, "nonce", nonces);
+}
+
+async function findOperations(
+  view: StoreView,
+  keyPrefix: string,
+  nonces: readonly bigint[],
+): Promise<Map<bigint, string>> {
+  const keys = nonces.map((nonce) => `${keyPrefix}/${nonce}`);
+  const operations = new Map<bigint, string>();
   for (const [index, record] of (await findRecords(view, keys)).entries()) {
-    if (record !== undefined) assignments.set(nonces[index] as bigint, record.operation);
+    if (record !== undefined) operations.set(nonces[index] as bigint, record.operation);
   }
-  return assignments;
+  return operations;
 }
 
 /** Returns the nonces of `ranges` that are in `window` and have an assignment. */
@@ -78,22 +82,49 @@ export async function hasSignedTransactions(view: StoreView, transactions: reado
   return (await findRecords(view, transactions.map(getTransactionKey))).map((record) => record !== undefined);
 }
 
-/** Stores the boundary if this is the store's first use by this version, at the final `height`. */
-export async function loadLegacyBoundary(view: StoreView, height: number): Promise<LegacyBoundary> {
-  const key = "legacy-boundary";
+/**
+ * Returns the nonce above those that versions 0.1.0 and 0.2.0 reserved. They stored no assignments, so the store's first
+ * use by this version records their reservations by nonce.
+ */
+export async function loadLegacyNonceEnd(view: StoreView): Promise<bigint> {
+  const key = "legacy-nonce-end";
   let [record] = await findRecords(view, [key]);
   if (record === undefined) {
-    const fields = ((await view.readNextNonce()) << 64n) | BigInt(height);
-    [record] = await insertRecords(view, [[key, fields.toString(16).padStart(32, "0")]]);
+    const nonceEnd = await view.readNextNonce();
+    for await (const page of nonceEnd > 0n ? view.listReservations(view.walletId) : []) {
+      await insertRecords(
+        view,
+        page.map(({ nonce, operation }): StoreRecord => [`legacy/${nonce}`, operation]),
+      );
+    }
+    [record] = await insertRecords(view, [[key, nonceEnd.toString(16).padStart(16, "0")]]);
   }
-  const value = BigInt(`0x${(record as Reservation).operation}`);
-  return { nonceEnd: value >> 64n, height: Number(BigInt.asUintN(64, value)) };
+  return BigInt(`0x${(record as Reservation).operation}`);
+}
+
+/** Returns the stored operation of each of `nonces` that has an assignment, or a reservation of an older version. */
+export async function findReservedOperations(
+  view: StoreView,
+  nonces: readonly bigint[],
+  legacyNonceEnd: bigint,
+): Promise<Map<bigint, string>> {
+  const legacyNonces = nonces.filter((nonce) => nonce < legacyNonceEnd);
+  return new Map([...(await findOperations(view, "legacy", legacyNonces)), ...(await findAssignments(view, nonces))]);
 }
 
 /** Returns whether version 0.2.0 claimed `window` with this store. Its record has the store's id in the high 64 bits. */
 export async function hasLegacyClaim(view: StoreView, window: bigint): Promise<boolean> {
   const [record] = await view.findReservations(`${view.walletId}/claims`, [String(window + 1n)]);
-  return record !== undefined && BigInt(`0x${record.operation}`) >> 64n !== 0n;
+  return record !== undefined && BigInt(`0x${record.operation}`) >> 64n >= legacyStoreIdMin;
+}
+
+/**
+ * Records `window` for workers of version 0.2.0, with the store id 1. They take it for a window of the store that theirs
+ * was copied from: they accept its receipts for their reservations, and sign no request in it.
+ */
+export async function insertLegacyClaim(view: StoreView, window: bigint): Promise<void> {
+  const operation = ((1n << 64n) | window).toString(16).padStart(32, "0");
+  await view.reserveNonces(`${view.walletId}/claims`, [{ idempotencyKey: String(window + 1n), operation }], 0n);
 }
 
 function getPageKey(nonce: bigint): string {

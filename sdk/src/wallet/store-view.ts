@@ -53,6 +53,10 @@ export class StoreView implements PaymentStore {
     return reservations;
   }
 
+  listReservations(walletId: string): Iterable<Reservation[]> | AsyncIterable<Reservation[]> {
+    return this.store.listReservations?.(walletId) ?? [];
+  }
+
   async readNextNonce(): Promise<bigint> {
     const nonceMin = this.#nextNonce;
     const nextNonce = await this.#walletStore.getNextNonce(this.walletId);

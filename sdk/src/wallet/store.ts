@@ -43,6 +43,13 @@ export interface PaymentStore {
    * in a reservation, which takes another commit.
    */
   getNextNonce?(walletId: string): Promise<bigint>;
+
+  /**
+   * Yields, in pages, each reservation of exactly this `walletId`; the store is written between pages. Called once, for
+   * the data of version 0.1.0 or 0.2.0. Without this method, their payments count as another program's, so an equal
+   * request with a new key throws `possible_duplicate`.
+   */
+  listReservations?(walletId: string): Iterable<Reservation[]> | AsyncIterable<Reservation[]>;
 }
 
 export type StoreWithNextNonce = PaymentStore & Required<Pick<PaymentStore, "getNextNonce">>;

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError } from "../errors.js";
 import { getLastNonce, type Transaction } from "../format/ledger.js";
-import { isHistoryUnavailable, type RetryState } from "../transport/retry.js";
+import { isHistoryUnreachable, type RetryState } from "../transport/retry.js";
 import type { WalletDependencies } from "./external-history.js";
 import {
   fetchUsedRanges,
@@ -22,7 +22,7 @@ import {
   subtractRanges,
   type UsedRange,
 } from "./nonce-gaps.js";
-import { findRecords, insertRecords, listAssignedRanges } from "./store-records.js";
+import { findRecords, insertLegacyClaim, insertRecords, listAssignedRanges } from "./store-records.js";
 import type { StoreView } from "./store-view.js";
 import { createCancellation } from "./submitter.js";
 
@@ -143,16 +143,11 @@ export class WindowOwner {
     return decodeClaim((await this.dependencies.submitter.consumeNonce(first, content, retryState)).transaction);
   }
 
-  /** Returns the claim that owns or skips `window`, or undefined if its receipt is too old. */
+  /** Returns the claim that owns or skips `window`, or undefined if its receipt is too old or lost. */
   async #fetchClaim(window: bigint): Promise<Claim | undefined> {
     const { session, accountId } = this.dependencies;
-    try {
-      const [outcome] = await session.fetchOutcomes(accountId, [firstClaimNonce + window]);
-      return outcome && decodeClaim(outcome.transaction);
-    } catch (error) {
-      if (isHistoryUnavailable(error)) return undefined;
-      throw error;
-    }
+    const [outcome] = await session.fetchAvailableOutcomes(accountId, [firstClaimNonce + window], isHistoryUnreachable);
+    return outcome && decodeClaim(outcome.transaction);
   }
 }
 
@@ -179,6 +174,7 @@ async function adoptClaim(view: StoreView, { id, window }: Claim): Promise<"adop
   const [record] = await findRecords(view, [`claim/${id}`]);
   if (record === undefined) return "foreign";
   if (view.firstClaimSequence === undefined || record.nonce < view.firstClaimSequence) return "ignored";
+  await insertLegacyClaim(view, window);
   view.ownedWindow = getMaximum(view.ownedWindow ?? window, window);
   return "adopted";
 }

@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, test, type TestContext } from "node:test";
 
 import { open } from "lmdb";
 
 import { FileStore, type LedgerError, type UnsignedTransaction } from "../../src/index.js";
 import { Cluster, packageDirectory } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
+import { startIncompleteProducer } from "../support/mock-producer.js";
 import {
   chainIdPlaceholder,
   createFixtureRequests,
@@ -44,8 +45,20 @@ void describe("a store of an older version", { concurrency: true }, () => {
       await cluster.waitForProducers();
     };
     await sendTransactions(fixture.finalTransactions);
-    const wallet = await cluster.createWallet(account, undefined, { store: new FileStore(path) });
-    return { wallet, deliverTransactions: () => sendTransactions(fixture.delayedTransactions) };
+    const store = new FileStore(path);
+    const wallet = await cluster.createWallet(account, undefined, { store });
+    return { wallet, store, deliverTransactions: () => sendTransactions(fixture.delayedTransactions) };
+  }
+
+  async function createPrunedClient(context: TestContext) {
+    const prunedHeight = (await cluster.createClient().getAccount(0)).height;
+    const url = await startIncompleteProducer(
+      context,
+      cluster.listUrls()[0],
+      "pruned",
+      (height) => height <= prunedHeight,
+    );
+    return cluster.createClient({ urls: [url] });
   }
 
   for (const [version, firstAccount] of [
@@ -79,12 +92,81 @@ void describe("a store of an older version", { concurrency: true }, () => {
     );
   });
 
+  const delayedRequest = createFixtureRequests("delayed")[0] ?? assert.fail();
+
+  test("0.2.0: a copy finds a payment whose nonce is below pruned ones", async (context) => {
+    const { store, deliverTransactions } = await loadFixture("0.2.0", 31, /delayed/);
+    await cluster.sendTransactions(31, [{ nonce: 2n ** 63n, operation: createTransferOperation("payout") }]);
+    await cluster.waitForProducers();
+    const client = await createPrunedClient(context);
+    await deliverTransactions();
+    assert.equal(
+      (await (await cluster.createWallet(31, client, { store })).pay(delayedRequest)).transaction.nonce,
+      "6",
+    );
+  });
+
+  test("0.2.0: a copy does not repeat a pruned payment in a gap that its import passed", async (context) => {
+    const { store, deliverTransactions } = await loadFixture("0.2.0", 32, /delayed/);
+    await deliverTransactions();
+    const wallet = await cluster.createWallet(32, await createPrunedClient(context), { store });
+    const [row] = await wallet.payBatch([delayedRequest]);
+    expectKnownFailure("an upgraded store skips its pruned history", () => {
+      assert.equal(row?.status, "unresolved");
+    });
+  });
+
+  for (const [version, account] of [
+    ["0.1.0", 33],
+    ["0.2.0", 34],
+  ] as const) {
+    test(`${version}: another program's transfer below the store's next nonce is a possible duplicate`, async () => {
+      const { wallet } = await loadFixture(version, account, /paid-custom/);
+      await cluster.sendTransactions(account, [{ nonce: 5n, operation: createTransferOperation("in-gap") }]);
+      await cluster.waitForProducers();
+      for (const reference of ["paid", "in-gap"]) {
+        await assert.rejects(wallet.pay({ idempotencyKey: reference, recipient: 1, minorUnits: 1n, reference }), {
+          code: "possible_duplicate",
+        });
+      }
+    });
+  }
+
+  test("0.2.0: its workers find a claim for each window in which this version pays", async () => {
+    const client = cluster.createClient();
+    await (await cluster.createWallet(35, client)).pay(delayedRequest);
+    const [claim] = await cluster.store.findReservations(`${client.chainId}/35/claims`, ["1"]);
+    // Version 0.2.0 accepts a receipt of window 0 as its key's only if the high 64 bits of this record are not 0.
+    assert.equal(claim?.operation, "00000000000000010000000000000000");
+  });
+
+  test("FileStore lists each reservation of one wallet once, across pages", async () => {
+    const requests = Array.from({ length: 5000 }, (_, index) => ({ idempotencyKey: `ü"\0${index}`, operation: "00" }));
+    for (const walletId of ["list/1", "list/1/records", "list/10"])
+      await cluster.store.reserveNonces(walletId, requests, 0n);
+    const nonces = [...cluster.store.listReservations("list/1")].flat().map(({ nonce }) => Number(nonce));
+    assert.deepEqual(
+      nonces.sort((left, right) => left - right),
+      [...requests.keys()],
+    );
+  });
+
   const unsentRequest = createFixtureRequests("unsent")[1] ?? assert.fail();
 
   test("0.1.0: the transfer command's equal payment with a reserved nonce is not the key's receipt", async () => {
     const { wallet } = await loadFixture("0.1.0", 40);
     await cluster.runCommand("transfer", "--from=40", "--to=1", "--amount=0.01", "--reference=unsent", "--nonce=5");
     await assert.rejects(wallet.pay(unsentRequest), { code: "possible_duplicate" });
+  });
+
+  test("0.1.0: a payment by a randomized signer is the key's receipt after a change of signer", async () => {
+    const { wallet } = await loadFixture("0.1.0", 45);
+    // The command's signatures are randomized, so it stands for the store's earlier signer.
+    await cluster.runCommand("transfer", "--from=45", "--to=1", "--amount=0.01", "--reference=unsent", "--nonce=5");
+    const { transaction } = await wallet.pay({ ...unsentRequest, allowDuplicate: true });
+    expectKnownFailure("a signature that the current signer does not reproduce counts as another program's", () => {
+      assert.equal(transaction.nonce, "5");
+    });
   });
 
   test("0.1.0: a deterministic signer's equal payment with a reserved nonce is not the key's receipt", async () => {

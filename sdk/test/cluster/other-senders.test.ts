@@ -2,8 +2,10 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
 import { readDevelopmentKey } from "../../src/index.js";
+import { claimNonces } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
-import { startMockProducer } from "../support/mock-producer.js";
+import { expectKnownFailure } from "../support/known-failure.js";
+import { startIncompleteProducer } from "../support/mock-producer.js";
 import { createHookedSigner, createTransferOperation, listNonces, MemoryStore } from "../support/wallets.js";
 
 const request = { idempotencyKey: "a", recipient: 1, minorUnits: 1n };
@@ -62,6 +64,19 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     });
   });
 
+  test("after version 0.2.0 has cancelled all its claim nonces", async () => {
+    const { first, last } = claimNonces;
+    await cluster.sendTransactions(70, [
+      { nonce: first, operation: { kind: "cancel_nonces", last_nonce: String(last + 1n) } },
+    ]);
+    await cluster.waitForProducers();
+    const result = await (await cluster.createWallet(70)).pay(request).then(({ outcome }) => outcome, String);
+    assert.match(result, /^applied$|cannot claim the window/);
+    expectKnownFailure("a wallet without claim nonces cannot claim a window", () => {
+      assert.equal(result, "applied");
+    });
+  });
+
   test("while the cosigner of five exchanges is silent", async () => {
     const key = await readDevelopmentKey(cluster.walletSeedPath, 41);
     let [callCount, isSilent] = [0, true];
@@ -97,11 +112,7 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     const store = new MemoryStore();
     const { height } = await (await cluster.createWallet(60, undefined, { store })).pay(request);
     const startProducer = () =>
-      startMockProducer(context, async ({ forward }) => {
-        const response = await forward<{ results?: { height?: number }[] }>(cluster.listUrls()[0]);
-        const isPruned = response.results?.some((result) => (result.height ?? Infinity) <= height);
-        return isPruned ? { status: 410, code: "pruned", detail: "pruned", retryable: true } : response;
-      });
+      startIncompleteProducer(context, cluster.listUrls()[0], "pruned", (receiptHeight) => receiptHeight <= height);
     const client = cluster.createClient({ urls: [await startProducer(), await startProducer()] });
     const sendPayment = async (idempotencyKey: string, options: object) =>
       (await cluster.createWallet(60, client, options)).pay({ ...request, idempotencyKey });

@@ -7,6 +7,7 @@ import { after, before, describe, test } from "node:test";
 import { createSigner, UnresolvedError, type WalletOptions } from "../../src/index.js";
 import { deriveKeyTag, keyTagModulus } from "../../src/wallet/intent.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import {
   assertPaidTotal,
   createHookedSigner,
@@ -92,6 +93,23 @@ void describe("a key that is repeated with a copied, restored or new store", { c
     await cluster.waitForProducers();
     store.restoreBackup(backup);
     assert.deepEqual((await idle.pay(createRequest("paid"))).transaction, transaction);
+  });
+
+  test("an idle worker fences a payment in flight after a restore that it cannot detect", async () => {
+    const store = new MemoryStore();
+    const idle = await createWallet(36, new MemoryStore(store.tables));
+    await (await createWallet(36, store)).pay(createRequest("first"));
+    await idle.pay(createRequest("second"));
+    const backup = store.createBackup();
+    await abandonPayment(36, store, createRequest("gap"));
+    await abandonPayment(36, store, createRequest("delayed"));
+    const [reservation] = await store.findReservations(`${cluster.createClient().chainId}/36`, ["delayed"]);
+    store.restoreBackup(backup);
+    const { operation } = (await idle.pay(createRequest("delayed"))).transaction;
+    const statuses = await cluster.sendTransactions(36, [{ nonce: reservation?.nonce ?? assert.fail(), operation }]);
+    expectKnownFailure("a restore that keeps instanceId is invisible to a worker that saw no lost record", () => {
+      assert.deepEqual(statuses, ["conflict"]);
+    });
   });
 
   test("a wallet pays from firstNonce on, where a second store finds the payment", async () => {

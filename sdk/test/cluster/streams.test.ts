@@ -119,6 +119,12 @@ void describe("verified streams and negative answers", () => {
     assert.equal((await readStream(cluster.createClient({ urls }), { account: 1 }))[0]?.time_ms, 1000);
   });
 
+  test("time bounds need a second producer too", async (context) => {
+    const lie = modifyEntries((entry) => Object.assign(entry, { earliest_time_ms: 1000, latest_time_ms: 2000 }));
+    const [forged = assert.fail()] = await readStream(await createDeceivedClient(context, lie), { account: 1 });
+    assert.ok((forged.latest_time_ms ?? forged.time_ms) >= forged.time_ms);
+  });
+
   for (const follow of [false, true]) {
     test(`one producer's false cursor neither silences nor ends a stream with follow: ${String(follow)}`, async (context) => {
       const controller = new AbortController();

@@ -48,3 +48,17 @@ export async function startMockProducer(context: TestContext, respond: (request:
 export function createClaims(request: MockRequest, result: object) {
   return { finalized_height: 1, results: request.transactions.map(() => result), proofs: [] };
 }
+
+/** Forwards to `url`, but refuses with `code` each query for a receipt whose height satisfies `isMissing`. */
+export function startIncompleteProducer(
+  context: TestContext,
+  url: string,
+  code: "pruned" | "unavailable",
+  isMissing: (height: number) => boolean,
+) {
+  return startMockProducer(context, async ({ forward }) => {
+    const response = await forward<{ results?: { height?: number }[] }>(url);
+    const isRefused = response.results?.some(({ height }) => height !== undefined && isMissing(height));
+    return isRefused ? { status: code === "pruned" ? 410 : 503, code, detail: code, retryable: true } : response;
+  });
+}
