@@ -11,7 +11,7 @@ file lacks, and can still match another file.
 
 A leg that the wallet only cosigned has another wallet's nonce, so no proof of this wallet's nonces leads to it. The command finds it in
 the statement, from the last cached height on, and refuses the row. The statement is one producer's claim whose balances must add up; a
-producer that forges it consistently can still hide such a leg.
+producer that forges it consistently could hide such a leg, so [others are asked too](payout-producer-hides-payment.md).
 
 **Test.** `test_legs_are_compared_and_skipped_one_by_one`, `test_leg_under_the_nonce_of_another_wallet_is_compared` and
 `FingerprintCacheTest.LegsOfOneNonceShareASegment`.

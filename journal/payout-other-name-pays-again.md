@@ -11,7 +11,8 @@ mistakes.
 **Fix.** The guesses are deleted. A new name whose rows may repeat another payout fails with `payout_repeated` unless `--after`
 names that payout or a later one. A repeated command keeps its `--after`, so under any name it finds its own payments. Unicode
 folding was not built: it changes the recorded keys, and leaves every other wrong name. Those spellings are therefore refused, and
-not reported as `is_already_paid`.
+not reported as `is_already_paid`; `test_name_with_another_case_of_a_non_ascii_letter_is_already_paid` is an expected failure. The
+rules of 0.2.0 that a new name pays every row, and needs no history, were the bug itself, and are not restored.
 
 The predecessor need not resemble the file, or a series with varying recipients would fail at random. A repetition in which both
 names were advanced has the same bytes as the next period's command, and pays.

@@ -11,7 +11,7 @@ paid the skipped row.
 batch, so a kill between them changes nothing. A mere flag with a height was rejected: it would also skip a row that a later
 amendment adds.
 
-An entry of 0.2.0 does not say what it skipped. Its rows are refused as repeats, and one run with `--skip-paid` records them.
+An entry of 0.2.0 does not say what it skipped. [A later fix](payout-old-skipped-rows.md) detects most such entries.
 
 **Test.** `test_skipped_rows_stay_paid_without_the_option_and_the_cache`, `test_payout_upgrade.py` and
 `PayoutLog.SkipEntriesCountOnlyForTheNextBatchWithTheirDigest`.

@@ -102,6 +102,12 @@ def is_process_running(pid):
     return state not in "ZX" or thread_count > 1
 
 
+def flip_bit(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
 def write_csv(path, header, rows):
     with open(path, "w", newline="") as file:
         csv.writer(file).writerows([header, *rows])

@@ -111,6 +111,16 @@ class PayoutTestCase(ClusterTestCase):
     def pause_finality(self):
         return pause_finality(self.cluster)
 
+    def wait_until_pending(self, nonce):
+        wait_until(f"nonce {nonce} is pending", lambda: self.get_nonce_status(nonce) == "pending")
+
+    def suspend_after_entry(self, file, **options):
+        with self.pause_finality():
+            command = self.start_payout(file, **options)
+            self.wait_until_pending(LOG_FIRST_NONCE)
+            command.process.send_signal(signal.SIGSTOP)
+        return command
+
     def get_nonce_status(self, nonce):
         return self.run_wallet_command("status", nonce=nonce)["status"]
 

@@ -6,7 +6,7 @@ import tarfile
 import time
 from pathlib import Path
 
-from harness import SMALL_CLUSTER, ClusterTestCase, Command, run_command, wait_until
+from harness import SMALL_CLUSTER, ClusterTestCase, Command, flip_bit, run_command, wait_until
 
 OLD_BACKUPS = Path(__file__).parents[1] / "fixtures/backups/old-backups.tar.xz"
 FRAME_SIZE = 128
@@ -16,12 +16,6 @@ RECORD_TAG = 0xA5
 def list_record_offsets(path):
     content = path.read_bytes()
     return [offset for offset in range(FRAME_SIZE, len(content), FRAME_SIZE) if content[offset] == RECORD_TAG]
-
-
-def flip_bit(path, offset):
-    content = bytearray(path.read_bytes())
-    content[offset] ^= 1
-    path.write_bytes(content)
 
 
 class BackupContentTest(ClusterTestCase):

@@ -164,7 +164,9 @@ class PayoutTest(PayoutTestCase):
                 self.assert_error(self.run_payout(file, 1, name=name, **options), "payout_repeated", "exact name")
         self.assert_error(self.run_payout(file, 1, name="April", after="Mrz 2027-03"), "payout_not_found")
         self.assert_error(self.run_payout(file, 1, name="März 2027-03", after="März 2027-03"), "payout_ambiguous")
-        self.assert_paid_exactly(2 * rows)
+        other_rows = [(9, 900, "other")]
+        self.run_payout(self.write_rows(other_rows, "other"), name="Mrz 2027-03")
+        self.assert_paid_exactly(2 * rows + other_rows)
 
     def test_recurring_payroll_needs_only_its_name_and_predecessor(self):
         rows = make_rows(3)

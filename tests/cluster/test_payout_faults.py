@@ -1,12 +1,16 @@
 """Each row is paid exactly once despite kills, concurrent runs and other payments from the wallet."""
 
 import contextlib
+import json
 import os
 import random
 import re
 import shutil
+import signal
 import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 from harness import DEFAULT_BALANCE, wait_until
 from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, kill_command, make_rows
@@ -82,6 +86,19 @@ class PayoutFaultTest(PayoutTestCase):
         self.assert_error(self.run_payout(file, 1), "rows_failed")
         self.assertEqual(self.run_payout(file, retry_failed=True)["previously_paid_row_count"], 2)
         self.assertTrue(self.run_payout(file, retry_failed=True)["is_already_paid"])
+        self.assert_paid_exactly(rows)
+
+    def test_row_without_funds_is_paid_only_on_request(self):
+        rows = [(1, 500, "a"), (2, 5000, "b"), (3, 100, "c")]
+        file = self.write_rows(rows)
+        command = self.suspend_after_entry(file, results=self.results_file)
+        self.cluster.transfer(self.sender, 4, format_amount(DEFAULT_BALANCE - 1000))
+        command.process.send_signal(signal.SIGCONT)
+        self.assert_error(command.wait_for_json(1), "rows_failed", "1 of 3")
+        self.assertEqual(self.list_outcomes(), ["applied", "insufficient_funds", "applied"])
+        self.cluster.transfer(4, self.sender, format_amount(DEFAULT_BALANCE - 1000))
+        self.assert_error(self.run_payout(file, 1), "rows_failed")
+        self.assertEqual(self.run_payout(file, retry_failed=True)["previously_paid_row_count"], 2)
         self.assert_paid_exactly(rows)
 
     def test_file_edited_after_a_partial_run_is_refused_until_it_amends(self):
@@ -180,24 +197,50 @@ class PayoutFaultTest(PayoutTestCase):
         self.run_payout(edited_file, amend=True)
         self.assert_paid_exactly(rows[:-1])
 
+    @contextlib.contextmanager
+    def block_before_entry(self, file, **options):
+        """Yields a run that has chosen its entry's nonce, and blocks when it saves its cosigned legs to a FIFO."""
+        directory = Path(tempfile.mkdtemp(dir=self.workspace.directory))
+        path = directory / f"{self.cluster.fetch_node_status('producer-0')['chain_id']}-{self.sender}-legs"
+        os.mkfifo(path)
+        command = self.start_payout(file, cache_directory=directory, **options)
+
+        def open_writer():
+            with contextlib.suppress(OSError):
+                return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+            return None
+
+        os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
+        try:
+            yield command
+        finally:
+            self.addCleanup(os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+            path.unlink()
+
     def test_rows_are_not_sent_when_another_transaction_takes_the_entry(self):
         rows = make_rows(5)
-        with self.pause_finality():
-            transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09",
-                                                  nonce=LOG_FIRST_NONCE)
-            wait_until("the transfer is pending", lambda: self.get_nonce_status(LOG_FIRST_NONCE) == "pending")
-            self.assert_error(self.run_payout(self.write_rows(rows), 1, name="new", timeout=2), "timeout")
+        file = self.write_rows(rows)
+        with self.block_before_entry(file, name="new") as command, contextlib.ExitStack() as stack:
+            with self.block_before_entry(file, name="new", timeout=5) as expiring_command:
+                stack.enter_context(self.pause_finality())
+                transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09",
+                                                      nonce=LOG_FIRST_NONCE)
+                self.wait_until_pending(LOG_FIRST_NONCE)
+            self.assert_error(expiring_command.wait_for_json(1), "timeout", f"nonce {LOG_FIRST_NONCE}")
             self.assertEqual(self.get_nonce_status(ROW_FIRST_NONCE), "unknown")
-            command = self.start_payout(self.write_rows(rows), name="new")
         transfer.wait_for_json()
         command.wait_for_json()
+        self.assertTrue(self.run_payout(file, name="new")["is_already_paid"])
         self.assert_paid_exactly(rows + [(1, 9, "")])
 
     def test_files_that_race_for_an_entry_pay_only_their_own_rows(self):
         row_lists = [[(recipient, 100 + index, "") for recipient in (1, 2, 3)] for index in range(5)]
         files = [self.write_rows(rows, f"racing-{index}") for index, rows in enumerate(row_lists)]
-        for command in [self.start_payout(file) for file in files]:
-            command.process.communicate()
+        with contextlib.ExitStack() as stack:
+            commands = [stack.enter_context(self.block_before_entry(file)) for file in files]
+        codes = [json.loads(command.process.communicate()[0]).get("error", {}).get("code") for command in commands]
+        # On a busy machine, the winner may finalize no row within a loser's stall timeout.
+        self.assertEqual(set(codes) - {"payout_unfinished"}, {None})
         for file in files:
             self.assertEqual(self.run_payout(file)["paid_row_count"], 3)
         self.assertEqual(self.get_nonce_status(LOG_FIRST_NONCE + len(files)), "unknown")

@@ -20,9 +20,6 @@ class PayoutIdentityTest(PayoutTestCase):
         file = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], legs)
         self.cluster.run_command("transfer", legs=file, reference=reference)
 
-    def wait_until_pending(self, nonce):
-        wait_until(f"nonce {nonce} is pending", lambda: self.get_nonce_status(nonce) == "pending")
-
     def test_skip_paid_counts_no_payment_of_an_earlier_period(self):
         file = self.write_rows(SALARIES)
         self.run_payout(file, name="january")
@@ -161,13 +158,6 @@ class PayoutIdentityTest(PayoutTestCase):
             command.wait_for_json()
         self.assert_error(self.run_payout(file, 1), "payout_similar", "nonce 1001")
         self.assert_paid_exactly([])
-
-    def suspend_after_entry(self, file, **options):
-        with self.pause_finality():
-            command = self.start_payout(file, **options)
-            self.wait_until_pending(LOG_FIRST_NONCE)
-            command.process.send_signal(signal.SIGSTOP)
-        return command
 
     def test_transfer_between_the_entry_and_the_rows_is_seen(self):
         file = self.write_rows(INVOICES)

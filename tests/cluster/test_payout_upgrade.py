@@ -3,9 +3,10 @@
 import json
 import tarfile
 
-from harness import ClusterTestCase
+from harness import ClusterTestCase, write_csv
+from known_failure import expect_known_failure
 from payout_case import ROW_FIRST_NONCE
-from write_stored_payouts import PAYOUT_ARCHIVE, PAYOUTS, start_payout
+from write_stored_payouts import PAYOUT_ARCHIVE, PAYOUTS, ROWS, start_payout
 
 # By sender: the refusal of the original command, and the options that resolve it. The key of version 0.1.0 omits the
 # extra column, and version 0.2.0 recorded a random digest after it had skipped a row.
@@ -15,14 +16,33 @@ REFUSALS = {6: ("payout_similar", {"payout_nonce": ROW_FIRST_NONCE}),
 
 
 class PayoutUpgradeTest(ClusterTestCase):
-    def test_stored_payouts_are_paid_once(self):
+    def start_stored_cluster(self):
         with tarfile.open(PAYOUT_ARCHIVE) as archive:
             archive.extractall(self.workspace.directory)
         cluster = self.workspace.add_cluster()
-        stored_balances = json.loads((cluster.directory / "expected.json").read_text())["balances"]
         # An extracted voting record counts as a copy.
         cluster.run_command("cluster", "recover", accept="witnesses_missing")
         cluster.start()
+        return cluster
+
+    def test_amendment_does_not_pay_a_skipped_row(self):
+        cluster = self.start_stored_cluster()
+        write_csv(cluster.directory / "payout.csv", ["recipient", "amount", "reference", "note"],
+                  ROWS + [(3, "1.00", "INV-3", "Carol")])
+        options = {"name": "Payroll January", "amend": True, "allow_repeats": True}
+        self.assert_error(start_payout(cluster, 12, **options).wait_for_json(1), "payout_similar", "Version 0.2.0")
+        initial_balance = cluster.export_balances()[1]
+        self.assertEqual(start_payout(cluster, 12, skip_paid=True, **options).wait_for_json()["paid_row_count"], 3)
+        self.assertEqual(cluster.export_balances()[1], initial_balance)
+
+        start_payout(cluster, 13, **options).process.communicate()
+        balance = cluster.export_balances()[1]
+        with expect_known_failure("an interrupted batch of version 0.2.0 does not show that it skipped a row"):
+            self.assertEqual(balance, initial_balance)
+
+    def test_stored_payouts_are_paid_once(self):
+        cluster = self.start_stored_cluster()
+        stored_balances = json.loads((cluster.directory / "expected.json").read_text())["balances"]
         self.assert_error(start_payout(cluster, 4, name="payroll-january").wait_for_json(1), "payout_repeated")
         for sender in 14, 15:
             self.assert_error(start_payout(cluster, sender, allow_repeats=True).wait_for_json(1), "payout_changed")

@@ -1,1 +1,1 @@
-add_module_tests(payout proofledger_payout)
+add_module_tests(payout proofledger_payout client_test_support)

@@ -25,6 +25,8 @@ struct PayoutOptions {
   bool allows_repeats = false;
   /// No unpaid row of an amended file replaces a paid row that the file lacks.
   bool allows_changed_rows = false;
+  /// No leg that the wallet cosigned below this height has paid a row.
+  Height first_cosigned_height = 0;
   /// See LogCache and FingerprintCache.
   std::filesystem::path cache_directory;
   /// Fetches the headers that the cache is verified by. Null selects the wallet's client.

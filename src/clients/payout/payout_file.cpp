@@ -1,7 +1,5 @@
 #include "payout/payout_file.hpp"
 
-#include <sodium/utils.h>
-
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 #include <set>
@@ -10,6 +8,7 @@
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
+#include "payout/row_hashes.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "payout/totals_row.hpp"
 #include "wallet/reference.hpp"
@@ -19,8 +18,6 @@ namespace {
 
 /// Above what a chunk of valid rows can have.
 constexpr size_t raw_chunk_size_max = size_t{8} << 20;
-constexpr HashDomain row_domain("proofledger payout row");
-constexpr HashDomain sequence_domain("proofledger payout sequence");
 
 /// What the amounts show about the file's decimal separator.
 struct SeparatorEvidence {
@@ -37,14 +34,8 @@ struct ParsedChunk {
   std::map<uint64_t, std::string> total_labels;
   std::vector<std::pair<uint64_t, Error>> errors;
   SeparatorEvidence evidence;
-  Hash content_hash;
-  Hash sequence_hash;
+  RowHashes hashes;
 };
-
-/// A sum does not depend on the order of the rows, and unlike an exclusive or it counts duplicates.
-void add_hash(Hash& sum, const Hash& hash) {
-  sodium_add(sum.bytes.data(), hash.bytes.data(), hash.bytes.size());
-}
 
 Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk& chunk) {
   const Result<AccountId> recipient = parse_account_field("recipient", row.recipient);
@@ -77,14 +68,7 @@ ParsedChunk parse_chunk(const std::vector<RawRow>& rows, const PayoutFileOptions
       chunk.errors.emplace_back(row.line_number, status.error());
   }
   if (!chunk.errors.empty()) return chunk;
-  Bytes blocks(rows.size() * hash_block_size);
-  for (size_t index = 0; index < rows.size(); ++index) {
-    std::ranges::copy(encode(chunk.rows[index].transfer), &blocks[index * hash_block_size]);
-  }
-  std::vector<Hash> hashes(rows.size());
-  hash_contiguous(row_domain, blocks, hashes);
-  for (const Hash& hash : hashes) add_hash(chunk.content_hash, hash);
-  chunk.sequence_hash = hash_values(sequence_domain, hashes);
+  chunk.hashes = hash_row_chunk(chunk.rows);
   return chunk;
 }
 
@@ -117,6 +101,8 @@ class PayoutFileReader {
     }
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
     if (file_.row_count == 0) return make_error("payout_empty", "{} has no row below its header", file_.path.string());
+    file_.content_hash = hashes_.content_hash;
+    file_.sequence_hash = hashes_.sequence_hash;
     file_.extra_columns = *extra_columns;
     return std::move(file_);
   }
@@ -139,8 +125,7 @@ class PayoutFileReader {
     }
     evidence_.ambiguous_rows.merge(chunk.evidence.ambiguous_rows);
     evidence_.proven_separators.merge(chunk.evidence.proven_separators);
-    add_hash(file_.content_hash, chunk.content_hash);
-    file_.sequence_hash = hash_values(sequence_domain, file_.sequence_hash, chunk.sequence_hash);
+    hashes_.append_chunk(chunk.hashes);
     file_.rows.append_chunk(chunk.rows);
   }
 
@@ -156,6 +141,7 @@ class PayoutFileReader {
 
   const PayoutFileOptions& options_;
   PayoutFile file_;
+  RowHashes hashes_;
   RowErrors errors_;
   SeparatorEvidence evidence_;
   TotalsRowCheck totals_check_{errors_};

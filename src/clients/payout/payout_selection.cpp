@@ -9,13 +9,6 @@ namespace {
 
 constexpr HashDomain content_domain("proofledger payout content");
 
-/// Files that differ only in a column such as "period" must not count as one.
-PayoutKey compute_content_key(const PayoutFile& file) {
-  const uint64_t extra_digest = file.extra_columns.digest;
-  return truncate_hash<PayoutKey>(extra_digest == 0 ? hash_values(content_domain, file.content_hash)
-                                                    : hash_values(content_domain, file.content_hash, extra_digest));
-}
-
 Result<Payout> find_payout_by_nonce(const PayoutLog& log, std::string_view option, Nonce row_nonce) {
   if (const PayoutBatch* batch = log.find_batch(row_nonce)) return log.list_batches(batch->payout_nonce);
   // A payout that has skipped all its rows has no row nonce.
@@ -93,13 +86,19 @@ Result<std::optional<PayoutBatch>> find_predecessor(const PayoutOptions& options
 
 }  // namespace
 
+PayoutKey compute_content_key(const Hash& content_hash, uint64_t extra_digest) {
+  return truncate_hash<PayoutKey>(extra_digest == 0 ? hash_values(content_domain, content_hash)
+                                                    : hash_values(content_domain, content_hash, extra_digest));
+}
+
 bool is_identified_by_rows(const PayoutFile& file, const PayoutOptions& options) {
   return options.name.empty() && file.extra_columns.digest == 0;
 }
 
 Result<PayoutSelection> select_payout(const PayoutFile& file, const PayoutOptions& options, const PayoutLog& log,
                                       const NonceSet& open_nonces, PaymentHistory& history) {
-  const PayoutKey key = options.name.empty() ? compute_content_key(file) : resolve_name_key(log, options.name);
+  const PayoutKey key = options.name.empty() ? compute_content_key(file.content_hash, file.extra_columns.digest)
+                                             : resolve_name_key(log, options.name);
   const Payout keyed_payout = log.find_payout(key);
   Result<Payout> payout = keyed_payout;
   if (options.payout_nonce) {

@@ -17,6 +17,10 @@ struct PayoutSelection {
   std::optional<PayoutBatch> predecessor;
 };
 
+/// Returns the key of a file without a name. `extra_digest` distinguishes files that differ only in a column such as
+/// "period", and is 0 without extra columns.
+PayoutKey compute_content_key(const Hash& content_hash, uint64_t extra_digest);
+
 /// Returns false if a name or an extra column may distinguish the payout from another with the same rows.
 bool is_identified_by_rows(const PayoutFile& file, const PayoutOptions& options);
 

@@ -30,11 +30,101 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
                     .first_height = boundary ? boundary->checked_height + 1 : 0,
                     .has_new_rows = has_new_rows};
   for (const PaidTransfer& paid : surplus_transfers) set.separate_payments.add_payment(paid);
+  if (has_new_rows && boundary) {
+    std::vector<PayoutBatch> late_batches;
+    std::ranges::copy_if(log_.batches, std::back_inserter(late_batches), [&](const PayoutBatch& batch) {
+      return batch.payout_nonce < boundary->payout_nonce && batch.entry_nonce > boundary->entry_nonce;
+    });
+    set.late_payments = collect_payments(late_batches, open_nonces_) - collect_payments(selection_.payout);
+  }
+  if (has_new_rows && (options_.allows_repeats || options_.skips_paid_rows)) {
+    PROOFLEDGER_RETURN_IF_ERROR(detect_unrecorded_skips(!surplus_transfers.empty()).map([&](bool has_skips) {
+      set.has_unrecorded_skips = has_skips;
+    }));
+  }
   if (options_.allows_repeats && !options_.skips_paid_rows) return set;
-  return history_.fetch_cosigned_legs(set.first_height).map([&](std::vector<PaidTransfer> legs) {
-    set.cosigned_legs = std::move(legs);
-    return set;
+  Result<std::vector<PaidTransfer>> legs = history_.fetch_cosigned_legs(
+      std::max(set.first_height, std::min(options_.first_cosigned_height, checked_height_ + 1)));
+  if (!legs && legs.error().code == "unavailable") {
+    legs.error().message +=
+        ". Only the statement shows the legs that the wallet has cosigned in other wallets' atomic transfers. If "
+        "blocks "
+        "are lost, and no such leg up to the last of them has paid a row, give --cosigned-from-height with the next "
+        "height";
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(legs);
+  set.cosigned_legs = std::move(*legs);
+  return set;
+}
+
+Result<std::optional<RowHashes>> RepeatCheck::fetch_row_hashes(const PayoutBatch& batch) const {
+  std::vector<Transfer> transfers;
+  PROOFLEDGER_RETURN_IF_ERROR(
+      wallet_.scan_transactions(collect_row_nonces({&batch, 1}) - open_nonces_, [&](const FinalTransaction& consumer) {
+        if (const auto* transfer = std::get_if<Transfer>(&consumer.transaction.operation))
+          transfers.push_back(*transfer);
+      }));
+  if (transfers.size() != batch.row_count) return std::nullopt;
+  return hash_rows(transfers);
+}
+
+// Version 0.2.0 recorded a random digest if it skipped a row. A first batch without skips has the digest of its own
+// rows.
+Result<bool> RepeatCheck::detect_unrecorded_skips(bool has_surplus_transfers) const {
+  const Payout& payout = selection_.payout;
+  const auto has_skip_entries = [](const PayoutBatch& batch) { return !batch.skipped_ranges.empty(); };
+  if (payout.empty() || std::ranges::any_of(payout, has_skip_entries)) return false;
+  // An entry has accepted this file, but not all its rows.
+  if (options_.name.empty() && payout.back().file.key == selection_.key) return true;
+  // A surplus transfer may be another sender's with a row's nonce, which changes the hashes too.
+  if (has_surplus_transfers) return false;
+  return fetch_row_hashes(payout.front()).map([&](const std::optional<RowHashes>& hashes) {
+    return hashes && compute_sequence_digest(hashes->sequence_hash, {}) != payout.front().file.sequence_digest;
   });
+}
+
+// The log does not record --after. A later payout is a part of this one only if its key is that of a file without a
+// name and extra columns, and all its rows are unpaid rows of this file.
+Result<PaymentSet> RepeatCheck::find_later_period_payments(const PaymentSet& payments) const {
+  PaymentSet later_payments;
+  if (selection_.payout.empty()) return later_payments;
+  const NonceSet nonces = payments.collect_nonces();
+  for (const PayoutBatch& batch : log_.batches) {
+    if (batch.payout_nonce <= selection_.payout.front().payout_nonce) continue;
+    const PaymentSet batch_payments = collect_payments({&batch, 1});
+    if (!intersects(nonces, batch_payments.collect_nonces())) continue;
+    if (contains(nonces, batch_payments.collect_nonces())) {
+      const Result<std::optional<RowHashes>> result = fetch_row_hashes(batch);
+      PROOFLEDGER_RETURN_IF_ERROR(result);
+      const std::optional<RowHashes>& hashes = *result;
+      if (hashes && compute_content_key(hashes->content_hash, 0) == batch.file.key) continue;
+    }
+    later_payments = later_payments + (payments - (payments - batch_payments));
+  }
+  return later_payments;
+}
+
+Status RepeatCheck::check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const {
+  if (selection_.payout.empty() || selection_.predecessor || !set.has_new_rows || set.has_unrecorded_skips) return {};
+  std::vector<PayoutBatch> earlier_batches;
+  Height last_height = 0;
+  for (const PayoutBatch& batch : log_.batches) {
+    if (batch.payout_nonce >= selection_.payout.front().payout_nonce) continue;
+    earlier_batches.push_back(batch);
+    if (batch.entry_nonce == batch.payout_nonce) last_height = batch.checked_height;
+  }
+  if (earlier_batches.empty()) return {};
+  PaymentSet earlier_payments = payments - (payments - collect_payments(earlier_batches));
+  const Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, payments - earlier_payments);
+  PROOFLEDGER_RETURN_IF_ERROR(transfers);
+  for (const PaidTransfer& paid : *transfers) {
+    if (paid.height <= last_height) earlier_payments.add_payment(paid);
+  }
+  return refuse_matches("payout_similar",
+                        {{{earlier_payments, 0, MatchRule::equal, set.selects_row},
+                          "These payments precede this payout. If they were for earlier periods, give --after or "
+                          "--after-nonce as in its first run. For each row that is paid, " +
+                              format_removal_advice()}});
 }
 
 Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) const {
@@ -52,18 +142,28 @@ Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) 
     return set.selects_row(row) && !std::ranges::binary_search(skipped_lines, row.line_number);
   };
   // A row that equals a payment is skipped or refused, so that --allow-repeats does not pay it.
-  std::vector<AdvisedSearch> refusals{make_cosigned_search(set, MatchRule::equal)};
-  refusals.front().search.selects_row = selects_remaining_row;
+  std::vector<AdvisedSearch> refusals{make_cosigned_search(set, MatchRule::equal),
+                                      make_late_search(set, MatchRule::equal)};
+  for (AdvisedSearch& refusal : refusals) refusal.search.selects_row = selects_remaining_row;
   const HistorySearch search{set.payout_payments, 0, MatchRule::equal, selects_remaining_row};
-  if (is_identified_by_rows(file_, options_)) {
+  if (is_identified_by_rows(file_, options_) || set.has_unrecorded_skips) {
+    PaymentSet equal_payments;
     PROOFLEDGER_RETURN_IF_ERROR(history_.search_rows(
-        file_.rows, search, [&](uint64_t, const PaidTransfer& paid) { skipped_payments.add_payment(paid); }));
+        file_.rows, search, [&](uint64_t, const PaidTransfer& paid) { equal_payments.add_payment(paid); }));
+    const Result<PaymentSet> later_payments = find_later_period_payments(equal_payments);
+    PROOFLEDGER_RETURN_IF_ERROR(later_payments);
+    refusals.push_back({{*later_payments, 0, MatchRule::equal, selects_remaining_row},
+                        "Later payouts made these payments, and --skip-paid does not count them, since they may be "
+                        "those of another period. For each row that is paid, by them or by a transfer, " +
+                            format_removal_advice() + " without --skip-paid"});
+    skipped_payments = skipped_payments + equal_payments;
   } else {
     refusals.push_back({search,
                         "Other payouts made these payments, and --skip-paid does not count them for a file with a name "
                         "or extra columns, which may be that of another period. For each row that is paid, " +
                             format_removal_advice() + " without --skip-paid"});
   }
+  PROOFLEDGER_RETURN_IF_ERROR(check_omitted_predecessor(set, skipped_payments));
   return refuse_matches("payout_similar", refusals).map([&] { return skipped_payments; });
 }
 
@@ -71,6 +171,13 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_cosigned_search(const ComparisonSet
   return {{{}, set.first_height, rule, set.selects_row, set.cosigned_legs},
           "These are legs that the wallet has cosigned, which --skip-paid cannot count. For each row that is paid, " +
               format_removal_advice()};
+}
+
+RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& set, MatchRule rule) const {
+  return {{set.late_payments, 0, rule, set.selects_row},
+          "An older payout was retried or amended with these payments after the predecessor, and --skip-paid does not "
+          "count them. For each row that is paid, " +
+              format_removal_advice() + " without --skip-paid"};
 }
 
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
@@ -86,6 +193,12 @@ Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
 
 Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const {
   PROOFLEDGER_RETURN_IF_ERROR(check_new_name(set));
+  if (set.has_unrecorded_skips && !options_.skips_paid_rows) {
+    PROOFLEDGER_RETURN_IF_ERROR(refuse_matches(
+        "payout_similar", {{{set.payout_payments + set.separate_payments, set.first_height, MatchRule::equal},
+                            "Version 0.2.0 ran this payout with --skip-paid, and did not record the skipped rows. Run "
+                            "its file once with that option"}}));
+  }
   if (options_.allows_repeats) return {};
   const std::string removal_advice = format_removal_advice();
   std::vector<AdvisedSearch> searches{
@@ -93,7 +206,8 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
        "No payout counts these payments. If each has paid its row and equals it in all fields, add --skip-paid. "
        "Otherwise, for each row that is paid, " +
            removal_advice},
-      make_cosigned_search(set, MatchRule::similar)};
+      make_cosigned_search(set, MatchRule::similar),
+      make_late_search(set, MatchRule::similar)};
   // check_new_name() has searched these for a new name.
   if (!selection_.payout.empty() || options_.name.empty()) {
     searches.push_back(

@@ -3,6 +3,7 @@
 // Decides which of a wallet's payments the unpaid rows of a file are compared with, and explains a refusal.
 
 #include "payout/payout_selection.hpp"
+#include "payout/row_hashes.hpp"
 #include "payout/row_matching.hpp"
 
 namespace proofledger {
@@ -12,6 +13,9 @@ namespace proofledger {
 struct ComparisonSet {
   /// The payments that other payouts count.
   PaymentSet payout_payments;
+  /// The retries and amendments that payouts older than the predecessor made after it. They may belong to either
+  /// period.
+  PaymentSet late_payments;
   /// The payments that no payout counts, from first_height on.
   PaymentSet separate_payments;
   Height first_height = 0;
@@ -20,6 +24,8 @@ struct ComparisonSet {
   RowSelector selects_row = is_row_unpaid;
   /// False if an entry has accepted the same rows.
   bool has_new_rows = true;
+  /// Version 0.2.0 ran the payout with --skip-paid, and the log does not say which payments it counted.
+  bool has_unrecorded_skips = false;
 };
 
 class RepeatCheck {
@@ -64,6 +70,15 @@ class RepeatCheck {
   Status prove_separate_nonces();
   /// Returns the payments of the other payouts that have made any of `counted_payments`, apart from those.
   PaymentSet collect_omitted_payments(const PaymentSet& counted_payments) const;
+  /// Returns the hashes of the rows of `batch` by their receipts, or nothing unless transfers have used all its nonces.
+  Result<std::optional<RowHashes>> fetch_row_hashes(const PayoutBatch& batch) const;
+  /// See ComparisonSet::has_unrecorded_skips. The file must have new rows.
+  Result<bool> detect_unrecorded_skips(bool has_surplus_transfers) const;
+  /// Returns those of `payments`, which equal rows, that belong to a later payout that may be another period's.
+  Result<PaymentSet> find_later_period_payments(const PaymentSet& payments) const;
+  /// Fails if a row equals one of `payments` that the payout's first run may have excluded with --after.
+  Status check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const;
+  AdvisedSearch make_late_search(const ComparisonSet& set, MatchRule rule) const;
   AdvisedSearch make_cosigned_search(const ComparisonSet& set, MatchRule rule) const;
   Status check_new_name(const ComparisonSet& set) const;
   /// Fails with `code` if any search has a match, and lists the matches of each search with its advice.

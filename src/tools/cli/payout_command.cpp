@@ -159,6 +159,11 @@ void add_identity_options(CLI::App& command, PayoutOptions& options) {
       ->excludes(name);
   add_nonce("--after-nonce", options.predecessor_nonce, "Like --after, with the nonce of one of that payout's rows")
       ->excludes(predecessor_name);
+  command
+      .add_option("--cosigned-from-height", options.first_cosigned_height,
+                  "Compares no cosigned leg below this height, if blocks are lost")
+      ->transform(make_decimal_range(0, UINT64_MAX))
+      ->type_name("N");
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ Status FakeProducer::on_message(NodeId peer, Channel channel, ByteSpan message) 
   if (message.size() > size_t{1} << 20) return make_error("request_too_large", "the request exceeds 1 MiB");
   return decode<ClientRequest>(message).map([&](const ClientRequest& request) {
     if (const auto* query = std::get_if<QueryRequest>(&request)) {
-      send_response(peer, QueryResponse{query->request_id, answer_query(query->query)});
+      const auto answer = behavior_.find_answer ? behavior_.find_answer(query->query) : std::nullopt;
+      send_response(peer, QueryResponse{query->request_id, answer ? *answer : answer_query(query->query)});
     } else if (const auto* submission = std::get_if<SubmitRequest>(&request)) {
       handle_submission(peer, *submission);
     }

@@ -16,6 +16,8 @@ struct ProducerBehavior {
   bool drops_transactions = false;
   /// Orders nothing, but sends the receipts of transactions that other producers order.
   bool withholds_transactions = false;
+  /// Returns the answer that replaces the ledger's, if any.
+  std::function<std::optional<Answer>(const Query&)> find_answer;
   std::function<void(ClientResponse&)> modify_response;
   bool truncates_receipts = false;
   /// Every transaction that arrived, for the test to inspect.

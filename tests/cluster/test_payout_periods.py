@@ -1,0 +1,99 @@
+"""Payments of one period never count for another, also if periods overlap."""
+
+from api_client import call_operation, make_transfer, sign_transactions
+from harness import wait_until
+from known_failure import expect_known_failure
+from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, wait_for_final_status
+
+SALARIES = [(1, 100, "salary"), (2, 200, "salary"), (3, 300, "salary")]
+INVOICES = [(4, 400, "INV-1"), (5, 500, "INV-2"), (6, 600, "INV-3")]
+
+
+class PayoutPeriodTest(PayoutTestCase):
+    def sign_transfer(self, nonce, recipient, amount, reference):
+        operation = make_transfer(recipient, amount) | {"reference": reference.ljust(16, b"\0").hex()}
+        return sign_transactions(self.cluster, [(self.sender, nonce, operation)])[0]
+
+    def submit_transaction(self, transaction):
+        url = self.cluster.get_node("producer-0")["url"]
+        wait_until("the transaction is final", lambda: call_operation(
+            url, "submitBatch", {"transactions": [transaction]}, wait="final")[1]["results"][0]["status"] == "final")
+        wait_for_final_status(self.cluster, self.sender, transaction["nonce"])
+
+    def test_retry_counts_no_payment_of_a_later_period(self):
+        file = self.write_rows(SALARIES)
+        self.register_file(file)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE + 2, last=ROW_FIRST_NONCE + 2)
+        self.assert_error(self.run_payout(file, 1), "rows_failed")
+        self.run_payout(self.write_rows(SALARIES[1:], "february"), after_nonce=ROW_FIRST_NONCE)
+        for options in {}, {"allow_repeats": True}:
+            self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True, **options),
+                              "payout_similar", "Later payouts")
+        self.run_payout(file, retry_failed=True, allow_repeats=True)
+        self.assert_paid_exactly(SALARIES + SALARIES[1:])
+
+    def test_retry_counts_no_payment_of_a_later_named_payout(self):
+        file = self.write_rows(SALARIES)
+        self.register_file(file)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 2)
+        self.run_payout(file, name="february")
+        self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True), "payout_similar",
+                          "Later payouts")
+
+    def test_predecessor_does_not_hide_a_later_amendment_of_an_older_payout(self):
+        self.run_payout(self.write_rows(INVOICES[:1]), name="suppliers")
+        self.run_payout(self.write_rows(SALARIES), name="january")
+        self.run_payout(self.write_rows(INVOICES[:2]), name="suppliers", amend=True)
+        file = self.write_rows(SALARIES + INVOICES[1:2])
+        names = {"name": "february", "after": "january"}
+        for options in {}, {"skip_paid": True, "allow_repeats": True}:
+            self.assert_error(self.run_payout(file, 1, **names, **options), "payout_similar", "1 possibly repeated row")
+        self.assert_paid_exactly(SALARIES + INVOICES[:2])
+        self.run_payout(file, allow_repeats=True, **names)
+        self.assert_paid_exactly(2 * SALARIES + INVOICES[:2] + INVOICES[1:2])
+
+    def test_amendment_without_its_predecessor_counts_no_transfer_of_an_earlier_period(self):
+        self.cluster.transfer(self.sender, 3, "3.00", reference="salary")
+        self.run_payout(self.write_rows(SALARIES[:2]), name="january")
+        self.run_payout(self.write_rows(SALARIES[:2]), name="february", after="january")
+        file, options = self.write_rows(SALARIES), {"name": "february", "amend": True, "skip_paid": True}
+        self.assert_error(self.run_payout(file, 1, **options), "payout_similar", "give --after")
+        self.run_payout(file, after="january", **options)
+        self.assert_paid_exactly(2 * SALARIES)
+
+    def test_batch_of_version_020_keeps_the_row_that_another_payout_paid(self):
+        self.run_payout(self.write_rows([(9, 1, "")]), name="january")
+        entry = wait_for_final_status(self.cluster, self.sender, LOG_FIRST_NONCE)["receipt"]["transaction"]
+        name_key = bytes.fromhex(entry["operation"]["reference"])[:8]
+        self.setUp()
+        self.run_payout(self.write_rows(INVOICES[:1]))
+        # The entry with a random digest, and the row, that version 0.2.0 sent after it had skipped the first row.
+        self.submit_transaction(self.sign_transfer(LOG_FIRST_NONCE + 1, 2**32 - 1, 2 << 24 | 1, name_key + b"random"))
+        self.submit_transaction(self.sign_transfer(ROW_FIRST_NONCE + 1, 5, 500, b"INV-2"))
+
+        amended_file = self.write_rows(INVOICES, "amended")
+        options = {"name": "january", "amend": True, "allow_repeats": True}
+        self.assert_error(self.run_payout(amended_file, 1, **options), "payout_similar", "Version 0.2.0")
+        report = self.run_payout(self.write_rows(INVOICES[:2]), name="january", skip_paid=True)
+        self.assertTrue(report["is_already_paid"])
+        self.run_payout(amended_file, **options)
+        self.assert_paid_exactly(INVOICES)
+
+    def test_name_with_another_case_of_a_non_ascii_letter_is_already_paid(self):
+        file = self.write_rows(SALARIES)
+        self.run_payout(file, name="März")
+        command = self.start_payout(file, name="MÄRZ")
+        command.process.communicate()
+        self.assert_paid_exactly(SALARIES)
+        with expect_known_failure("the recorded hash of a name folds only ASCII case"):
+            self.assertEqual(command.process.returncode, 0)
+
+    def test_row_is_not_paid_beside_a_transfer_that_a_producer_withholds(self):
+        file = self.write_rows(INVOICES)
+        self.register_file(file)
+        withheld_transfer = self.sign_transfer(0, 4, 400, b"INV-1")
+        self.run_payout(file)
+        self.submit_transaction(withheld_transfer)
+        received_amount = self.cluster.export_balances()[4] - self.initial_balances[4]
+        with expect_known_failure("a payout cannot see a signed transfer that no honest producer has"):
+            self.assertEqual(received_amount, 400)
