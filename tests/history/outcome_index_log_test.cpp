@@ -1,8 +1,8 @@
 #include <fcntl.h>
+#include <gtest/gtest.h>
 #include <unistd.h>
 
 #include "history/outcome_index.hpp"
-#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
 
@@ -32,9 +32,7 @@ void fail_writes(const std::filesystem::path& path) {
 TEST(OutcomeIndexLogDeathTest, FailedWriteToTheTextLogDoesNotAbort) {
   const TemporaryDirectory directory;
   ASSERT_EXIT(index_blocks_and_exit(directory.get_path() / "intact", false), testing::ExitedWithCode(0), "");
-  expect_known_failure("a failed write to index/LOG aborts the producer", [&] {
-    EXPECT_EXIT(index_blocks_and_exit(directory.get_path() / "full", true), testing::ExitedWithCode(0), "");
-  });
+  EXPECT_EXIT(index_blocks_and_exit(directory.get_path() / "full", true), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

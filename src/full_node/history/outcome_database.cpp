@@ -4,6 +4,7 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -13,6 +14,7 @@
 
 #include "base/thread_priority.hpp"
 #include "base/time.hpp"
+#include "history/index_file_system.hpp"
 #include "history/nonce_rows.hpp"
 #include "history/outcome_keys.hpp"
 #include "storage/record_log.hpp"
@@ -33,6 +35,8 @@ constexpr uint32_t oldest_index_version = 2;
 constexpr std::string_view corruption_marker_name = "CORRUPT";
 constexpr std::string_view staged_table_name = "staged.table";
 constexpr std::string_view staged_pruning_table_name = "staged-pruning.table";
+static_assert(staged_table_name.ends_with(staged_table_extension) &&
+              staged_pruning_table_name.ends_with(staged_table_extension));
 
 // A look-up seeks once in every sorted run; fewer runs cost more rewriting. See journal/outcome-index.md.
 constexpr int sorted_run_count_target = 20;
@@ -75,12 +79,19 @@ class CompactionPriorityListener final : public rocksdb::EventListener {
   void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override { lower_thread_priority(); }
 };
 
+/// RocksDB's own logger aborts the process after a failed write. Failures reach the index as statuses.
+class NullLogger final : public rocksdb::Logger {
+ public:
+  void Logv(const char*, va_list) override {}
+  void Logv(rocksdb::InfoLogLevel, const char*, va_list) override {}
+};
+
 /// Returns false for failures that discarding the index would not cure, such as a full disk or a held lock.
 bool is_corruption(const rocksdb::Status& status) {
-  return !status.ok() && (!status.IsIOError() || status.IsPathNotFound());
+  return !status.ok() && (!status.IsIOError() || status.IsPathNotFound() || is_read_failure(status));
 }
 
-rocksdb::Options make_options(const rocksdb::CompactionFilter& filter) {
+rocksdb::Options make_options(rocksdb::Env& environment, const rocksdb::CompactionFilter& filter) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(size_t{128} << 20);
   table.checksum = rocksdb::kXXH3;
@@ -89,6 +100,8 @@ rocksdb::Options make_options(const rocksdb::CompactionFilter& filter) {
   table.cache_index_and_filter_blocks = true;
 
   rocksdb::Options options;
+  options.env = &environment;
+  options.info_log = std::make_shared<NullLogger>();
   options.create_if_missing = true;
   options.compaction_filter = &filter;
   // With a filter, the default would rewrite all tables every 30 days even if nothing is pruned.
@@ -114,8 +127,6 @@ rocksdb::Options make_options(const rocksdb::CompactionFilter& filter) {
   options.avoid_unnecessary_blocking_io = true;
   options.max_open_files = 256;
   options.max_manifest_file_size = size_t{32} << 20;
-  options.max_log_file_size = size_t{16} << 20;
-  options.keep_log_file_num = 4;
   return options;
 }
 
@@ -159,7 +170,24 @@ rocksdb::Status ingest_rows(rocksdb::DB& database, const std::filesystem::path& 
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
+  options.verify_checksums_before_ingest = true;
+  // While a snapshot exists, the table gets the newest sequence number. RocksDB 7.8 may otherwise reuse an older one.
+  const rocksdb::ManagedSnapshot snapshot(&database);
   return database.IngestExternalFile({staged_path}, options);
+}
+
+rocksdb::ReadOptions make_uncached_read_options() {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  return options;
+}
+
+/// Reads back a row that was just ingested.
+rocksdb::Status verify_row(rocksdb::DB& database, const char* key, const Bytes& expected_value) {
+  std::string value;
+  if (auto status = database.Get(make_uncached_read_options(), key, &value); !status.ok() && !status.IsNotFound()) return status;
+  if (value == as_string_view(expected_value)) return rocksdb::Status::OK();
+  return rocksdb::Status::Corruption(fmt::format("row \"{}\" does not have its ingested value", key));
 }
 
 /// The marker goes last, so that a crash in between cannot leave a part of the database in use.
@@ -174,10 +202,12 @@ void remove_database_files(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Result<std::unique_ptr<OutcomeDatabase>> OutcomeDatabase::open(const std::filesystem::path& directory,
-                                                               const Hash& chain_id) try {
+Result<std::unique_ptr<OutcomeDatabase>> OutcomeDatabase::open(
+    const std::filesystem::path& directory, const Hash& chain_id,
+    const std::shared_ptr<rocksdb::FileSystem>& file_system) try {
   std::filesystem::create_directories(directory);
-  auto database = std::make_unique<OutcomeDatabase>(directory, chain_id);
+  auto database = std::make_unique<OutcomeDatabase>(directory, chain_id,
+                                                    file_system ? file_system : rocksdb::FileSystem::Default());
   Status status = database->load();
   if (!status && status.error().code == "corrupt") {
     spdlog::warn("discarding the outcome index: {}", status.error().message);
@@ -191,10 +221,12 @@ Result<std::unique_ptr<OutcomeDatabase>> OutcomeDatabase::open(const std::filesy
   return make_error("index_open_failed", "outcome index {}: {}", directory.string(), error.what());
 }
 
-OutcomeDatabase::OutcomeDatabase(std::filesystem::path directory, const Hash& chain_id)
+OutcomeDatabase::OutcomeDatabase(std::filesystem::path directory, const Hash& chain_id,
+                                 const std::shared_ptr<rocksdb::FileSystem>& file_system)
     : directory_(std::move(directory)),
       chain_id_(chain_id),
-      pruning_filter_(std::make_unique<PruningFilter>(pruned_height_)) {}
+      pruning_filter_(std::make_unique<PruningFilter>(pruned_height_)),
+      environment_(rocksdb::NewCompositeEnv(create_index_file_system(file_system))) {}
 
 OutcomeDatabase::~OutcomeDatabase() = default;
 
@@ -205,15 +237,16 @@ Status OutcomeDatabase::load() {
                       "outcome index {}: {}", directory_.string(), status.ToString());
   };
   rocksdb::DB* database = nullptr;
-  PROOFLEDGER_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(make_options(*pruning_filter_), directory_, &database)));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      convert_status(rocksdb::DB::Open(make_options(*environment_, *pruning_filter_), directory_, &database)));
   database_.reset(database);
   if (std::filesystem::exists(directory_ / corruption_marker_name)) {
     return convert_status(rocksdb::Status::Corruption("corrupt data was found while it was open"));
   }
 
-  rocksdb::ReadOptions read_once;
-  read_once.fill_cache = false;
+  const rocksdb::ReadOptions read_once = make_uncached_read_options();
   std::string value;
+  recovered_height_ = recovered_pruned_height_ = 0;
   if (const rocksdb::Status status = database_->Get(read_once, pruned_height_key, &value); !status.IsNotFound()) {
     PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
     recovered_pruned_height_ = Reader(as_byte_span(value)).read<Height>();
@@ -224,18 +257,37 @@ Status OutcomeDatabase::load() {
     gap_ = Reader(as_byte_span(value)).read<IndexGap>();
   }
   const rocksdb::Status status = database_->Get(read_once, metadata_key, &value);
-  if (status.IsNotFound()) return convert_status(ingest_table({}));
+  if (status.IsNotFound()) {
+    PROOFLEDGER_RETURN_IF_ERROR(convert_status(check_tables()));
+    return convert_status(ingest_table({}));
+  }
   PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
   const auto metadata = Reader(as_byte_span(value)).read<Metadata>();
-  recovered_height_ = metadata.height;
-  account_rows_ = AccountRowBuilder(metadata.height);
   PROOFLEDGER_RETURN_IF_ERROR(
       check_file_identity(metadata.identity, {index_format, chain_id_}, directory_, oldest_index_version));
+  recovered_height_ = metadata.height;
+  PROOFLEDGER_RETURN_IF_ERROR(convert_status(check_tables()));
+  account_rows_ = AccountRowBuilder(metadata.height);
   if (metadata.identity.format.version == index_format.version) return {};
   // An older program must refuse the data directory before it misreads the blocks that this one is about to store.
   return convert_status(ingest_rows(*database_, directory_ / staged_table_name, [&](TableWriter& table) {
     table.add_row(metadata_key, Metadata{.identity = {index_format, chain_id_}, .height = metadata.height});
   }));
+}
+
+rocksdb::Status OutcomeDatabase::check_tables() const {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database_->GetLiveFilesMetaData(&tables);
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    if (table.largestkey.empty()) return rocksdb::Status::Corruption(table.relative_filename, "the key range is empty");
+  }
+  const auto row = create_iterator(*database_, make_uncached_read_options());
+  // Outlines have the highest keys.
+  row->SeekToLast();
+  const auto key = row->Valid() ? parse_key<OutlineKey>(row->key()) : std::nullopt;
+  if (!key || key->height <= recovered_height_) return row->status();
+  return rocksdb::Status::Corruption(
+      fmt::format("an outline has height {}, expected at most {}", key->height.value(), recovered_height_));
 }
 
 void OutcomeDatabase::ingest_blocks(std::span<const BlockSummaryPtr> blocks) {
@@ -245,14 +297,13 @@ void OutcomeDatabase::ingest_blocks(std::span<const BlockSummaryPtr> blocks) {
 }
 
 rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> blocks) {
-  return ingest_rows(*database_, directory_ / staged_table_name, [&](TableWriter& table) {
+  const Metadata metadata{.identity = {index_format, chain_id_}, .height = blocks.empty() ? 0 : blocks.back()->height};
+  const rocksdb::Status status = ingest_rows(*database_, directory_ / staged_table_name, [&](TableWriter& table) {
     account_rows_.build_rows(blocks, [&](AccountId account_id, const ChunkLocation& last_location, ByteSpan value) {
       table.add_encoded_row(as_slice(make_account_key(account_id, last_location)), value);
     });
     for (const BlockSummaryPtr& block : blocks) gap_.add_block(*block);
     if (gap_.last_height != 0) table.add_row(gap_key, gap_);
-    Metadata metadata{.identity = {index_format, chain_id_}};
-    if (!blocks.empty()) metadata.height = blocks.back()->height;
     table.add_row(metadata_key, metadata);
     const NonceRows nonce_rows = build_nonce_rows(blocks);
     for (const NonceRun& run : nonce_rows.runs) {
@@ -267,17 +318,20 @@ rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> b
     for (const BlockSummaryPtr& block : blocks)
       table.add_row(as_slice(OutlineKey{.height = block->height}), block->outline);
   });
+  return status.ok() ? verify_row(*database_, metadata_key, encode(metadata)) : status;
+}
+
+bool OutcomeDatabase::is_compacting() const {
+  uint64_t count = 0;
+  return database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &count) && count != 0;
 }
 
 // RocksDB's write stalls do not apply to ingestion, so a long replay would otherwise pile up tables without bound.
 void OutcomeDatabase::wait_for_compaction() const {
   const auto is_behind = [&] {
     std::string table_count;
-    uint64_t compaction_count = 0;
     return database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &table_count) &&
-           std::stoi(table_count) >= uncompacted_table_count_max &&
-           database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &compaction_count) &&
-           compaction_count != 0;
+           std::stoi(table_count) >= uncompacted_table_count_max && is_compacting();
   };
   while (is_behind()) std::this_thread::sleep_for(10ms);
 }
@@ -287,6 +341,7 @@ void OutcomeDatabase::prune_through(Height height) {
   if (height > recovered_pruned_height_) {
     throw_if_failed(ingest_rows(*database_, directory_ / staged_pruning_table_name,
                                 [&](TableWriter& table) { table.add_row(pruned_height_key, height); }));
+    throw_if_failed(verify_row(*database_, pruned_height_key, encode(height)));
   }
   if (pruned_height_.exchange(height) != 0) return;
   throw_if_failed(
@@ -294,7 +349,7 @@ void OutcomeDatabase::prune_through(Height height) {
 }
 
 void OutcomeDatabase::check_pruned_height(Height height_max) const {
-  const Height height = std::max<Height>(pruned_height_, recovered_pruned_height_);
+  const Height height = get_pruned_height();
   if (height <= height_max) return;
   throw_if_failed(
       rocksdb::Status::Corruption(fmt::format("pruned height is {}, expected at most {}", height, height_max)));
@@ -309,8 +364,12 @@ void OutcomeDatabase::check_no_gap() const {
 void OutcomeDatabase::throw_if_failed(const rocksdb::Status& status) const {
   if (status.ok()) return;
   const std::string message = fmt::format("outcome index {}: {}", directory_.string(), status.ToString());
+  if (!is_corruption(status)) throw IoError(message);
+  // The directory may have been deleted. A deleted parent must stay absent.
+  std::error_code ignored_error;
+  std::filesystem::create_directory(directory_, ignored_error);
   // Without the marker, open() would keep the corrupt database.
-  if (is_corruption(status) && std::ofstream(directory_ / corruption_marker_name)) throw IndexCorruptionError(message);
+  if (std::ofstream(directory_ / corruption_marker_name)) throw IndexCorruptionError(message);
   throw IoError(message);
 }
 

@@ -9,6 +9,8 @@
 namespace rocksdb {
 class CompactionFilter;
 class DB;
+class Env;
+class FileSystem;
 class Status;
 }  // namespace rocksdb
 
@@ -23,9 +25,13 @@ class IndexCorruptionError : public IoError {
 /// time. Failures after open() throw IoError. After an IndexCorruptionError the next open() discards the database.
 class OutcomeDatabase {
  public:
-  /// Fails with "chain_mismatch", "format_version_unsupported" or "index_open_failed".
-  static Result<std::unique_ptr<OutcomeDatabase>> open(const std::filesystem::path& directory, const Hash& chain_id);
-  OutcomeDatabase(std::filesystem::path directory, const Hash& chain_id);
+  /// Fails with "chain_mismatch", "format_version_unsupported" or "index_open_failed". A null `file_system` is the
+  /// default one.
+  static Result<std::unique_ptr<OutcomeDatabase>> open(
+      const std::filesystem::path& directory, const Hash& chain_id,
+      const std::shared_ptr<rocksdb::FileSystem>& file_system = nullptr);
+  OutcomeDatabase(std::filesystem::path directory, const Hash& chain_id,
+                  const std::shared_ptr<rocksdb::FileSystem>& file_system);
   ~OutcomeDatabase();
 
   /// Returns the height of the last block that open() found.
@@ -36,6 +42,9 @@ class OutcomeDatabase {
   /// Adds the next blocks atomically and durably: their rows and the new height are one SST file.
   void ingest_blocks(std::span<const BlockSummaryPtr> blocks);
 
+  /// Returns true while a compaction runs.
+  bool is_compacting() const;
+
   /// Records `height` durably, and then lets compactions drop the rows of the heights up to it.
   void prune_through(Height height);
   /// Throws IndexCorruptionError if the recorded pruned height is above `height_max`.
@@ -45,6 +54,7 @@ class OutcomeDatabase {
 
   // See OutcomeIndex.
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
+  /// `height` must have been ingested or pruned.
   std::optional<BlockOutline> read_outline(Height height) const;
   std::vector<ChunkLocation> list_chunks(const PostingRange& range, size_t count_max) const;
   BalanceChange sum_changes(const PostingRange& range) const;
@@ -56,6 +66,10 @@ class OutcomeDatabase {
   std::optional<ChunkLocation> find_chunk_in_pages(AccountId sender, Nonce nonce) const;
   /// Fails like open(), or with "corrupt".
   Status load();
+  /// Finds a table that was ingested without its key range.
+  rocksdb::Status check_tables() const;
+  /// Rows up to this height may be absent.
+  Height get_pruned_height() const { return std::max<Height>(pruned_height_, recovered_pruned_height_); }
   rocksdb::Status ingest_table(std::span<const BlockSummaryPtr> blocks);
   void wait_for_compaction() const;
   void throw_if_failed(const rocksdb::Status& status) const;
@@ -64,6 +78,7 @@ class OutcomeDatabase {
   Hash chain_id_;
   std::atomic<Height> pruned_height_ = 0;
   std::unique_ptr<rocksdb::CompactionFilter> pruning_filter_;
+  std::unique_ptr<rocksdb::Env> environment_;
   std::unique_ptr<rocksdb::DB> database_;
   Height recovered_height_ = 0;
   Height recovered_pruned_height_ = 0;

@@ -17,13 +17,19 @@ rocksdb::Status decode_value(const rocksdb::Slice& bytes, Value& value) {
   return status ? rocksdb::Status::OK() : rocksdb::Status::Corruption(status.error().message);
 }
 
+bool continues_total(const AccountRow& row, const AccountRow& next) {
+  if (next.base_height == row.base_height)
+    return next.initial_total == row.get_total_before(next.entries.front().location);
+  return next.base_height >= row.entries.back().location.height && next.initial_total == 0;
+}
+
 }  // namespace
 
 /// Moves through the rows of one account. Each move returns nothing if it leaves them.
 class OutcomeDatabase::AccountCursor {
  public:
   AccountCursor(const OutcomeDatabase& owner, AccountId account_id)
-      : owner_(owner), account_id_(account_id), iterator_(owner.database_->NewIterator({})) {}
+      : owner_(owner), account_id_(account_id), iterator_(create_iterator(*owner.database_)) {}
 
   /// Moves to the first row that has an entry at or after `location`.
   std::optional<AccountRow> seek_forward(const ChunkLocation& location) {
@@ -37,9 +43,22 @@ class OutcomeDatabase::AccountCursor {
     return read_row();
   }
 
-  std::optional<AccountRow> read_next_row() {
+  /// `current` is the result of the previous move.
+  std::optional<AccountRow> read_next_row(const AccountRow& current) {
     iterator_->Next();
-    return read_row();
+    auto next = read_row();
+    const ChunkLocation& last_location = current.entries.back().location;
+    // Compactions drop pruned rows in any order.
+    if (next && (next->entries.front().location <= last_location ||
+                 (last_location.height > owner_.get_pruned_height() && !continues_total(current, *next)))) {
+      throw_discontinuity(last_location.height);
+    }
+    return next;
+  }
+
+  void throw_discontinuity(Height height) const {
+    owner_.throw_if_failed(rocksdb::Status::Corruption(
+        fmt::format("the rows of account {} are not consecutive after height {}", account_id_, height)));
   }
 
  private:
@@ -64,7 +83,7 @@ std::optional<ChunkLocation> OutcomeDatabase::find_chunk(AccountId sender, Nonce
 
 std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_pages(AccountId sender, Nonce nonce) const {
   const uint64_t page_index = nonce / index_page_nonce_count;
-  const std::unique_ptr<rocksdb::Iterator> row(database_->NewIterator({}));
+  const auto row = create_iterator(*database_);
   for (row->Seek(as_slice(PageKey{.sender = sender, .page_index = page_index})); row->Valid(); row->Next()) {
     const auto key = parse_key<PageKey>(row->key());
     if (!key || key->sender != sender || key->page_index != page_index) break;
@@ -81,7 +100,7 @@ std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_runs(AccountId sende
   const rocksdb::Slice limit = as_slice(limit_key);
   rocksdb::ReadOptions options;
   options.iterate_upper_bound = &limit;
-  const std::unique_ptr<rocksdb::Iterator> row(database_->NewIterator(options));
+  const auto row = create_iterator(*database_, options);
   row->Seek(as_slice(RunKey{.sender = sender, .last_nonce = nonce}));
   throw_if_failed(row->status());
   const auto key = row->Valid() ? parse_key<RunKey>(row->key()) : std::nullopt;
@@ -96,8 +115,9 @@ std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_runs(AccountId sende
 std::optional<BlockOutline> OutcomeDatabase::read_outline(Height height) const {
   std::string value;
   const rocksdb::Status status = database_->Get({}, as_slice(OutlineKey{.height = height}), &value);
-  if (status.IsNotFound()) return std::nullopt;
-  throw_if_failed(status);
+  if (status.IsNotFound() && height <= get_pruned_height()) return std::nullopt;
+  throw_if_failed(status.IsNotFound() ? rocksdb::Status::Corruption(fmt::format("height {} has no outline", height))
+                                      : status);
   BlockOutline outline;
   throw_if_failed(decode_value(value, outline));
   return outline;
@@ -107,7 +127,7 @@ std::vector<ChunkLocation> OutcomeDatabase::list_chunks(const PostingRange& rang
   std::vector<ChunkLocation> chunks;
   if (range.first.height > range.last_height) return chunks;
   AccountCursor cursor(*this, range.account_id);
-  for (auto row = cursor.seek_forward(range.first); row; row = cursor.read_next_row()) {
+  for (auto row = cursor.seek_forward(range.first); row; row = cursor.read_next_row(*row)) {
     for (const AccountRow::Entry& entry : row->entries) {
       if (entry.location.height > range.last_height || chunks.size() == count_max) return chunks;
       if (entry.location >= range.first) chunks.push_back(entry.location);
@@ -131,6 +151,10 @@ BalanceChange OutcomeDatabase::sum_changes(const PostingRange& range) const {
   for (; row; row = cursor.seek_backward(row->base_height)) {
     sum += row->get_total_before(end);
     if (row->base_height <= first_row->base_height) break;
+  }
+  const ChunkLocation& first_row_end = first_row->entries.back().location;
+  if (!row || row->base_height != first_row->base_height || row->entries.back().location < first_row_end) {
+    cursor.throw_discontinuity(first_row_end.height);
   }
   return sum - first_row->get_total_before(range.first);
 }

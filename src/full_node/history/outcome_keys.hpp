@@ -2,7 +2,7 @@
 
 // The keys of the outcome database. They are big-endian, so that their byte order is their numeric order.
 
-#include <rocksdb/slice.h>
+#include <rocksdb/db.h>
 
 #include <boost/endian/arithmetic.hpp>
 
@@ -68,6 +68,13 @@ std::optional<Key> parse_key(const rocksdb::Slice& bytes) {
   if (bytes.size() != sizeof(key) || bytes[0] != key.prefix) return std::nullopt;
   std::memcpy(&key, bytes.data(), sizeof(key));
   return key;
+}
+
+/// Creates every iterator of the index.
+inline std::unique_ptr<rocksdb::Iterator> create_iterator(rocksdb::DB& database, rocksdb::ReadOptions options = {}) {
+  // The index has none, and the code of RocksDB 7.8 that handles them drops an error at a boundary between tables.
+  options.ignore_range_deletions = true;
+  return std::unique_ptr<rocksdb::Iterator>(database.NewIterator(options));
 }
 
 }  // namespace proofledger
