@@ -26,8 +26,15 @@ TimestampIndex::TimestampIndex(FileSystem& file_system, std::filesystem::path pa
   }
 }
 
-Status TimestampIndex::scan_through(Height height) {
+Status TimestampIndex::scan_through(Height height, const IndexGap& gap) {
   const std::lock_guard lock(mutex_);
+  const auto is_in_gap = [&](Height candidate) {
+    return gap.first_height <= candidate && candidate <= gap.last_height;
+  };
+  if (complete_prefix_ && !is_in_gap(complete_prefix_->last_height + 1)) {
+    timestamps_ = *std::exchange(complete_prefix_, std::nullopt);
+    times_.reset();
+  }
   if (const Height pruned_height = header_store_.get_pruned_height(); timestamps_.last_height < pruned_height) {
     timestamps_ = {.last_height = pruned_height};
   }
@@ -37,13 +44,22 @@ Status TimestampIndex::scan_through(Height height) {
                         timestamps_.last_height, height);
     }
     const auto header = header_store_.read_header(timestamps_.last_height + 1);
+    if (!header && is_in_gap(timestamps_.last_height + 1)) {
+      if (!complete_prefix_) complete_prefix_ = timestamps_;
+      ++timestamps_.last_height;
+      continue;
+    }
     if (!header) {
       return make_error("unavailable", "the timestamp at height {} is unavailable here: {}",
-                        timestamps_.last_height + 1, header.error().message);
+                        timestamps_.last_height + 1, header.error().code);
     }
     timestamps_.add_block(header->height, header->timestamp_ms);
     times_.reset();
-    if (header->height % scan_header_count_max == 0 && timestamps_.runs.size() <= stored_run_count_max) {
+    if (complete_prefix_) {
+      // A search by time may read a skipped header that has been repaired since.
+      Height& first_height = timestamps_.runs.front().first_height;
+      first_height = std::min(first_height, complete_prefix_->last_height + 1);
+    } else if (header->height % scan_header_count_max == 0 && timestamps_.runs.size() <= stored_run_count_max) {
       write_value_file(file_system_, path_, {timestamp_format, chain_id_}, timestamps_);
     }
   }
@@ -66,9 +82,13 @@ bool TimestampIndex::is_timestamp_checked(Height height, RemoteReads* remote_rea
 
 Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height,
                                                                       const std::optional<TimeRange>& clocks,
-                                                                      RemoteReads* remote_reads) {
-  PROOFLEDGER_RETURN_IF_ERROR(scan_through(height));
+                                                                      RemoteReads* remote_reads, const IndexGap& gap) {
+  PROOFLEDGER_RETURN_IF_ERROR(scan_through(height, gap));
   const std::lock_guard lock(mutex_);
+  // Another thread may have rewound the scan, or every header was skipped.
+  if (timestamps_.last_height < height || (complete_prefix_ && timestamps_.runs.empty())) {
+    return make_error("index_lagging", "the timestamp at height {} is not indexed", height);
+  }
   const bool is_disputed = clocks && is_clock_disputed(timestamps_, *clocks);
   if (times_ && !is_disputed) return times_;
   ClockEvidence evidence{genesis_ms_, UINT64_MAX, is_disputed ? clocks : std::nullopt};

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "history/block_summary.hpp"
 #include "history/ledger_times.hpp"
 #include "history/remote_reads.hpp"
 #include "storage/header_store.hpp"
@@ -19,11 +20,12 @@ class TimestampIndex {
                  const HeaderStore& header_store, const BlockStore& block_store);
 
   /// Reads the next headers, up to `height`. Fails with "index_lagging" if more remain, or with "unavailable".
-  Status scan_through(Height height);
+  /// Skips unreadable headers within `gap`, whose heights no query may use.
+  Status scan_through(Height height, const IndexGap& gap);
   /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
   /// `remote_reads` may be null. Fails like scan_through().
   Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks,
-                                                        RemoteReads* remote_reads = nullptr);
+                                                        RemoteReads* remote_reads = nullptr, const IndexGap& gap = {});
 
  private:
   /// Returns true if the block at `height` is known to have a rules version above 1, whose holders check timestamps.
@@ -40,6 +42,8 @@ class TimestampIndex {
   Height unchecked_height_ = 0;
   Height checked_height_ = UINT64_MAX;
   TimestampRuns timestamps_;
+  /// The runs before the first skipped header. The scan resumes from them once that height has left the gap.
+  std::optional<TimestampRuns> complete_prefix_;
   /// For undisputed clocks. Null if timestamps_ has changed since they were computed.
   std::shared_ptr<const LedgerTimes> times_;
 };

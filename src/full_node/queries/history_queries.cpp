@@ -185,8 +185,17 @@ Result<Height> find_partition_height(const HistoryReader& reader, Height finaliz
                                      const std::function<bool(const BlockHeader&)>& is_before) {
   Height low = reader.get_pruned_height() + 1;
   Height high = finalized_height + 1;
+  const IndexGap gap = reader.get_index().get_gap();
   while (low < high) {
-    const Height middle = low + ((high - low) / 2);
+    Height middle = low + ((high - low) / 2);
+    // Headers in the gap may be lost, and are needed only if the result is between its neighbors.
+    if (gap.first_height <= middle && middle <= gap.last_height) {
+      if (gap.last_height + 1 < high) {
+        middle = gap.last_height + 1;
+      } else if (low < gap.first_height) {
+        middle = gap.first_height - 1;
+      }
+    }
     const auto header = reader.read_header(middle);
     PROOFLEDGER_RETURN_IF_ERROR(header);
     if (is_before(*header)) {
@@ -303,7 +312,8 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
                   std::min(query.entry_count_max, entry_count_max)};
   PROOFLEDGER_RETURN_IF_ERROR(check_final(range.last_height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads(),
+                                                       reader.get_index().get_gap());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
   auto page =
@@ -322,7 +332,8 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
 Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& time_source,
                                        const StatementQuery& query, Height finalized_height, const Account& account) {
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(UINT64_MAX, finalized_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads(),
+                                                       reader.get_index().get_gap());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);

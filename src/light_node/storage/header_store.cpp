@@ -131,7 +131,12 @@ class SegmentedHeaderStore final : public HeaderStore {
     if (height == 0) return genesis_header_;
     if (height <= pruned_height_) return tl::unexpected(make_pruned_error(height));
     Cursor cursor;
-    return read_entry(height, cursor).map([](const Entry& entry) { return entry.record.header; });
+    auto header = read_entry(height, cursor).map([](const Entry& entry) { return entry.record.header; });
+    if (!header && header.error().code == "corrupt") {
+      const std::lock_guard lock(damage_mutex_);
+      demanded_height_ = height;
+    }
+    return header;
   }
 
   Result<FinalityProof> read_finality_proof(Height first_height, size_t header_count_target) const override {
@@ -159,6 +164,11 @@ class SegmentedHeaderStore final : public HeaderStore {
   std::optional<Height> find_damaged_height(Height previous_height) const override {
     const std::lock_guard lock(damage_mutex_);
     if (damaged_heights_.empty()) return std::nullopt;
+    // Thousands of headers that no peer has must not delay one that a reader needs.
+    if (demanded_height_ > previous_height && damaged_heights_.contains(previous_height) &&
+        damaged_heights_.contains(previous_height + 1)) {
+      return std::exchange(demanded_height_, 0);
+    }
     const auto next = damaged_heights_.upper_bound(previous_height);
     return next != damaged_heights_.end() ? *next : *damaged_heights_.begin();
   }
@@ -303,6 +313,7 @@ class SegmentedHeaderStore final : public HeaderStore {
   void clear_damage(Height first_height, Height last_height) {
     const std::lock_guard lock(damage_mutex_);
     damaged_heights_.erase(damaged_heights_.lower_bound(first_height), damaged_heights_.upper_bound(last_height));
+    if (first_height <= demanded_height_ && demanded_height_ <= last_height) demanded_height_ = 0;
   }
 
   Result<Entry> load_entry(Height height) const {
@@ -338,6 +349,8 @@ class SegmentedHeaderStore final : public HeaderStore {
   /// Never held during I/O.
   mutable std::mutex damage_mutex_;
   mutable std::set<Height> damaged_heights_;
+  /// The last height that read_header() found damaged, or 0. It is next after a failed repair within a damaged range.
+  mutable Height demanded_height_ = 0;
 };
 
 }  // namespace
