@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "history/snapshot_limits.hpp"
 #include "storage/disk_faults.hpp"
 #include "support/test_chain.hpp"
 
@@ -48,6 +49,24 @@ std::string verify_snapshot(FileSystem& disk, Height height, std::span<const Acc
     EXPECT_EQ(delivered_count, expected.size());
   }
   return get_error_code(info);
+}
+
+TEST(SnapshotTest, LargestAccountIsWithinItsLimitAndReadsBack) {
+  constexpr Nonce first_page_nonce = Nonce{1} << 63;
+  NonceTree tree;
+  for (Nonce nonce = first_page_nonce; tree.can_insert_nonces({nonce, nonce}); nonce += 512)
+    tree.insert_nonces({nonce, nonce});
+  const NonceRange prefix{0, first_page_nonce - 2};
+  ASSERT_TRUE(tree.can_insert_nonces(prefix));
+  tree.insert_nonces(prefix);
+  const std::vector accounts{
+      Account{.salt = 1, .omitted_nonces = {all_nonces}, .nonce_tree = tree.encode_nodes({all_nonces})}};
+  EXPECT_LE(tree.get_leaf_count(), stored_leaf_count_max);
+  EXPECT_LE(encode(accounts[0]).size(), account_size_max);
+  EXPECT_GT(encode(accounts[0]).size(), account_size_max * 99 / 100);
+  SimulatedFileSystem disk;
+  write_snapshot(disk, 7, accounts);
+  EXPECT_EQ(verify_snapshot(disk, 7, accounts), "ok");
 }
 
 TEST(SnapshotTest, ReadsBackAnyNumberOfAccounts) {

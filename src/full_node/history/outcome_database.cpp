@@ -185,7 +185,8 @@ rocksdb::ReadOptions make_uncached_read_options() {
 /// Reads back a row that was just ingested.
 rocksdb::Status verify_row(rocksdb::DB& database, const char* key, const Bytes& expected_value) {
   std::string value;
-  if (auto status = database.Get(make_uncached_read_options(), key, &value); !status.ok() && !status.IsNotFound()) return status;
+  if (auto status = database.Get(make_uncached_read_options(), key, &value); !status.ok() && !status.IsNotFound())
+    return status;
   if (value == as_string_view(expected_value)) return rocksdb::Status::OK();
   return rocksdb::Status::Corruption(fmt::format("row \"{}\" does not have its ingested value", key));
 }

@@ -1,7 +1,9 @@
 #include "history/snapshot.hpp"
 
 #include "base/assert.hpp"
+#include "history/snapshot_limits.hpp"
 #include "storage/height_name.hpp"
+#include "storage/unreadable_pages.hpp"
 
 namespace proofledger {
 namespace {
@@ -10,8 +12,7 @@ constexpr FileIdentity snapshot_identity{.format = {{'P', 'L', 'S', 'N', 'A', 'P
 constexpr std::string_view snapshot_extension = ".snapshot";
 constexpr std::string_view temporary_extension = ".tmp";
 
-// Small enough that a chunk stays in the CPU cache between encoding, framing and writing.
-constexpr size_t chunk_size_target = size_t{256} << 10;
+static_assert(snapshot_record_size_max <= RecordLog::payload_size_max);
 // A sync of the block log can wait for this much snapshot data: 40 ms at 200 MB/s.
 constexpr uint64_t unsynced_size_max = uint64_t{8} << 20;
 
@@ -54,7 +55,7 @@ class ChunkedSnapshotWriter final : public SnapshotWriter {
     missing_count_ -= accounts.size();
     for (const Account& account : accounts) {
       chunk_.write(account);
-      if (chunk_.get_bytes().size() >= chunk_size_target) write_chunk();
+      if (chunk_.get_bytes().size() >= snapshot_record_size_target) write_chunk();
     }
   }
 
@@ -109,7 +110,8 @@ std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, 
 
 Result<SnapshotReader> SnapshotReader::open(FileSystem& file_system, const std::filesystem::path& path) {
   if (!file_system.exists(path)) return make_error("not_found", "snapshot {} does not exist", path.string());
-  auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
+  auto tolerant_file_system = tolerate_unreadable_pages(file_system);
+  auto log = RecordLog::open(tolerant_file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
   PROOFLEDGER_RETURN_IF_ERROR(log);
   const auto record = read_value<InfoRecord>(*log, RecordLog::first_record_offset);
   PROOFLEDGER_RETURN_IF_ERROR(record);
@@ -172,6 +174,7 @@ std::vector<Height> list_snapshots(FileSystem& file_system, const std::filesyste
 }
 
 void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::path& directory) {
+  if (!file_system.exists(directory)) return;
   for (const std::string& name : file_system.list_directory(directory)) {
     if (name.ends_with(temporary_extension)) file_system.remove_file(directory / name);
   }

@@ -92,9 +92,14 @@ void SnapshotTaker::open_writer() {
 void SnapshotTaker::write_next_chunk(Duration waited_duration) {
   if (written_count_ == current_->account_count) {
     run_step(
-        [this] {
+        [this, height = current_->height] {
           std::exchange(writer_, nullptr)->commit();
-          prune_snapshots(dependencies_.runtime.file_system, dependencies_.directory, retained_snapshot_count);
+          FileSystem& file_system = dependencies_.runtime.file_system;
+          // A higher snapshot may belong to another chain, and must not displace this one.
+          const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
+                                                          [&](Height other) { return other > height; });
+          prune_snapshots(file_system, dependencies_.directory,
+                          retained_snapshot_count + static_cast<size_t>(higher_count));
           return Status();
         },
         [this] { finish_snapshot(); });

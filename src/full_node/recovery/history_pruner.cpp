@@ -124,9 +124,9 @@ void HistoryPruner::prune_stores(Height height) {
   queue_.submit(
       [this, height, chain_id = context_.holder.chain->chain_id] {
         // A snapshot is listed as soon as it is renamed, which can be before its name is durable.
-        context_.holder.runtime.file_system.sync_directory(context_.snapshot_directory);
-        write_pruned_height(context_.holder.runtime.file_system, context_.snapshot_directory.parent_path(), chain_id,
-                            height);
+        FileSystem& file_system = context_.holder.runtime.file_system;
+        if (file_system.exists(context_.snapshot_directory)) file_system.sync_directory(context_.snapshot_directory);
+        write_pruned_height(file_system, context_.snapshot_directory.parent_path(), chain_id, height);
         context_.header_store.prune_through(height);
         context_.outcome_index.prune_through(height);
         context_.block_store.prune_through(height);

@@ -11,7 +11,7 @@
 
 namespace proofledger {
 
-/// A chunk is at least this large, unless it is the last one, and at most twice as large.
+/// A chunk is at least this large, unless it is the last one. See message_limits.hpp.
 inline constexpr size_t transfer_chunk_size = size_t{1} << 20;
 
 /// Starts a transfer, which replaces the sender's previous one, or raises the limit of the running one.

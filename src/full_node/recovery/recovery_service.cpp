@@ -1,6 +1,7 @@
 #include "recovery/recovery_service.hpp"
 
 #include "base/overloaded.hpp"
+#include "recovery/message_limits.hpp"
 
 namespace proofledger {
 namespace {
@@ -87,9 +88,9 @@ HistoryClaim RecoveryService::get_history_claim() const {
 
 Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) {
   // A whole block can be larger than the limit.
-  if (message.size() > 2 * transfer_chunk_size && message.front() != RecoveryMessage(BlockPartResponse()).index()) {
+  if (message.size() > recovery_message_size_max && message.front() != RecoveryMessage(BlockPartResponse()).index()) {
     return make_error("message_too_large", "recovery message has {} bytes, expected at most {}", message.size(),
-                      2 * transfer_chunk_size);
+                      recovery_message_size_max);
   }
   auto decoded = decode<RecoveryMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);

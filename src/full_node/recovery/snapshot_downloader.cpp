@@ -1,25 +1,42 @@
 #include "recovery/snapshot_downloader.hpp"
 
 #include "ledger/state_hash.hpp"
+#include "recovery/message_limits.hpp"
 
 namespace proofledger {
 namespace {
 
 /// Chunks in flight or waiting for the disk: 400 MB/s at a round trip of 20 ms.
 constexpr uint64_t window_chunk_count = 8;
-/// How far a holder may fall behind the minimum rate.
-constexpr Duration chunk_timeout = 3s;
+/// Leaves space for a chunk and for the blocks that arrive meanwhile.
+constexpr uint64_t available_size_min = uint64_t{128} << 20;
+constexpr uint64_t initial_nonce_allowance = uint64_t{64} << 20;
+constexpr uint32_t allowance_increase_count_max = 10;
+static_assert(initial_nonce_allowance << (3 * allowance_increase_count_max) >= account_size_max * UINT32_MAX);
+
+Duration compute_transfer_time(const SnapshotDownloader::Request& request, uint64_t size) {
+  return Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(request.bytes_per_second_min);
+}
+
+/// Returns how far a holder may fall behind the minimum rate.
+Duration compute_chunk_timeout(const SnapshotDownloader::Request& request) {
+  return std::max<Duration>(3s, compute_transfer_time(request, recovery_message_size_max));
+}
 
 }  // namespace
+
+uint64_t SnapshotDownloader::Request::get_size_max(uint32_t account_count) const {
+  return (account_fields_size_max * account_count) +
+         (initial_nonce_allowance << (3 * std::min(oversized_download_count, allowance_increase_count_max)));
+}
 
 SnapshotDownloader::SnapshotDownloader(const RecoveryContext& context)
     : context_(context), queue_(context.holder.runtime.scheduler.create_job_queue("snapshot-fetch", 1)) {}
 
 void SnapshotDownloader::start_download(Request request) {
   // The time of two windows at the minimum rate: a silent holder costs 0.5 s on the first attempt.
-  const Duration first_chunk_timeout =
-      std::min(chunk_timeout, Duration(1s) * static_cast<int64_t>(2 * window_chunk_count * transfer_chunk_size) /
-                                  static_cast<int64_t>(request.bytes_per_second_min));
+  const Duration first_chunk_timeout = std::min(
+      compute_chunk_timeout(request), compute_transfer_time(request, 2 * window_chunk_count * transfer_chunk_size));
   download_ = std::make_shared<Download>(Download{.request = std::move(request),
                                                   .transfer_id = context_.holder.runtime.random.draw_uint64(),
                                                   .deadline = context_.holder.get_time() + first_chunk_timeout});
@@ -81,7 +98,7 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
     return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
                       download_->request.get_size_max(info.account_count));
   }
-  if (context_.holder.get_time() >= download_->deadline + chunk_timeout) {
+  if (context_.holder.get_time() >= download_->deadline + compute_chunk_timeout(download_->request)) {
     return make_error("timeout", "chunk {} is late", chunk.chunk_index);
   }
   return {};
@@ -90,12 +107,12 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
 void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk) {
   if (!is_current(sender_index, chunk.transfer_id)) return;
   if (Status status = check_chunk(chunk); !status) return finish_download(std::move(status));
+  const Duration chunk_timeout = compute_chunk_timeout(download_->request);
   const uint64_t size = chunk.accounts.size();
   if (download_->received_chunk_count++ == 0) download_->deadline = context_.holder.get_time() + chunk_timeout;
   download_->received_size += size;
   received_size_total_ += size;
-  const Duration earned_time =
-      Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(download_->request.bytes_per_second_min);
+  const Duration earned_time = compute_transfer_time(download_->request, size);
   download_->deadline = std::min(download_->deadline + earned_time, context_.holder.get_time() + chunk_timeout);
   run_job(
       queue_,
@@ -114,8 +131,8 @@ void SnapshotDownloader::handle_chunk(uint32_t sender_index, SnapshotChunk chunk
 }
 
 Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotChunk& chunk) const try {
+  FileSystem& file_system = context_.holder.runtime.file_system;
   if (!download.writer) {
-    FileSystem& file_system = context_.holder.runtime.file_system;
     PROOFLEDGER_RETURN_IF_ERROR(
         check_snapshot_space(file_system, context_.snapshot_directory, chunk.info.account_count));
     download.writer = SnapshotWriter::create(
@@ -126,6 +143,18 @@ Result<bool> SnapshotDownloader::write_chunk(Download& download, const SnapshotC
   if (!decode_snapshot_chunk(chunk.accounts, download.missing_account_count, accounts)) {
     return make_error("snapshot_invalid", "chunk {} is not 1 to {} valid accounts", chunk.chunk_index,
                       download.missing_account_count);
+  }
+  // A lying holder can raise the limit. Its file must neither fill the disk nor be loaded into memory.
+  if (download.request.oversized_download_count != 0) {
+    if (file_system.get_available_size(context_.snapshot_directory) < available_size_min) {
+      return make_error("disk_space_low", "{} has less than {} bytes available", context_.snapshot_directory.string(),
+                        available_size_min);
+    }
+    download.account_tree.append(hash_accounts(accounts));
+    if (accounts.size() == download.missing_account_count &&
+        download.account_tree.compute_root() != chunk.info.tree_root) {
+      return make_error("snapshot_invalid", "the accounts do not match the state root of height {}", chunk.info.height);
+    }
   }
   download.writer->append_accounts(accounts);
   download.missing_account_count -= accounts.size();

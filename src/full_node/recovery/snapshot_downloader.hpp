@@ -1,11 +1,12 @@
 #pragma once
 
+#include "crypto/merkle.hpp"
 #include "recovery/recovery_context.hpp"
 
 namespace proofledger {
 
 /// Downloads one snapshot at a time from one holder into the snapshot directory. It bounds the file's size and the
-/// transfer's duration, but leaves the check of the state root to the loader.
+/// transfer's duration, and leaves the check of the state root to the loader unless the size limit was raised.
 class SnapshotDownloader {
  public:
   struct Request {
@@ -14,16 +15,15 @@ class SnapshotDownloader {
     BlockHeader header;
     /// The download fails if the holder sends more slowly.
     uint64_t bytes_per_second_min = 0;
-    /// The holders whose snapshots exceeded get_size_max().
-    uint32_t oversized_source_count = 0;
+    /// The earlier downloads that exceeded get_size_max().
+    uint32_t oversized_download_count = 0;
     /// Fails with "snapshot_invalid" only if the holder sent what no honest one does.
     std::function<void(const Status&)> on_done;
 
     /// An account takes 64 bytes, and more only for gaps among its nonces. Nothing proves their size in advance, so the
-    /// allowance for them starts at 64 MiB and grows eightfold with each holder that exceeds it.
-    uint64_t get_size_max(uint32_t account_count) const {
-      return uint64_t{128} * account_count + (uint64_t{64} << (20 + 3 * std::min(oversized_source_count, 4U)));
-    }
+    /// allowance for them starts at 64 MiB and grows eightfold with each download that exceeds it, until any valid
+    /// state fits.
+    uint64_t get_size_max(uint32_t account_count) const;
   };
 
   explicit SnapshotDownloader(const RecoveryContext& context);
@@ -49,6 +49,7 @@ class SnapshotDownloader {
     // Used only by jobs of queue_.
     std::unique_ptr<SnapshotWriter> writer;
     size_t missing_account_count = 0;
+    MerkleFrontier account_tree;
     bool has_failed = false;
   };
 

@@ -9,6 +9,8 @@ constexpr Duration retry_delay = 250ms;
 constexpr Duration disk_retry_delay = 10s;
 /// After this time without progress, replay is taken to need a block that no holder delivers.
 constexpr Duration replay_stall_timeout = 3s;
+/// Bounds the snapshots that a lying holder can cause. One is enough for an honest holder.
+constexpr Duration demand_interval_min = 10min;
 constexpr uint64_t derived_transaction_count_min = 1'000'000;
 /// The minimum rate halves with each failure of a holder, down to 1 MiB/s, so a slow network still succeeds.
 constexpr uint64_t first_bytes_per_second_min = uint64_t{32} << 20;
@@ -23,28 +25,80 @@ SnapshotSync::SnapshotSync(RecoveryContext& context, uint64_t transaction_count_
       downloader_(context),
       local_heights_(list_snapshots(context.holder.runtime.file_system, context.snapshot_directory)),
       failure_counts_(producer_count_max) {
+  for (const Height height : local_heights_) {
+    if (height > context.pipeline.get_finalized_height()) unverified_heights_.insert(height);
+  }
   context.holder.runtime.scheduler.schedule_periodic(listing_interval, [this] { refresh_local_heights(); });
 }
 
 void SnapshotSync::refresh_local_heights() {
   if (std::exchange(is_listing_, true)) return;
   run_job(
-      queue_, [this] { return list_snapshots(context_.holder.runtime.file_system, context_.snapshot_directory); },
+      queue_, [this] { return list_local_heights(); },
       [this](std::vector<Height> heights) {
         is_listing_ = false;
         local_heights_ = std::move(heights);
       });
 }
 
+void SnapshotSync::remove_unverified_snapshot(Height height) {
+  is_active_ = true;
+  queue_.submit(
+      [this, path = get_snapshot_path(context_.snapshot_directory, height)] {
+        FileSystem& file_system = context_.holder.runtime.file_system;
+        if (file_system.exists(path)) file_system.remove_file(path);
+      },
+      [this, height] {
+        std::erase(local_heights_, height);
+        unverified_heights_.erase(height);
+        finish_attempt(0s);
+      });
+}
+
+std::vector<Height> SnapshotSync::list_local_heights() const {
+  FileSystem& file_system = context_.holder.runtime.file_system;
+  const std::filesystem::path& directory = context_.snapshot_directory;
+  try {
+    if (!file_system.exists(directory) && file_system.exists(directory.parent_path()))
+      file_system.create_directories(directory);
+    return list_snapshots(file_system, directory);
+  } catch (const IoError&) {
+    if (file_system.exists(directory)) throw;
+    return {};
+  }
+}
+
+void SnapshotSync::request_required_snapshot() {
+  const Height served_height = get_served_height();
+  const Height finalized_height = context_.pipeline.get_finalized_height();
+  required_height_ = std::max(required_height_, served_height);
+  for (uint32_t index = 0; index < context_.holder.peers.get_count(); ++index) {
+    const HolderStatus& status = context_.holder.peers.get_status(index);
+    if (status.history.finalized_height < status.pruned_height && required_height_ <= status.pruned_height &&
+        status.pruned_height < finalized_height && context_.is_source(index) &&
+        context_.holder.get_time() >= next_demand_times_[index]) {
+      required_height_ = status.pruned_height + 1;
+      next_demand_times_[index] = context_.holder.get_time() + demand_interval_min;
+    }
+  }
+  if (served_height < required_height_ && required_height_ <= finalized_height) context_.host.request_snapshot();
+}
+
 Height SnapshotSync::find_local_height(Height height_max) const {
-  const auto height = std::ranges::lower_bound(local_heights_, height_max, std::greater());
+  const auto height = std::ranges::find_if(local_heights_, [&](Height candidate) {
+    return candidate <= height_max && !unverified_heights_.contains(candidate);
+  });
   return height == local_heights_.end() ? 0 : *height;
 }
 
 void SnapshotSync::update() {
   downloader_.update();
+  if (!is_active_ && context_.host.has_current_state()) request_required_snapshot();
   if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
+  if (!unverified_heights_.empty() && *unverified_heights_.begin() <= context_.pipeline.get_finalized_height()) {
+    return remove_unverified_snapshot(*unverified_heights_.begin());
+  }
   const auto final_height = context_.host.find_final_height();
   const Height executed_height = context_.pipeline.get_executed_height();
   const bool is_replaying = final_height && *final_height > executed_height;
@@ -132,17 +186,19 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     if (code == "snapshot_obsolete") return finish_attempt(0s);
     context_.holder.runtime.logger.warn("the download of a snapshot from {} ended: {}", peer_name, message);
     ++failed_count_;
-    if (code == "io_error" || code == "disk_space_low") return finish_attempt(disk_retry_delay);
-    if (code == "snapshot_too_large") ++oversized_source_count_;
-    if (code == "snapshot_invalid" || code == "snapshot_too_large") context_.ban_peer(peer_index, message);
-    ++failure_counts_[peer_index];
-    finish_attempt(retry_delay);
+    const bool is_disk_failure = code == "io_error" || code == "disk_space_low";
+    // The genesis accounts have no nonce data.
+    if (code == "snapshot_too_large" && header.height != 0) ++oversized_download_count_;
+    if (code == "snapshot_invalid") context_.ban_peer(peer_index, message);
+    // With a raised size limit, another holder's file may need less space.
+    if (!is_disk_failure || oversized_download_count_ != 0) ++failure_counts_[peer_index];
+    finish_attempt(is_disk_failure ? disk_retry_delay : retry_delay);
   };
   const uint32_t halving_count = std::min(failure_counts_[peer_index], rate_halving_count_max);
   downloader_.start_download({.peer_index = peer_index,
                               .header = header,
                               .bytes_per_second_min = first_bytes_per_second_min >> halving_count,
-                              .oversized_source_count = oversized_source_count_,
+                              .oversized_download_count = oversized_download_count_,
                               .on_done = on_done});
 }
 
@@ -155,6 +211,7 @@ void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& 
       local_heights_.insert(std::ranges::lower_bound(local_heights_, candidate.height, std::greater()),
                             candidate.height);
     }
+    if (status) unverified_heights_.erase(candidate.height);
     if (!status) rejected_heights_.insert(candidate.height);
     if (!status && candidate.peer_index && status.error().code == "state_root_mismatch") {
       context_.ban_peer(*candidate.peer_index, status.error().message);

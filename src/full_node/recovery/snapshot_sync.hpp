@@ -33,6 +33,11 @@ class SnapshotSync {
   };
 
   void refresh_local_heights();
+  void remove_unverified_snapshot(Height height);
+  /// Creates the snapshot directory again if it was deleted. Blocking.
+  std::vector<Height> list_local_heights() const;
+  /// Replaces a lost snapshot, and writes one for a holder that has pruned the blocks after all its usable ones.
+  void request_required_snapshot();
   /// For a producer without a state, because its genesis accounts are corrupt.
   void download_genesis_accounts();
   bool is_replay_stalled() const;
@@ -52,6 +57,9 @@ class SnapshotSync {
   SnapshotDownloader downloader_;
   /// Newest first.
   std::vector<Height> local_heights_;
+  /// The local snapshots above the state of the start, unless they were loaded since. They may belong to another chain,
+  /// so they are never served, and are removed once the finalized height reaches them.
+  std::set<Height> unverified_heights_;
   bool is_listing_ = false;
   /// The local snapshots that failed to load.
   std::set<Height> rejected_heights_;
@@ -66,7 +74,11 @@ class SnapshotSync {
   TimePoint next_attempt_time_ = TimePoint::min();
   uint64_t loaded_count_ = 0;
   uint64_t failed_count_ = 0;
-  uint32_t oversized_source_count_ = 0;
+  uint32_t oversized_download_count_ = 0;
+  /// This holder writes snapshots until it serves one of at least this height.
+  Height required_height_ = 0;
+  /// For each holder, when its status may raise required_height_ again.
+  std::vector<TimePoint> next_demand_times_ = std::vector(producer_count_max, TimePoint::min());
 };
 
 }  // namespace proofledger

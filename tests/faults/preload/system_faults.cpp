@@ -1,12 +1,14 @@
 // A library for LD_PRELOAD. It adds PROOFLEDGER_CLOCK_OFFSET_SECONDS to the wall clock, and delays each fdatasync() by
 // one second while the file PROOFLEDGER_SYNC_DELAY_FILE exists. libfaketime cannot shift the clock, because its
-// initialization deadlocks in a daemon.
+// initialization deadlocks in a daemon. If PROOFLEDGER_SYNC_STALL_NAME is set, an fdatasync() also waits while the
+// directory of its file has an entry of that name.
 
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <ctime>
+#include <filesystem>
 
 // The C library's parameter names are reserved, and no node changes its environment.
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name, concurrency-mt-unsafe)
@@ -22,6 +24,12 @@ extern "C" int clock_gettime(clockid_t clock_id, timespec* time) noexcept {
 extern "C" int fdatasync(int descriptor) {
   static const char* const trigger_file = std::getenv("PROOFLEDGER_SYNC_DELAY_FILE");
   if (trigger_file != nullptr && access(trigger_file, F_OK) == 0) sleep(1);
+  static const char* const stall_name = std::getenv("PROOFLEDGER_SYNC_STALL_NAME");
+  if (stall_name != nullptr) {
+    std::error_code error;
+    const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+    while (access((path.parent_path() / stall_name).c_str(), F_OK) == 0) usleep(100'000);
+  }
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name, concurrency-mt-unsafe)

@@ -1,3 +1,4 @@
+#include "availability/messages.hpp"
 #include "recovery/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 
@@ -196,6 +197,57 @@ TEST_P(LyingSourceTest, IsBannedAndNotAskedAgain) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, LyingSourceTest,
                          testing::Values("forge-snapshot", "inflate-snapshot", "forge-results"));
+
+TEST_F(SnapshotSyncTest, LargeSnapshotIsJudgedByItsContent) {
+  cluster.stop_load();
+  ClusterMember& source = get_follower(cluster, 1);
+  SimulatedFileSystem& disk = source.host.get_file_system();
+  const auto path = get_snapshot_path("/data/snapshots", list_snapshots(disk, "/data/snapshots").front());
+  const SnapshotInfo info = SnapshotReader::open(disk, path).value().get_info();
+  Account account;
+  for (Nonce nonce = 2; nonce <= 240; nonce += 2) account.used_nonces.push_back({nonce, nonce});
+  const auto writer = SnapshotWriter::create(disk, path, info);
+  writer->append_accounts(std::vector(info.account_count, account));
+  writer->commit();
+  cluster.get_network().partition({&target.host}, {&cluster.get_leader().host, &get_follower(cluster, 3).host});
+  // Without the first block, replay cannot overtake the downloads.
+  for (const uint32_t offset : {0U, 1U, 3U}) {
+    get_follower(cluster, offset)
+        .host.get_file_system()
+        .flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks", 1600);
+  }
+  erase_target();
+
+  wait_for_number("snapshot_sync_failures_total");
+  const uint64_t first_size = target.get_number("snapshot_downloaded_bytes_total");
+  ASSERT_GT(first_size, uint64_t{64} << 20);
+  ASSERT_EQ(target.get_number("banned_recovery_sources"), 0);
+  wait_for_number("banned_recovery_sources");
+  EXPECT_EQ(target.get_number("snapshot_downloaded_bytes_total") - first_size,
+            info.account_count * encode(account).size());
+  cluster.get_network().heal();
+  wait_for_number("snapshot_syncs_total");
+  EXPECT_EQ(target.get_number("banned_recovery_sources"), 1);
+}
+
+TEST_F(SnapshotSyncTest, SnapshotsOfAnotherChainNeitherDisplaceOwnOnesNorAreServed) {
+  SimulatedFileSystem& disk = target.host.get_file_system();
+  const Height foreign_height = cluster.get_finalized_height() + 400;
+  for (const Height height : {foreign_height, foreign_height + 1}) {
+    SnapshotWriter::create(disk, get_snapshot_path("/data/snapshots", height), {.height = height})->commit();
+  }
+  cluster.get_network().add_observer([&, foreign_height](const SentMessage& message) {
+    if (&message.sender != &target.host || message.channel != Channel::ordering) return;
+    const auto status = decode_alternative<OrderingMessage, HolderStatus>(*message.bytes);
+    EXPECT_FALSE(status && status->snapshot_height == foreign_height + 1);
+  });
+  target.restart();
+  wait_for_number("snapshot_height", cluster.get_finalized_height());
+  ASSERT_LT(target.get_number("snapshot_height"), foreign_height);
+  EXPECT_THAT(list_snapshots(disk, "/data/snapshots"), testing::Contains(target.get_number("snapshot_height")));
+  wait_for_number("finalized_height", foreign_height + 20);
+  EXPECT_THAT(list_snapshots(disk, "/data/snapshots"), testing::Not(testing::Contains(foreign_height + 1)));
+}
 
 TEST_F(SnapshotSyncTest, StalledDownloadEndsAndLeavesNoFile) {
   erase_target_beside_faulty_holder("stall-snapshot");

@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "history/block_store.hpp"
+#include "history/snapshot.hpp"
+#include "simulator/simulated_file_system.hpp"
+#include "storage/header_store.hpp"
+#include "storage/unreadable_pages.hpp"
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr uint64_t page_size = RecordLog::page_size;
+
+/// As on a real disk, a bad page fails reads and partial writes until all of it is written.
+class BadSectorFile final : public FileDecorator {
+ public:
+  BadSectorFile(std::unique_ptr<File> base, std::set<uint64_t>& bad_offsets)
+      : FileDecorator(std::move(base)), bad_offsets_(bad_offsets) {}
+
+  size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
+    check_range(offset, output.size());
+    return FileDecorator::read_at(offset, output);
+  }
+
+  void write_at(uint64_t offset, ByteSpan bytes) override {
+    std::erase_if(bad_offsets_, [&](uint64_t bad_offset) {
+      return offset <= bad_offset && std::min(bad_offset + page_size, get_size()) <= offset + bytes.size();
+    });
+    check_range(offset, bytes.size());
+    FileDecorator::write_at(offset, bytes);
+  }
+
+ private:
+  void check_range(uint64_t offset, size_t size) const {
+    const auto bad_offset = bad_offsets_.lower_bound(offset / page_size * page_size);
+    if (bad_offset != bad_offsets_.end() && *bad_offset < std::min(offset + size, get_size()))
+      throw IoError("bad sector");
+  }
+
+  std::set<uint64_t>& bad_offsets_;
+};
+
+class UnreadablePageTest : public testing::Test {
+ protected:
+  /// Calls `verify` once for each page on the disk, with only that page unreadable.
+  void fail_each_page(const std::function<void()>& verify) {
+    const DiskImage image = disk.copy_image();
+    for (const auto& [path, content] : image.files) {
+      for (uint64_t offset = 0; offset < content.size(); offset += page_size) {
+        SCOPED_TRACE(fmt::format("offset {} of {}", offset, path.string()));
+        disk.restore_image(image);
+        bad_offsets = {{path, {offset}}};
+        EXPECT_NO_THROW(verify());
+      }
+    }
+  }
+
+  std::unique_ptr<BlockStore> open_blocks() { return BlockStore::open(file_system, "blocks", Hash(), 4).value(); }
+
+  std::vector<OrderedBlockPtr> write_blocks(Height count) {
+    std::vector<OrderedBlockPtr> blocks;
+    const auto store = open_blocks();
+    for (Height height = 1; height <= count; ++height) {
+      const std::array batches{hash_batch({.transactions = std::vector(60, Transaction{.nonce = height})})};
+      store->append_blocks({&blocks.emplace_back(create_block({height - 1, Hash()}, height, batches)), 1});
+    }
+    return blocks;
+  }
+
+  SimulatedFileSystem disk;
+  std::map<std::filesystem::path, std::set<uint64_t>> bad_offsets;
+  DecoratedFileSystem file_system{disk, [this](std::unique_ptr<File> file, const std::filesystem::path& path) {
+                                    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets[path]);
+                                  }};
+};
+
+TEST_F(UnreadablePageTest, CostsAtMostOneBlockWhichCanBeStoredAgain) {
+  const auto blocks = write_blocks(7);
+  fail_each_page([&] {
+    std::vector<OrderedBlockPtr> lost_blocks = blocks;
+    std::erase_if(lost_blocks, [&](const auto& ordered) {
+      return open_blocks()->read_block(ordered->block->get_key()).has_value();
+    });
+    EXPECT_LE(lost_blocks.size(), 1);
+    open_blocks()->append_blocks(lost_blocks);
+    for (const auto& ordered : blocks)
+      EXPECT_EQ(encode(open_blocks()->read_block(ordered->block->get_key()).value()), encode(ordered));
+  });
+}
+
+TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {
+  const BlockKey key = write_blocks(2).back()->block->get_key();
+  const std::string stem = "blocks/00000000000000000001/00000000000000000001";
+  disk.remove_file(stem + ".offsets");
+  bad_offsets[stem + ".blocks"] = {disk.open_file(stem + ".blocks", OpenMode::read_only)->get_size() - page_size};
+  EXPECT_THROW(open_blocks(), IoError);
+  bad_offsets.clear();
+  EXPECT_TRUE(open_blocks()->read_block(key));
+}
+
+TEST_F(UnreadablePageTest, HeadersAreRepairedInPlace) {
+  const TestChain chain;
+  const auto open_headers = [&] { return HeaderStore::open(file_system, "headers", chain.get_context(), 32).value(); };
+  std::vector<FinalityProof> proofs;
+  for (BlockHeader header = chain.get_context().genesis_header; header.height < 60;) {
+    header.parent_hash = hash_header(header);
+    ++header.height;
+    open_headers()->append(proofs.emplace_back(chain.make_finality_proof({header})));
+  }
+  fail_each_page([&] {
+    auto store = open_headers();
+    for (const FinalityProof& proof : proofs) {
+      if (proof.headers[0].height > store->get_last_header().height) store->append(proof);
+      store->repair_headers(proof);
+    }
+    store = open_headers();
+    for (const FinalityProof& proof : proofs)
+      EXPECT_EQ(encode(store->read_finality_proof(proof.headers[0].height, 1).value()), encode(proof));
+  });
+}
+
+TEST_F(UnreadablePageTest, SnapshotIsCorrupt) {
+  const auto writer = SnapshotWriter::create(disk, "snapshot", {.account_count = 200});
+  writer->append_accounts(std::vector(200, Account{.balance = 1}));
+  writer->commit();
+  fail_each_page([&] { EXPECT_EQ(get_error_code(read_snapshot(file_system, "snapshot", [](auto) {})), "corrupt"); });
+}
+
+TEST_F(UnreadablePageTest, ManyUnreadablePagesAreAFailureOfTheDisk) {
+  Bytes content((unreadable_page_count_max + 1) * page_size);
+  const auto file = tolerate_unreadable_pages(file_system).open_file("file", OpenMode::read_write_create);
+  file->write_at(0, content);
+  for (uint64_t offset = 0; offset < content.size(); offset += page_size) bad_offsets["file"].insert(offset);
+  EXPECT_THROW(file->read_at(0, content), IoError);
+}
+
+}  // namespace
+}  // namespace proofledger
