@@ -24,13 +24,13 @@ TEST(AnswerQuorumsTest, DefaultPolicyToleratesLiarsAndLeavesReadsWithAQuarterDow
   }
 }
 
-TEST(AnswerQuorumsTest, ReadQuorumIntersectsReleaseAndCustodyQuorumsUnderEveryPolicy) {
+TEST(AnswerQuorumsTest, ReadAndReleaseQuorumsShareAnHonestHolderUnderEveryPolicy) {
   for (size_t holder_count = 3; holder_count <= producer_count_max; ++holder_count) {
     Membership membership = make_membership(holder_count);
     for (uint32_t signer_count = 3; signer_count <= holder_count; ++signer_count) {
       membership.custody_policy.signer_count_min = signer_count;
       const AnswerQuorums quorums = compute_answer_quorums(membership);
-      ASSERT_GT(quorums.read_count + std::min<size_t>(quorums.release_count, signer_count), holder_count);
+      ASSERT_GT(quorums.read_count + quorums.release_count, holder_count + (holder_count - 1) / 3);
       ASSERT_LT(quorums.read_count, holder_count);
     }
   }

@@ -132,5 +132,22 @@ TEST_F(ProofTest, MembershipCannotFinalizeBlocksAfterItsReplacement) {
   EXPECT_EQ(verify(chain.make_extension(parent, headers)), "epoch_mismatch");
 }
 
+TEST(HandoverCustodyTest, LastBlockOfAnEpochNeedsAReleaseQuorumOfSigners) {
+  const TestChain chain({.producer_count = 8});
+  const BlockHeader& parent = chain.get_context().genesis_header;
+  FakeCpuBurner cpu_burner;
+  const auto verifier = create_proof_verifier(chain.get_context(), cpu_burner);
+  std::vector<BlockHeader> headers = make_test_headers(parent, 1);
+  const auto verify_with_signers = [&](const std::vector<uint32_t>& signers) {
+    ChainExtension extension = chain.make_extension(parent, headers);
+    extension.custody = chain.make_custody_certificate(extension.custody.block, signers);
+    return get_error_code(verify_extension(chain.get_context(), *verifier, parent, extension));
+  };
+  EXPECT_EQ(verify_with_signers({0, 1, 2, 3, 4}), "ok");
+  headers[0].next_membership_hash = make_test_hash(1);
+  EXPECT_EQ(verify_with_signers({0, 1, 2, 3, 4}), "custody_insufficient");
+  EXPECT_EQ(verify_with_signers({0, 1, 2, 3, 4, 5}), "ok");
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "availability/answer_quorums.hpp"
 #include "availability/quorum_continuity.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "chain/custody.hpp"
@@ -106,8 +105,7 @@ MembershipDelta draw_candidate(EpochPlan& plan, SeededRandom& random) {
   return delta;
 }
 
-/// The trusted members must also suffice for a custody certificate, because the others may attest nothing. A
-/// policy below the default also limits the liars that reads tolerate.
+/// The trusted members must also suffice for a custody certificate, because the others may attest nothing.
 bool is_within_assumptions(const Membership& membership, const std::set<PublicKey>& untrusted_keys) {
   uint64_t total_stake = 0;
   uint64_t trusted_stake = 0;
@@ -128,9 +126,7 @@ bool is_within_assumptions(const Membership& membership, const std::set<PublicKe
       trusted_holders.push_back({.producer_index = index});
     }
   }
-  const AnswerQuorums quorums = compute_answer_quorums(membership);
   return is_stake_quorum(trusted_stake, total_stake) && 3 * untrusted_count < candidate_count &&
-         quorums.release_count + quorums.read_count > quorums.holder_count + untrusted_count &&
          check_custody_policy(membership, trusted_holders);
 }
 

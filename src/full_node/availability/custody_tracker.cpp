@@ -113,15 +113,19 @@ std::vector<CustodyAttestation> CustodyTracker::list_attestations(const BlockKey
   return attestations;
 }
 
-std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(
-    const BlockKey& key, std::vector<CustodyAttestation> attestations) const {
-  while (satisfies_policy(attestations)) {
+std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(const BlockKey& key,
+                                                                       std::vector<CustodyAttestation> attestations,
+                                                                       size_t signer_count_min) const {
+  const auto is_sufficient = [&](std::span<const CustodyAttestation> signers) {
+    return signers.size() >= signer_count_min && satisfies_policy(signers);
+  };
+  while (is_sufficient(attestations)) {
     // Every validator verifies every signature of the certificate.
     CustodyCertificate certificate{key, attestations};
     for (auto offset = std::ssize(attestations); offset-- > 0;) {
       std::vector<CustodyAttestation> others = certificate.attestations;
       others.erase(others.begin() + offset);
-      if (satisfies_policy(others)) certificate.attestations = std::move(others);
+      if (is_sufficient(others)) certificate.attestations = std::move(others);
     }
     const auto invalid = std::ranges::find_if(certificate.attestations, [&](const CustodyAttestation& attestation) {
       std::optional<bool>& is_valid = attested_chains_[attestation.producer_index].at(key.height).is_signature_valid;
@@ -134,10 +138,11 @@ std::optional<CustodyCertificate> CustodyTracker::assemble_certificate(
   return std::nullopt;
 }
 
-std::optional<CustodyCertificate> CustodyTracker::assemble_live_certificate(const BlockKey& key) const {
+std::optional<CustodyCertificate> CustodyTracker::assemble_live_certificate(const BlockKey& key,
+                                                                            size_t signer_count_min) const {
   std::vector<CustodyAttestation> attestations = list_attestations(key);
   std::erase_if(attestations, [&](const auto& signer) { return !context_.peers.is_live(signer.producer_index); });
-  return assemble_certificate(key, std::move(attestations));
+  return assemble_certificate(key, std::move(attestations), signer_count_min);
 }
 
 void CustodyTracker::add_certificate(const CustodyCertificate& certificate) {

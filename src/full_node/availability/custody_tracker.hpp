@@ -32,8 +32,8 @@ class CustodyTracker {
   void resend_attestations(uint32_t peer_index) const;
 
   /// Returns a certificate from the attestations that live holders have sent over their current links. A leader
-  /// proposes no other kind.
-  std::optional<CustodyCertificate> assemble_live_certificate(const BlockKey& key) const;
+  /// proposes no other kind. `signer_count_min` applies in addition to the policy.
+  std::optional<CustodyCertificate> assemble_live_certificate(const BlockKey& key, size_t signer_count_min = 0) const;
   /// Returns a certificate that the block once had. Its signers may have lost the data since.
   const CustodyCertificate* find_certificate(const BlockKey& key) const;
   /// Returns the height of the highest block of the chain that is certified or final.
@@ -62,7 +62,8 @@ class CustodyTracker {
   bool satisfies_policy(std::span<const CustodyAttestation> attestations) const;
   /// Returns a certificate without a redundant signer, from the valid ones among `attestations`.
   std::optional<CustodyCertificate> assemble_certificate(const BlockKey& key,
-                                                         std::vector<CustodyAttestation> attestations) const;
+                                                         std::vector<CustodyAttestation> attestations,
+                                                         size_t signer_count_min = 0) const;
   void add_certificate(const CustodyCertificate& certificate);
   void attest_durable_blocks();
   const AttestedBlock& add_attestation(uint32_t holder_index, const AttestationList::Entry& entry);

@@ -1,5 +1,7 @@
 #include "proving/extension_builder.hpp"
 
+#include "chain/release_quorum.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -57,7 +59,9 @@ std::optional<ChainExtension> ExtensionBuilder::build_extension(const BlockRefer
   std::optional<CustodyCertificate> certificate;
   for (; !proofs.empty(); proofs.pop_back()) {
     const BlockKey last_block = pipeline.get_key(proofs.back()->statement.end.sealed_block.height);
-    certificate = custody_.assemble_live_certificate(order_tip.value_or(last_block));
+    certificate = custody_.assemble_live_certificate(
+        order_tip.value_or(last_block),
+        count_handover_signers_min(*context_.holder.chain, *pipeline.find_header(last_block.height)));
     if (certificate) break;
   }
   if (!certificate) return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "chain/chain_context.hpp"
 #include "chain/copy_guarantee.hpp"
 
 namespace proofledger {
@@ -7,5 +8,9 @@ namespace proofledger {
 /// Returns the size of a release quorum: the holders that must have granted and synced a final height before any of
 /// them gives its receipts or state to a client.
 size_t compute_release_count(const Membership& membership);
+
+/// Returns a release quorum if `header` ends the epoch of `chain`, and otherwise 0. With that many custody signers,
+/// every read quorum of the epoch has an honest holder that knows of its end.
+size_t count_handover_signers_min(const ChainContext& chain, const BlockHeader& header);
 
 }  // namespace proofledger

@@ -1,4 +1,5 @@
 #include "base/hex.hpp"
+#include "chain/release_quorum.hpp"
 #include "proof/proof.hpp"
 
 namespace proofledger {
@@ -63,6 +64,11 @@ Status verify_extension(const ChainContext& chain, const ProofVerifier& verifier
     return make_error("custody_block_mismatch", "custody certifies {} at height {}, expected {} at height {}",
                       format_hex(certified.ordering_id), certified.height, format_hex(expected.ordering_id),
                       expected.height);
+  }
+  if (const size_t signer_count_min = count_handover_signers_min(chain, last);
+      extension.custody.attestations.size() < signer_count_min) {
+    return make_error("custody_insufficient", "the last block of an epoch has {} signers, expected at least {}",
+                      extension.custody.attestations.size(), signer_count_min);
   }
   PROOFLEDGER_RETURN_IF_ERROR(verify_custody_certificate(chain, extension.custody));
   for (const Proof& proof : extension.proofs) PROOFLEDGER_RETURN_IF_ERROR(verifier.verify(proof));

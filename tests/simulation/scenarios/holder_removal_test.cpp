@@ -149,6 +149,24 @@ TEST_F(ArchiveRemovalTest, DisagreementAboutCopiesDoesNotHaltTheChain) {
   apply_change(make_replacement(first_archive_index, 0));
 }
 
+TEST_F(ArchiveRemovalTest, ChangeThatArchivesRefuseIsSuspended) {
+  // The four leaders and the concealer are then too few signers.
+  CustodyPolicy policy = cluster.get_chain().membership.custody_policy;
+  policy.signer_count_min = 6;
+  apply_change({.custody_policy = policy});
+  SimulatedHost& host = get_holder(first_archive_index + 1).host;
+  host.settings.decorate_transport = [this](Runtime& runtime) {
+    return std::make_unique<CopyConcealer>(runtime.transport, cluster.get_plan().get_chain(1));
+  };
+  host.restart();
+  cluster.wait_until_ready();
+  const View view = cluster.get_view();
+  cluster.change_membership(make_replacement(first_archive_index, 0));
+  cluster.wait_until("the change stalls a view", [&] { return cluster.get_view() > view; });
+  wait_for_progress(20s);
+  EXPECT_EQ(cluster.get_final_epoch(), 1);
+}
+
 ClusterOptions make_options(uint32_t archive_count, bool allows_copy_loss) {
   ClusterOptions options = make_retention_options();
   options.chain.archive_count = options.settings.producer.retention_archive_count = archive_count;
