@@ -150,8 +150,27 @@ TEST(PayoutFile, RefusesTwoCandidateColumnsThatDiffer) {
 }
 
 TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
-  for (const char* currency :
-       {"JPY", "jpy", "Eur", "ALL", "BOB", "₱", "₦", "₿", "HK$", "Euro", "euros", "Japanese yen", "Canadian dollars"}) {
+  for (const char* currency : {"JPY",
+                               "jpy",
+                               "Eur",
+                               "ALL",
+                               "BOB",
+                               "₱",
+                               "₦",
+                               "₿",
+                               "HK$",
+                               "Euro",
+                               "euros",
+                               "Japanese yen",
+                               "Canadian dollars",
+                               "NZ dollar",
+                               "HK Dollars",
+                               "Jamaican dollar",
+                               "New Taiwan Dollar",
+                               "CAD dollars",
+                               "Fijian dollars",
+                               "cents",
+                               "US cents"}) {
     for (const char* pattern :
          {"recipient,amount,Paid in\n2,1,{}", "recipient,amount,Unit\n2,1,-\n3,1,{}\n4,1,USD\n5,1,XYZ",
           "recipient,amount,Währung\n2,1,{}", "Amounts in {}\nrecipient,amount\n2,1",
@@ -159,6 +178,19 @@ TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
       expect_refusals("currency_mismatch", {fmt::format(fmt::runtime(pattern), currency).c_str()});
     }
   }
+}
+
+TEST(PayoutFile, QualifierSelectsOneCurrencyOfAName) {
+  const Currency php{{'P', 'H', 'P'}, 2};
+  EXPECT_TRUE(read_text("recipient,amount,currency\n2,1,Philippine peso", php));
+  EXPECT_FALSE(read_text("recipient,amount,currency\n2,1,Mexican peso", php));
+  expect_refusals("currency_mismatch",
+                  {"recipient,amount,currency\n2,1,?", "Payroll,Jamaican dollars\nrecipient,amount\n2,1"});
+}
+
+TEST(PayoutFile, RefusesDittoMarksAroundAShortRow) {
+  expect_refusals("csv_invalid", {"recipient,amount,reference,note\n2,5.00,a,\"\n3,6.00,\"\n",
+                                  "recipient;amount;reference;note\n2;5.00;a;\"\n3;6.00;\"\n"});
 }
 
 TEST(PayoutFile, RefusesSplitAmountsTotalsAndRowsAboveTheHeader) {
@@ -186,6 +218,11 @@ TEST(PayoutFile, ReadsOrdinaryFiles) {
       {"USD", "recipient,amount,Recurrence,Occurrence,Evaluation\n2,56,monthly,first,good"},
       {"USD", "recipient,amount,Name,Manager,Item\n2,56,BOB,Ron,pen"},
       {"USD", "recipient,amount,Name\n2,26,Ana\n3,30,Total"},
+      {"USD", "Account Holder,recipient,amount\nWei Dong,2,56"},
+      {"USD", "Vendor Name,recipient,amount\nRaheem Sterling,2,56"},
+      {"USD", "Payments,1,Total,USD 56.00\nrecipient,amount\n2,56"},
+      {"USD", "Amounts in dollars\nrecipient,amount,currency\n2,56,USD dollars"},
+      {"GBP", "Amounts in pounds sterling\nrecipient,amount,currency\n2,56,British pound"},
       {"USD", "recipient,Amount (US$)\n2,56"},
       {"EUR", "recipient;amount;Ausführungsdatum\n2;56,00;05.01.2027"},
       {"EUR", "recipient,Amount (€),currency\n2,56,€"},

@@ -16,8 +16,18 @@ bool equals_ignoring_case(std::string_view left, std::string_view right) {
 }
 
 bool is_placeholder(std::string_view field) {
-  return field.find_first_not_of("-?.") == std::string_view::npos || field == "–" || field == "—" ||
+  return field.find_first_not_of("-.") == std::string_view::npos || field == "–" || field == "—" ||
          equals_ignoring_case(field, "n/a");
+}
+
+/// Returns true for a fraction or a multiple of a currency, such as "US cents".
+bool is_scaled_unit(std::string_view field) {
+  constexpr std::array<std::string_view, 10> units{"cent",       "cents",       "centavos",    "pence",     "paise",
+                                                   "minor unit", "minor units", "minor_units", "thousands", "millions"};
+  constexpr size_t qualifier_size_max = 4;
+  const size_t space_offset = field.find(' ');
+  const std::string_view name = space_offset <= qualifier_size_max ? field.substr(space_offset + 1) : field;
+  return std::ranges::any_of(units, [&](std::string_view unit) { return equals_ignoring_case(name, unit); });
 }
 
 }  // namespace
@@ -36,11 +46,12 @@ bool refers_to_currency(std::string_view field, std::string_view currency_code) 
 
 Status CurrencyColumnCheck::add_field(std::string_view field, size_t line_number) {
   if (is_placeholder(field) || (is_declared_ && refers_to_currency(field, currency_code_))) return {};
-  const std::optional<CurrencyMention> mention = parse_currency_mention(field);
+  const std::optional<CurrencyMention> mention =
+      is_scaled_unit(field) ? CurrencyMention() : parse_currency_mention(field);
   const bool is_expected = mention && mention->includes_currency(currency_code_);
   if (is_declared_) return is_expected ? Status() : tl::unexpected(describe_mismatch(field));
   if (!mention) {
-    score_ -= 2;
+    if (field.find_first_not_of('?') != std::string_view::npos) score_ -= 2;
     return {};
   }
   score_ += mention->is_homonym ? 2 : 3;

@@ -95,6 +95,32 @@ const CodeTable& get_names() {
   return names;
 }
 
+/// Maps the word before a currency's name to the currencies of that country.
+const CodeTable& get_qualifiers() {
+  static const CodeTable qualifiers{
+      {"AFRICAN", "ZAR"},   {"ALGERIAN", "DZD"},   {"AMERICAN", "USD"},   {"ARGENTINE", "ARS"},
+      {"AU", "AUD"},        {"AUSTRALIAN", "AUD"}, {"BAHRAINI", "BHD"},   {"BANGLADESHI", "BDT"},
+      {"BRAZILIAN", "BRL"}, {"BRITISH", "GBP"},    {"CA", "CAD"},         {"CANADIAN", "CAD"},
+      {"CARIBBEAN", "XCD"}, {"CFA", "XAF XOF"},    {"CFP", "XPF"},        {"CHILEAN", "CLP"},
+      {"CHINA", "CNY"},     {"CHINESE", "CNY"},    {"COLOMBIAN", "COP"},  {"CONGOLESE", "CDF"},
+      {"DOMINICAN", "DOP"}, {"EGYPTIAN", "EGP"},   {"GB", "GBP"},         {"HK", "HKD"},
+      {"INDIAN", "INR"},    {"INDONESIAN", "IDR"}, {"IRAQI", "IQD"},      {"JAMAICAN", "JMD"},
+      {"JAPAN", "JPY"},     {"JAPANESE", "JPY"},   {"JORDANIAN", "JOD"},  {"KENYAN", "KES"},
+      {"KONG", "HKD"},      {"KOREA", "KRW"},      {"KOREAN", "KRW"},     {"KUWAITI", "KWD"},
+      {"LANKAN", "LKR"},    {"LEBANESE", "LBP"},   {"MALAYSIAN", "MYR"},  {"MAURITIAN", "MUR"},
+      {"MEXICAN", "MXN"},   {"MOROCCAN", "MAD"},   {"NEPALESE", "NPR"},   {"NIGERIAN", "NGN"},
+      {"NT", "TWD"},        {"NZ", "NZD"},         {"PAKISTANI", "PKR"},  {"PHILIPPINE", "PHP"},
+      {"POLISH", "PLN"},    {"POUND", "GBP"},      {"POUNDS", "GBP"},     {"QATARI", "QAR"},
+      {"RENMINBI", "CNY"},  {"RUSSIAN", "RUB"},    {"RWANDAN", "RWF"},    {"SAUDI", "SAR"},
+      {"SERBIAN", "RSD"},   {"SG", "SGD"},         {"SINGAPORE", "SGD"},  {"SUDANESE", "SDG SSP"},
+      {"SWISS", "CHF"},     {"SYRIAN", "SYP"},     {"TAIWAN", "TWD"},     {"TANZANIAN", "TZS"},
+      {"THAI", "THB"},      {"TOBAGO", "TTD"},     {"TUNISIAN", "TND"},   {"TURKISH", "TRY"},
+      {"UAE", "AED"},       {"UGANDAN", "UGX"},    {"UK", "GBP"},         {"URUGUAYAN", "UYU"},
+      {"US", "USD"},        {"VIETNAM", "VND"},    {"VIETNAMESE", "VND"}, {"YUAN", "CNY"},
+      {"ZEALAND", "NZD"}};
+  return qualifiers;
+}
+
 std::string convert_to_upper_case(std::string_view text) {
   std::string result(text);
   for (char& byte : result) byte = byte >= 'a' && byte <= 'z' ? static_cast<char>(byte - 'a' + 'A') : byte;
@@ -141,6 +167,34 @@ std::optional<CurrencyMention> look_up_name(std::string name) {
   return CurrencyMention{std::string(entry->second), true};
 }
 
+/// Reads "NZ" or "CAD" before "DOLLARS". Returns nothing unless both upper-case words are known.
+std::optional<CurrencyMention> look_up_qualified_name(const std::string& qualifier, const std::string& name) {
+  const std::optional<CurrencyMention> mention = look_up_name(name);
+  if (!mention) return std::nullopt;
+  if (is_currency_code(qualifier) && qualifier != "ALL" && qualifier != "BOB" && qualifier != "RON")
+    return CurrencyMention{qualifier};
+  const auto entry = get_qualifiers().find(qualifier);
+  if (entry == get_qualifiers().end()) return std::nullopt;
+  // The South African rand shares its qualifier with the West and Central African francs.
+  return CurrencyMention{qualifier == "AFRICAN" && name.starts_with("FRANC") ? "XAF XOF" : std::string(entry->second),
+                         true};
+}
+
+/// A name with an unknown qualifier matches no currency, because it may be that of any country.
+std::optional<CurrencyMention> parse_qualified_name(std::string_view upper_case_text) {
+  constexpr std::array<std::string_view, 10> surnames{"DONG",     "FRANC", "LIRA", "POUND", "RAND",
+                                                      "STERLING", "TAKA",  "WON",  "YEN",   "YUAN"};
+  const std::vector<std::string> words = split_words(upper_case_text);
+  if (words.size() < 2) return std::nullopt;
+  const std::string& qualifier = words[words.size() - 2];
+  if (auto mention = look_up_qualified_name(qualifier, words.back())) return mention;
+  std::optional<CurrencyMention> mention = look_up_name(words.back());
+  if (!mention || words.size() > 2) return std::nullopt;
+  if (qualifier == "IN" || std::isdigit(static_cast<uint8_t>(qualifier.front())) != 0) return mention;
+  if (std::ranges::count(surnames, words.back()) != 0) return std::nullopt;
+  return CurrencyMention{"", true};
+}
+
 /// Returns the currency that the first one to three of `words` name.
 std::optional<CurrencyMention> parse_leading_mention(std::span<const std::string> words) {
   for (size_t word_count = std::min<size_t>(words.size(), 3); word_count > 0; --word_count) {
@@ -180,9 +234,7 @@ std::optional<CurrencyMention> parse_currency_mention(std::string_view text) {
     return CurrencyMention{upper_case_text, is_homonym};
   }
   if (auto mention = look_up_name(upper_case_text)) return mention;
-  // One word may qualify the name, as in "Japanese yen".
-  const size_t space_offset = upper_case_text.find(' ');
-  return space_offset == std::string::npos ? std::nullopt : look_up_name(upper_case_text.substr(space_offset));
+  return text.find(' ') == std::string_view::npos ? std::nullopt : parse_qualified_name(upper_case_text);
 }
 
 std::vector<CurrencyMention> list_currency_symbols(std::string_view text) {
@@ -205,9 +257,11 @@ std::vector<CurrencyMention> list_title_currencies(std::string_view title) {
     if (words.size() == 1 ||
         (index > 0 && std::ranges::count(introductions, convert_to_upper_case(words[index - 1])) != 0)) {
       if (const auto mention = parse_leading_mention(std::span(words).subspan(index))) mentions.push_back(*mention);
-    } else if (is_currency_code(word) && word != "ALL" && word != "BOB" && word != "TOP") {
-      mentions.push_back({word});
     }
+    if (is_currency_code(word) && word != "ALL" && word != "BOB" && word != "TOP") mentions.push_back({word});
+    if (index == 0) continue;
+    if (auto mention = look_up_qualified_name(convert_to_upper_case(words[index - 1]), convert_to_upper_case(word)))
+      mentions.push_back(std::move(*mention));
   }
   if (const size_t offset = title.rfind('('); offset != std::string_view::npos) {
     const std::string_view rest = title.substr(offset + 1);

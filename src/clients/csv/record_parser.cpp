@@ -26,6 +26,19 @@ bool may_contain_row(const std::string& field, size_t field_index, char delimite
   });
 }
 
+/// `field` has a line break, and is one of `field_count` in its record.
+bool hides_row(const std::string& field, size_t field_index, size_t field_count, char delimiter) {
+  const size_t delimiter_count = std::ranges::count(field, delimiter);
+  if (delimiter_count == 0) return false;
+  std::vector<std::string> parts;
+  boost::split(parts, field, [&](char byte) { return byte == delimiter || byte == '\n'; });
+  const bool starts_with_ditto = trim_white_space(parts.front()).empty();
+  // The hidden row may have fewer fields than this one.
+  if (starts_with_ditto && (trim_white_space(parts.back()).empty() || resembles_data_row(parts))) return true;
+  return delimiter_count + 1 >= field_count && may_contain_row(field, field_index, delimiter) &&
+         (starts_with_ditto || resembles_data_row(parts));
+}
+
 }  // namespace
 
 bool resembles_data_row(const std::vector<std::string>& fields) {
@@ -104,12 +117,7 @@ void CsvRecordParser::handle_field(void* data, size_t size, void* self) {
 Status CsvRecordParser::check_multiline_fields() const {
   const auto delimiter = static_cast<char>(csv_get_delim(parser_.get()));
   for (const auto& [field_index, field] : multiline_fields_) {
-    const size_t delimiter_count = std::ranges::count(field, delimiter);
-    if (delimiter_count == 0 || delimiter_count + 1 < fields_.size() || !may_contain_row(field, field_index, delimiter))
-      continue;
-    std::vector<std::string> parts;
-    boost::split(parts, field, [&](char byte) { return byte == delimiter || byte == '\n'; });
-    if (trim_white_space(parts.front()).empty() || resembles_data_row(parts)) {
+    if (hides_row(field, field_index, fields_.size(), delimiter)) {
       return make_error("csv_invalid",
                         "a quoted field includes what looks like the next row; replace ditto marks by their values, "
                         "and remove stray quotation marks");

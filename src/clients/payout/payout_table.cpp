@@ -4,6 +4,7 @@
 #include <sodium/crypto_shorthash_siphash24.h>
 
 #include <map>
+#include <regex>
 #include <set>
 
 #include "csv/column_name.hpp"
@@ -137,7 +138,12 @@ class PayoutTable : public CsvTableHandler {
       return !is_account(field) &&
              (parse_spreadsheet_amount(field, currency_, '.') || parse_spreadsheet_amount(field, currency_, ','));
     };
-    return std::ranges::any_of(fields, is_account) && std::ranges::any_of(fields, is_amount);
+    static const std::regex total_label("(grand|control|batch)?(total|sum)(amount|value)?");
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const bool is_total = index > 0 && std::regex_match(normalize_column_name(fields[index - 1]), total_label);
+      if (!is_total && is_amount(fields[index])) return std::ranges::any_of(fields, is_account);
+    }
+    return false;
   }
 
   Status check_currencies(const CsvFields& fields, size_t line_number) {
