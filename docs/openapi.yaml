@@ -512,7 +512,7 @@ components:
         410 `pruned` (the detail
         names the archives to ask), 429 `overloaded` or `quota_exceeded`, or a violated limit of the HTTP server.
         422 `answer_too_large` replaces a response of over 128 MiB: send the same rows in smaller requests.
-        Submitted rows may have been executed despite that error or `overloaded`.
+        A batch instead keeps its row results, with a retryable `not_ready` for each receipt that does not fit.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

@@ -135,9 +135,18 @@ class RequestFloodTest(ResourceLimitTestCase):
             is_complete = not body.get("retryable") and not any(row["resubmit"] for row in body.get("results", []))
             return is_complete and (status_code, body)
 
-        for path, row in (("status", {"sender": 5, "nonce": "0"}), ("batch", conflicting_row)):
-            status_code, body = wait_until("15,000 rows are answered", lambda: post_rows(path, [row] * 15_000))
-            self.assertEqual((status_code, body.get("code")), (422, "answer_too_large"))
+        def post_oversized_batch():
+            status_code, body = send_http_request(f"{self.target['url']}/v1/transactions/batch",
+                                                  json.dumps({"transactions": [conflicting_row] * 15_000}))
+            self.assertEqual((status_code, len(body.get("results", []))), (200, 15_000))
+            return body["proofs"] and {(row["status"], row["resubmit"]) for row in body["results"]}
+
+        self.assertEqual(wait_until("the batch has a receipt", post_oversized_batch),
+                         {("conflict", False), ("refused", True)})
+        key = {"sender": 5, "nonce": "0"}
+        status_code, body = wait_until("15,000 rows are answered", lambda: post_rows("status", [key] * 15_000))
+        self.assertEqual((status_code, body.get("code")), (422, "answer_too_large"))
+        for path, row in (("status", key), ("batch", conflicting_row)):
             status_code, body = wait_until("100 rows are answered", lambda: post_rows(path, [row] * 100))
             self.assertEqual([result["transaction"]["operation"]["kind"] for result in body["results"]],
                              ["change_membership"] * 100)

@@ -1,6 +1,7 @@
 """Requests within the documented limits succeed, and the limits hold."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from api_client import sign_transactions
@@ -13,9 +14,9 @@ from test_access import AccessTestCase
 class RequestLimitTest(AccessTestCase):
     shared_cluster_options = SMALL_CLUSTER
 
-    def issue_loaded_token(self, name, **options):
+    def issue_loaded_token(self, name, accounts=7, **options):
         """Returns once the producer accepts the token. It reads the registry as a whole, so no quota is used."""
-        token = self.issue_token(name, accounts=7, **options)
+        token = self.issue_token(name, accounts=accounts, **options)
         probe_file, _ = self.issue_token(f"{name}-probe", accounts=7)
         wait_until("the producer has read the tokens",
                    lambda: self.get_status_code("/v1/accounts/7", probe_file) == 200)
@@ -27,6 +28,31 @@ class RequestLimitTest(AccessTestCase):
             with self.subTest(path):
                 token_file, _ = self.issue_loaded_token(f"quota-{quota}", queries_per_second=quota)
                 self.assertNotEqual(self.get_status_code(path, token_file, body=body), 429)
+
+    def test_later_query_of_a_request_waits_for_the_quota(self):
+        token_file, _ = self.issue_loaded_token("paced", queries_per_second=1)
+        start_time = time.monotonic()
+        self.assertEqual(self.get_status_code("/v1/accounts/7", token_file), 200)
+        self.assertGreaterEqual(time.monotonic() - start_time, 0.9)
+
+    def test_long_poll_leaves_its_token_a_quota(self):
+        token_file, _ = self.issue_loaded_token("quiet", accounts=12, queries_per_second=1000)
+        cursor = self.send_request("/v1/outcomes?account=12")[1]["next_cursor"]
+        # A page costs the quota of one second.
+        path = f"/v1/outcomes?account=12&receipts=true&limit=1000&timeout_ms=25000&cursor={cursor}"
+        with ThreadPoolExecutor() as executor:
+            page = executor.submit(wait_until, "the poll returns a receipt",
+                                   lambda: self.send_request(path, token_file)[1].get("receipts"))
+            for _ in range(5):
+                self.cluster.transfer(10, 11, "1")
+
+            def read_after_blocks():
+                self.cluster.transfer(10, 11, "1")
+                return self.get_status_code("/v1/registry", token_file) == 200
+
+            wait_until("five reads in a row pass the quota", lambda: all(read_after_blocks() for _ in range(5)))
+            self.cluster.transfer(10, 12, "1")
+            self.assertEqual(len(page.result()["results"]), 1)
 
     def test_revocation_ends_a_long_poll(self):
         token_file, token_id = self.issue_loaded_token("poller")

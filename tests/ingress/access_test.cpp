@@ -160,7 +160,7 @@ TEST_F(IngressAccessTest, BurstOfAQuotaCountsEachLeg) {
   EXPECT_THAT(take_refusal_reasons(client), testing::AllOf(SizeIs(18), Each(quota_exceeded)));
 }
 
-TEST_F(IngressAccessTest, QuotaChargesButDoesNotRefuseTheLaterQueriesOfAnHttpRequest) {
+TEST_F(IngressAccessTest, QuotaLimitsTheLaterQueriesOfAnHttpRequest) {
   const std::string token = issue_token({.accounts = {AccountRange()}, .queries_per_second = 1});
   const auto count_answers = [&](int query_count) {
     int answer_count = 0;
@@ -173,11 +173,10 @@ TEST_F(IngressAccessTest, QuotaChargesButDoesNotRefuseTheLaterQueriesOfAnHttpReq
     service->on_disconnected(session);
     return answer_count;
   };
-  EXPECT_EQ(count_answers(3), 3);
-  run_for(2s);
+  EXPECT_EQ(count_answers(3), 1);
   EXPECT_EQ(count_answers(2), 0);
   run_for(1s);
-  EXPECT_EQ(count_answers(2), 2);
+  EXPECT_EQ(count_answers(2), 1);
 }
 
 TEST_F(IngressAccessTest, MoreConnectionsGainATokenNoLargerShare) {

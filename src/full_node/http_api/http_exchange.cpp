@@ -8,6 +8,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration query_timeout = 10s;
+constexpr Duration quota_retry_interval = 50ms;
 /// Estimates the size of a response in memory, or as JSON, from that of its binary encoding.
 constexpr size_t decoded_size_factor = 2;
 
@@ -16,13 +17,15 @@ constexpr size_t decoded_size_factor = 2;
 HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
     : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
 
-void HttpExchange::open_session(ResponseHandler on_response) {
+void HttpExchange::open_session(ResponseHandler on_response, std::function<void()> on_overflow) {
+  if (!on_overflow) on_overflow = [this] { finish_with_overflow(); };
   const auto self = shared_from_this();
   session_ = get_service().open_local_session(
       dependencies_.grant,
       {.on_response =
-           [self, on_response = std::move(on_response)](const ClientResponse& response, size_t encoded_size) {
-             if (self->charge_response(encoded_size)) on_response(response);
+           [self, on_response = std::move(on_response), on_overflow = std::move(on_overflow)](
+               const ClientResponse& response, size_t encoded_size) {
+             self->charge_response(encoded_size) ? on_response(response) : on_overflow();
            },
        .on_unauthenticated =
            [self](const Error& error) { self->finish([error] { return make_access_problem(error); }); }});
@@ -30,14 +33,12 @@ void HttpExchange::open_session(ResponseHandler on_response) {
 
 bool HttpExchange::charge_response(size_t encoded_size) {
   response_memory_size_ += decoded_size_factor * encoded_size;
-  if (response_memory_size_ > response_size_max) {
-    finish(make_too_large_response);
-  } else if (!reserve_memory(response_memory_size_)) {
-    finish([] { return make_query_error_response({"overloaded", "too many large responses are unfinished", true}); });
-  } else {
-    return true;
-  }
-  return false;
+  return response_memory_size_ <= response_size_max && reserve_memory(response_memory_size_);
+}
+
+void HttpExchange::finish_with_overflow() {
+  if (response_memory_size_ > response_size_max) return finish(make_too_large_response);
+  finish([] { return make_query_error_response({"overloaded", "too many large responses are unfinished", true}); });
 }
 
 void HttpExchange::send_request(ClientRequest request) {
@@ -61,7 +62,15 @@ void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on
       std::exchange(on_answer_, {})(std::get<QueryResponse>(response).answer);
     });
   }
-  on_answer_ = std::move(on_answer);
+  if (query_count_ == 0 || !get_grant().queries_per_second) {
+    on_answer_ = std::move(on_answer);
+  } else {
+    on_answer_ = [this, query, on_answer = std::move(on_answer)](const Answer& answer) {
+      const auto* error = std::get_if<QueryError>(&answer);
+      if (error == nullptr || error->code != "quota_exceeded") return on_answer(answer);
+      schedule(quota_retry_interval, [this, query, on_answer] { send_query(query, on_answer); });
+    };
+  }
   schedule(query_timeout, [this, query_count = ++query_count_] {
     if (query_count != query_count_ || !on_answer_) return;
     const QueryError error{"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true};

@@ -44,14 +44,16 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
         });
   }
 
-  /// The exchange owns `on_response` until finish().
-  void open_session(ResponseHandler on_response);
+  /// The exchange owns the handlers until finish(). `on_overflow` replaces the error response if the session's
+  /// responses exceed the memory limits, and must call finish().
+  void open_session(ResponseHandler on_response, std::function<void()> on_overflow = {});
   void send_request(ClientRequest request);
   /// Calls `callback` after `delay`, unless the exchange has finished. The exchange owns it until then.
   void schedule(Duration delay, Callback callback);
 
   /// Sends the query, and passes its answer or QueryError to `on_answer`, which may send the next one. Responds with
-  /// "timeout" if a query takes too long.
+  /// "timeout" if a query takes too long. Only the first query can fail with "quota_exceeded": later ones wait for the
+  /// quota.
   void send_query(Query query, std::function<void(const Answer&)> on_answer);
 
   /// Closes the session, and responds with what `format_response` returns on a worker.
@@ -59,8 +61,9 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   void reject_request(const Error& error);
 
  private:
-  /// Reserves memory for a response of the session. If that fails, responds with an error and returns false.
+  /// Reserves memory for a response of the session. Returns false if it is not available.
   bool charge_response(size_t encoded_size);
+  void finish_with_overflow();
 
   Dependencies dependencies_;
   MemoryReservation reservation_;

@@ -8,6 +8,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration stream_poll_interval = 20ms;
+/// At a quota of one query a second. The probes of a long poll take at most a quarter of any quota.
+constexpr Duration unit_quota_probe_interval = 4s;
 
 void finish_with_error(HttpExchange& exchange, const QueryError& error) {
   exchange.finish([error] { return make_query_error_response(error); });
@@ -50,27 +52,50 @@ void continue_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>
   });
 }
 
-void poll_stream(HttpExchange& exchange, const OutcomesQuery& query, TimePoint deadline);
+struct StreamPoll {
+  OutcomesQuery query;
+  TimePoint deadline;
+  /// The latest answer that has no entry and covers all final blocks.
+  std::optional<OutcomesAnswer> empty_page;
+};
+using StreamPollPtr = std::shared_ptr<StreamPoll>;
 
-/// Queries again only once there is a new block, so that waiting costs no quota.
-void wait_for_block(HttpExchange& exchange, const OutcomesQuery& query, TimePoint deadline) {
-  if (exchange.get_service().get_heights().finalized_height >= query.first_position.height ||
-      exchange.get_time() >= deadline) {
-    return poll_stream(exchange, query, deadline);
-  }
-  exchange.schedule(stream_poll_interval, [&exchange, query, deadline] { wait_for_block(exchange, query, deadline); });
+void finish_with_page(HttpExchange& exchange, const OutcomesAnswer& page) {
+  exchange.finish([page] { return make_outcomes_response(page); });
 }
 
-void poll_stream(HttpExchange& exchange, const OutcomesQuery& query, TimePoint deadline) {
-  run_query<OutcomesAnswer>(exchange, query, [&exchange, query, deadline](const OutcomesAnswer& answer) {
+void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe);
+
+/// Queries again only once there is a new block.
+void wait_for_block(HttpExchange& exchange, const StreamPollPtr& poll) {
+  if (exchange.get_service().get_heights().finalized_height >= poll->query.first_position.height ||
+      exchange.get_time() >= poll->deadline) {
+    return poll_stream(exchange, poll, /*is_probe=*/exchange.get_grant().queries_per_second.has_value());
+  }
+  exchange.schedule(stream_poll_interval, [&exchange, poll] { wait_for_block(exchange, poll); });
+}
+
+/// A probe asks only whether there is an entry, which costs one unit of the quota instead of those of a page.
+void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe) {
+  OutcomesQuery query = poll->query;
+  if (is_probe) {
+    query.entry_count_max = 1;
+    query.includes_receipts = false;
+  }
+  run_query<OutcomesAnswer>(exchange, query, [&exchange, poll, is_probe](const OutcomesAnswer& answer) {
+    if (!answer.entries.empty())
+      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false) : finish_with_page(exchange, answer);
+    poll->query.first_position = answer.next_position;
     // One query reads a limited number of blocks, but an empty page tells the client that it has read all of them.
-    const bool has_reached_end = answer.next_position.height > answer.finalized_height;
-    if (!answer.entries.empty() || (has_reached_end && exchange.get_time() >= deadline)) {
-      return exchange.finish([answer] { return make_outcomes_response(answer); });
+    if (answer.next_position.height <= answer.finalized_height) return wait_for_block(exchange, poll);
+    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, answer);
+    const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
+    if (!quota) return wait_for_block(exchange, poll);
+    if (!std::exchange(poll->empty_page, answer)) {
+      exchange.schedule(poll->deadline - exchange.get_time(),
+                        [&exchange, poll] { finish_with_page(exchange, poll->empty_page.value()); });
     }
-    OutcomesQuery next_query = query;
-    next_query.first_position = answer.next_position;
-    wait_for_block(exchange, next_query, deadline);
+    exchange.schedule(unit_quota_probe_interval / *quota, [&exchange, poll] { wait_for_block(exchange, poll); });
   });
 }
 
@@ -134,7 +159,8 @@ Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters,
                             .includes_receipts = parameters.take_boolean("receipts")};
   const Duration timeout = parameters.take_timeout(0s);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  poll_stream(*exchange, query, exchange->get_time() + timeout);
+  poll_stream(*exchange, std::make_shared<StreamPoll>(StreamPoll{query, exchange->get_time() + timeout}),
+              /*is_probe=*/false);
   return {};
 }
 

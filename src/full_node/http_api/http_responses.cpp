@@ -166,6 +166,26 @@ void append_batch_object(const BatchResult& result, JsonFragments& output) {
   output.append_view("]}");
 }
 
+/// Replaces the later half of the receipts by retryable refusals, and removes the proofs that no row needs then.
+void halve_receipts(BatchResult& result) {
+  auto remaining_count =
+      std::ranges::count_if(result.rows, [](const RowResult& row) { return row.status.receipt_index.has_value(); }) / 2;
+  std::vector<OutcomeProof> proofs;
+  std::map<uint32_t, uint32_t> new_proof_indexes;
+  for (RowResult& row : result.rows) {
+    auto& index = row.status.receipt_index;
+    if (!index) continue;
+    if (remaining_count-- <= 0) {
+      row = {.refusal = Refusal{.reason = RefusalReason::not_ready}};
+      continue;
+    }
+    const auto [entry, is_new] = new_proof_indexes.try_emplace(index->proof_index, proofs.size());
+    if (is_new) proofs.push_back(std::move(result.proofs[index->proof_index]));
+    index->proof_index = entry->second;
+  }
+  result.proofs = std::move(proofs);
+}
+
 BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
   BatchResult result{.finalized_height = answer.finalized_height};
   for (TransactionStatus& status : classify_transactions(requests, answer)) result.rows.push_back({std::move(status)});
@@ -205,10 +225,9 @@ HttpResponse make_query_error_response(const QueryError& error) {
 }
 
 HttpResponse make_too_large_response() {
-  const Error error{"answer_too_large",
-                    fmt::format("the response would exceed {} bytes; send the rows again in smaller requests. "
-                                "Submitted rows may have been executed",
-                                response_size_max)};
+  const Error error{
+      "answer_too_large",
+      fmt::format("the response would exceed {} bytes; send the rows again in smaller requests", response_size_max)};
   return make_problem_response(422, error, false);
 }
 
@@ -225,10 +244,13 @@ HttpResponse make_submission_response(const Transaction& submitted, const BatchR
   return add_problem_member(make_problem_response(409, error, false), "receipt", to_json(receipt));
 }
 
-HttpResponse make_batch_response(const BatchResult& result) {
-  JsonFragments output;
-  append_batch_object(result, output);
-  return output.make_response();
+HttpResponse make_batch_response(BatchResult result) {
+  while (true) {
+    JsonFragments output;
+    append_batch_object(result, output);
+    if (!output.is_too_large()) return output.make_response();
+    halve_receipts(result);
+  }
 }
 
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer) {
@@ -239,7 +261,9 @@ HttpResponse make_status_response(const StatusRequest& request, const LookupAnsw
 }
 
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
-  return make_batch_response(make_statuses_result(requests, answer));
+  JsonFragments output;
+  append_batch_object(make_statuses_result(requests, answer), output);
+  return output.make_response();
 }
 
 HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer) {

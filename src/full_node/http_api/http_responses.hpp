@@ -17,7 +17,8 @@ HttpResponse make_too_large_response();
 /// `result` has the one row of `submitted`.
 HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
                                       std::string_view pruned_hint);
-HttpResponse make_batch_response(const BatchResult& result);
+/// Refuses as not_ready the rows whose receipts would exceed response_size_max.
+HttpResponse make_batch_response(BatchResult result);
 
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer);
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);

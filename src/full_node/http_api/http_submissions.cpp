@@ -30,9 +30,14 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
       : exchange_(exchange), options_(options), rows_(std::move(rows)) {}
 
   void start() {
-    exchange_.open_session([self = shared_from_this()](const ClientResponse& response) {
+    const auto on_response = [self = shared_from_this()](const ClientResponse& response) {
       self->add_response(response);
       if (self->is_due_ || self->rows_.is_complete(self->options_.waits_for_finality)) self->finish_after_receipts();
+    };
+    // Rows may have been executed, so each gets a result even if its receipt exceeds the memory limits.
+    exchange_.open_session(on_response, [self = shared_from_this()] {
+      self->refuse_unsent_rows();
+      self->finish();
     });
     if (rows_.get_transactions().empty()) return finish();
     exchange_.schedule(options_.timeout, [this] { finish_after_receipts(); });
@@ -90,11 +95,15 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
     };
   }
 
+  void refuse_unsent_rows() {
+    rows_.refuse_rows(sent_count_, RefusalReason::overloaded);
+    rows_.add_response(RefusalNotice{{deferred_.begin(), deferred_.end()}});
+  }
+
   // A receipt arrives some time after its block is final. Meanwhile, its row is neither pending nor unknown.
   void finish_after_receipts() {
     if (!std::exchange(is_due_, true)) {
-      rows_.refuse_rows(sent_count_, RefusalReason::overloaded);
-      rows_.add_response(RefusalNotice{{deferred_.begin(), deferred_.end()}});
+      refuse_unsent_rows();
       exchange_.schedule(receipt_timeout, [this] { finish(); });
     }
     if (!rows_.awaits_receipt(make_state_lookup())) finish();
@@ -106,8 +115,8 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
     // During the load of a snapshot, the executor has its height but no accounts.
     if (!exchange_.get_service().get_heights().is_ready) rows_.refuse_rows(0, RefusalReason::not_ready);
     exchange_.finish([self = shared_from_this(), height, hint = exchange_.get_service().get_pruned_hint()] {
-      const BatchResult result = self->rows_.take_result(height);
-      return self->options_.is_batch ? make_batch_response(result)
+      BatchResult result = self->rows_.take_result(height);
+      return self->options_.is_batch ? make_batch_response(std::move(result))
                                      : make_submission_response(self->rows_.get_transactions().front(), result, hint);
     });
   }

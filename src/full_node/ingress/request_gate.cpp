@@ -80,16 +80,9 @@ std::optional<QueryError> RequestGate::check_query(NodeId client, const Query& q
   }
   if (!grant.queries_per_second) return {};
   TokenBucket& bucket = usage_by_token_[grant.token_id.value()].queries;
-  bool& is_admitted_request = sessions_.get_identity(client).is_admitted_request;
-  if (!bucket.take_all(scope.cost, *grant.queries_per_second, scheduler_.get_time())) {
-    if (!is_admitted_request) {
-      return make_retryable_error("quota_exceeded", "the token exceeds its quota of {} queries a second",
-                                  *grant.queries_per_second);
-    }
-    bucket.charge_units(scope.cost);
-  }
-  is_admitted_request = sessions_.is_local(client);
-  return {};
+  if (bucket.take_all(scope.cost, *grant.queries_per_second, scheduler_.get_time())) return {};
+  return make_retryable_error("quota_exceeded", "the token exceeds its quota of {} queries a second",
+                              *grant.queries_per_second);
 }
 
 void RequestGate::add_status(NodeStatus& status) const {

@@ -16,8 +16,6 @@ struct SessionIdentity {
   /// The error says why the session is unauthenticated.
   Result<GrantPtr> grant;
   bool has_token = false;
-  /// True for an HTTP request whose first query was within the quota. Its later queries are charged, but not refused.
-  bool is_admitted_request = false;
 };
 
 /// The connected clients and their outgoing messages. A message for a closed session is discarded. Otherwise it is
