@@ -12,4 +12,7 @@ nothing.
 **Test.** `test_draft_lasts_for_its_validity_with_a_short_block_interval` is an expected failure. The extrapolation depends on the
 machine's block rate, and was checked only with the original script.
 
-**Cost.** Three more queries for each draft.
+A model tester noted that equal timestamps would make the expiry almost unlimited. Such a sample is now ignored, and a block counts as
+at least 5 ms: `DraftPlanning.ExtrapolatesOnlyAPlausibleBlockRate`.
+
+**Cost.** Two more queries for each draft.

@@ -6,12 +6,9 @@ again with the next nonce.
 **Cause.** A receipt for an equal operation with another signature could be a retry or an independent payment, and the client
 assumed the latter.
 
-**Fix.** The expiry height encodes whether the caller gave the nonce. A command adopts the receipt of such a retry if two
-producers had reported the nonce as unused; otherwise a liar could present an earlier equal payment, so it fails with
+**Fix.** The expiry height encodes whether the caller gave the nonce. A command that loses its nonce to such a transaction never moves on.
+It adopts the receipt if that has its generated reference, and [otherwise fails](new-transfer-adopts-another.md) with
 `possible_duplicate`. The nonce is the median of three claims. Legs, supply and freezing get a generated reference too.
-
-An independent equal payment that is given the same nonce at the same time is byte-identical to a retry, and counts as one. So
-does one retry for two equal commands that printed the same nonce.
 
 **Test.** `test_command_does_not_pay_again_after_its_retry`, which fails on 0.2.0, and
 `PaymentTest.PaysOnceIfItsRetryArrivesFirst`.

@@ -80,7 +80,7 @@ TEST_F(PaymentTest, PaysOnceIfItsRetryArrivesFirst) {
     original.on_signed = [&](const Transaction& transaction) {
       if (!std::exchange(retry.nonce, transaction.nonce)) pay(retry);
     };
-    // With one producer, the nonce could also be that of an earlier equal payment.
+    // The retry could also be an independent payment.
     EXPECT_EQ(get_error_code(send_payment(*client, key, original)), "possible_duplicate");
     EXPECT_EQ(get_paid_amount(), initial_amount + 5);
   }

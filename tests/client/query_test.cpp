@@ -91,6 +91,16 @@ TEST(ClientQueries, ReturnsNegativeAnswers) {
     EXPECT_EQ(get_error_code(client.run_query(query)), "answer_unconfirmed");
 }
 
+TEST(ClientQueries, ConfirmsABulkAnswerWithoutReceipts) {
+  SimulatedClient client;
+  for (auto& behavior : client.behaviors)
+    behavior.modify_response = make_answer_modifier<QueryError>([](Answer& answer) { answer = BulkLookupAnswer(); });
+  const BulkLookupQuery query{{TransactionKey()}};
+  EXPECT_TRUE(std::get<BulkLookupAnswer>(client.run_query(query).value()).receipts.empty());
+  for (uint32_t index = 1; index < SimulatedClient::producer_count; ++index) client.get_producer_host(index).crash();
+  EXPECT_EQ(get_error_code(client.run_query(query)), "answer_unconfirmed");
+}
+
 TEST(ClientQueries, DoesNotTakeARefusalAsConfirmationOfAMissingReceipt) {
   SimulatedClient client;
   for (uint32_t index = 1; index < SimulatedClient::producer_count; ++index) {

@@ -8,7 +8,8 @@ import shutil
 import subprocess
 
 from currency_case import CurrencyCase
-from harness import BIN_DIRECTORY, SMALL_CLUSTER, run_command, wait_until
+from harness import BIN_DIRECTORY, SMALL_CLUSTER, run_command, send_http_request, wait_until
+from known_failure import expect_known_failure
 
 
 class RetryTest(CurrencyCase):
@@ -39,7 +40,28 @@ class RetryTest(CurrencyCase):
             with self.subTest(arguments=arguments):
                 original, retry = wait_until("the retry is first",
                                              lambda: self.run_with_earlier_retry(sender, arguments))
-                self.assertEqual(original, retry)
+                self.assert_error(original, "possible_duplicate", f"applied at height {retry['height']}")
+                next_nonce = self.run_command("wallet", "balance", wallet=sender)["next_nonce"]
+                self.assertEqual(int(next_nonce), int(retry["nonce"]) + 1)
+
+    def test_retry_may_omit_the_random_reference_of_an_earlier_version(self):
+        reference = "8c1f5be2a07d93c4661b0e7fd2a9c358"
+        nonce = self.cluster.transfer(14, 15, "1", reference=reference)["nonce"]
+        process = subprocess.run([BIN_DIRECTORY / "proofledger", "transfer", "--from=14", "--to=15", "--amount=1",
+                                  "--nonce", nonce, "--cluster", self.cluster.directory, "--json"],
+                                 capture_output=True, text=True, check=False)
+        for expected_text in (reference, "applied"):
+            self.assertIn(expected_text, process.stdout)
+        self.assertNotIn("another nonce", process.stdout)
+        with expect_known_failure("a random reference of 0.2.0 cannot be told from another caller's"):
+            self.assertEqual(process.returncode, 0)
+
+    def test_transfer_cannot_write_a_payout_log_entry(self):
+        output = self.cluster.transfer(16, 2**32 - 1, "1", nonce=2**63, expected_exit_code=2)
+        self.assert_error(output, "usage_invalid", "payout log")
+
+    def test_statement_that_begins_in_the_future_is_not_final(self):
+        self.assertFalse(self.run_command("wallet", "statement", "--from", "2099-01-01", wallet=17)["is_range_final"])
 
     def test_nonce_is_not_applied_to_another_issuer(self):
         self.run_command("registry", "apply", add_currency="EUR:2", add_issuer="EUR:20")
@@ -79,8 +101,7 @@ class DraftTest(CurrencyCase):
     def create_draft(self, *arguments, signers=(), **options):
         path = self.get_path(f"draft-{next(self.draft_indexes)}.json")
         review = self.run_command("transfer", *arguments, draft=path, **options)
-        for wallet in signers:
-            self.run_command("transaction", "sign", path, wallet=wallet)
+        self.sign_draft(path, signers)
         return path, review
 
     def test_deal_executes_once_however_often_it_is_drafted(self):
@@ -103,6 +124,73 @@ class DraftTest(CurrencyCase):
             self.run_command(*sign, nonce=review["nonce"])
         self.assertEqual(self.get_balance(12), "1000500.00")
 
+    def sign_draft(self, path, signers):
+        for wallet in signers:
+            self.run_command("transaction", "sign", path, wallet=wallet)
+
+    def post_draft(self, path):
+        """Submits a signed draft without the checks of `transaction submit`. Returns the final status code."""
+        body = json.dumps(json.loads(path.read_text())["transaction"])
+        url = self.cluster.get_node("producer-0")["url"] + "/v1/transactions?wait=final"
+        return wait_until("the nonce is used", lambda: {send_http_request(url, body)[0]} & {200, 409}).pop()
+
+    def test_deal_executes_once_in_any_row_order(self):
+        rows = [[15, 14, "1"], [14, 16, "90"]]
+        (first, review), (second, _) = (
+            self.create_draft(legs=self.write_legs(rows[::step]), reference="deal-1", signers=[15, 14])
+            for step in (1, -1))
+        outcome = self.run_command("transaction", "submit", first)
+        self.assertEqual(self.post_draft(second), 409)
+        _, output = self.create_draft(legs=self.write_legs(rows[::-1]), reference="deal-1", expected_exit_code=1)
+        self.assert_error(output, "possible_duplicate")
+        repeat = self.run_command("transfer", legs=self.write_legs(rows), reference="deal-1", nonce=review["nonce"])
+        self.assertEqual(repeat, outcome)
+        self.assertEqual(self.get_balance(16), "1000090.00")
+
+    def test_redemption_executes_once_with_two_issuers(self):
+        self.run_command("registry", "apply", add_issuer=["USD:24", "USD:25"])
+        redeem = ["supply", "redeem", "--wallet", 26, "--amount", 100, "--reference", "redemption-1"]
+        first, second, third = (self.get_path(f"redemption-{index}.json") for index in range(3))
+        for path, issuer in ((first, 24), (second, 25)):
+            self.run_command(*redeem, issuer=issuer, draft=path)
+            self.sign_draft(path, [26, issuer])
+        outcome = self.run_command("transaction", "submit", first)
+        for command in ([*redeem, "--issuer", 25, "--draft", third], ["transaction", "sign", second, "--wallet", 26],
+                        ["transaction", "submit", second]):
+            self.assert_error(self.run_command(*command, expected_exit_code=1), "possible_duplicate", "wallet 24")
+        self.assertEqual(self.run_command("transaction", "submit", first), outcome)
+        self.assertEqual(self.get_balance(26), "999900.00")
+        self.post_draft(second)
+        with expect_known_failure("signed redemptions of two issuers both execute if no command checks the second"):
+            self.assertEqual(self.get_balance(26), "999900.00")
+
+    def test_scoped_token_drafts_with_a_nonce(self):
+        rows = [[34, 35, "5"], [35, 34, "4"]]
+        token_file = self.get_path("35.token")
+        self.run_command("token", "issue", name="wallet-35", accounts=35, output=token_file)
+        self.create_draft("--from", 34, legs=self.write_legs(rows), nonce=77, token_file=token_file)
+        self.create_draft(legs=self.write_legs(rows[::-1]), nonce=77, token_file=token_file)
+        self.run_command("transfer", legs=self.write_legs(rows), nonce=77)
+        _, output = self.create_draft(legs=self.write_legs(rows[::-1]), nonce=77, token_file=token_file,
+                                      expected_exit_code=1)
+        self.assert_error(output, "possible_duplicate", "wallet 34")
+
+    def test_reordered_drafts_with_one_nonce_execute_once(self):
+        rows, signers = [[36, 38, "1"], [37, 38, "2"]], [37, 36]
+        paths = [self.create_draft(legs=self.write_legs(rows[::step]), nonce=7, signers=signers[::step])[0]
+                 for step in (1, -1)]
+        for path in paths:
+            self.post_draft(path)
+        with expect_known_failure("without --from, the order of the rows selects the wallet of --nonce"):
+            self.assertEqual(self.get_balance(38), "1000003.00")
+
+    def test_deal_without_a_reference_executes_once(self):
+        for _ in range(2):
+            legs = self.write_legs([[27, 29, "1"], [28, 29, "2"]])
+            self.post_draft(self.create_draft(legs=legs, signers=[28, 27])[0])
+        with expect_known_failure("a second draft without a reference cannot be told from a further deal"):
+            self.assertEqual(self.get_balance(29), "1000003.00")
+
     def test_equal_drafts_that_draw_one_nonce_do_not_both_succeed(self):
         for options, code in (({}, "nonce_conflict"), ({"reference": "rent"}, "possible_duplicate")):
             first, review = self.create_draft("--from", 20, to=21, amount=10, signers=[20], **options)
@@ -113,6 +201,8 @@ class DraftTest(CurrencyCase):
             self.run_command("transaction", "sign", second, wallet=20)
             self.run_command("transaction", "submit", first)
             self.assert_error(self.run_command("transaction", "submit", second, expected_exit_code=1), code)
+        with expect_known_failure("of two drafts that draw one nonce, the second must be made again"):
+            self.assertEqual(self.get_balance(21), "1000040.00")
 
     def test_draft_and_its_retry_return_one_outcome_in_either_order(self):
         for step in (1, -1):

@@ -149,17 +149,34 @@ Result<LookupAnswer> Client::look_up_transaction(const TransactionKey& key, std:
 
 Result<std::vector<TransactionStatus>> Client::fetch_statuses(std::span<const StatusRequest> requests,
                                                               std::optional<uint32_t> producer_index) {
-  BulkLookup lookup(requests);
-  while (!lookup.is_complete()) {
-    auto answer = state_->run_query<BulkLookupAnswer>(lookup.get_next_query(), producer_index);
-    if (answer) {
-      lookup.add_answer(std::move(*answer));
-    } else if (!lookup.try_shrink_query(answer.error().code)) {
-      return tl::unexpected(answer.error());
+  const auto fetch_once = [&](std::span<const StatusRequest> subset) -> Result<std::vector<TransactionStatus>> {
+    BulkLookup lookup(subset);
+    while (!lookup.is_complete()) {
+      auto answer = state_->run_query<BulkLookupAnswer>(lookup.get_next_query(), producer_index);
+      if (answer) {
+        lookup.add_answer(std::move(*answer));
+      } else if (!lookup.try_shrink_query(answer.error().code)) {
+        return tl::unexpected(answer.error());
+      }
+    }
+    return verify_statuses(subset, lookup.get_answer(),
+                           [&](const AccountProofQuery& query) { return prove_nonces(query, producer_index); });
+  };
+  // A second producer confirms only an answer without any receipt, so the rest is requested until it gains none.
+  std::vector<TransactionStatus> statuses(requests.size());
+  for (size_t previous_count = SIZE_MAX;;) {
+    std::vector<StatusRequest> subset;
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (!statuses[index].receipt_index) subset.push_back(requests[index]);
+    }
+    if (subset.empty() || std::exchange(previous_count, subset.size()) == subset.size()) return statuses;
+    Result<std::vector<TransactionStatus>> results = fetch_once(subset);
+    if (!results || producer_index) return results;
+    auto result = results->begin();
+    for (TransactionStatus& status : statuses) {
+      if (!status.receipt_index) status = std::move(*result++);
     }
   }
-  return verify_statuses(requests, lookup.get_answer(),
-                         [&](const AccountProofQuery& query) { return prove_nonces(query, producer_index); });
 }
 
 Result<AccountProofAnswer> Client::prove_account(AccountId account_id, std::optional<uint32_t> producer_index) {

@@ -28,7 +28,7 @@ bool has_equal_claims(std::span<const Answer> answers) {
 
 }  // namespace
 
-Result<NonceChoice> choose_nonce(Client& client, AccountId sender, unsigned conflict_count) {
+Result<Nonce> choose_nonce(Client& client, AccountId sender, unsigned conflict_count) {
   // This waits for the connections of a new client.
   PROOFLEDGER_RETURN_IF_ERROR(client.choose_expiry_height({}));
   std::vector<Account> claims = list_claims(client.collect_answers(AccountsQuery{{sender}}, has_equal_claims));
@@ -55,8 +55,7 @@ Result<NonceChoice> choose_nonce(Client& client, AccountId sender, unsigned conf
   for (uint64_t skip_count = get_native_random_source().draw_uint64() % candidate_count; skip_count > 0; --skip_count) {
     nonce = allocator.allocate_nonce().value_or(*nonce);
   }
-  const auto confirms_nonce = [&](const Account& claim) { return claim.is_nonce_unused(*nonce); };
-  return NonceChoice{*nonce, std::ranges::count_if(claims, confirms_nonce) >= 2};
+  return *nonce;
 }
 
 }  // namespace proofledger

@@ -4,14 +4,8 @@
 
 namespace proofledger {
 
-struct NonceChoice {
-  Nonce nonce = 0;
-  /// True if two producers reported the nonce as unused.
-  bool is_confirmed = false;
-};
-
 /// Chooses an unused nonce of `sender` by the median of the claims of up to three producers. `conflict_count` is the
 /// number of nonces that the caller has lost to other transactions in a row.
-Result<NonceChoice> choose_nonce(Client& client, AccountId sender, unsigned conflict_count);
+Result<Nonce> choose_nonce(Client& client, AccountId sender, unsigned conflict_count);
 
 }  // namespace proofledger

@@ -10,7 +10,7 @@ constexpr unsigned conflict_count_max = 64;
 
 /// Calls `send` with unused nonces until the result is not a conflict.
 Result<SubmissionResult> retry_conflicts(Client& client, AccountId sender,
-                                         const std::function<Result<SubmissionResult>(const NonceChoice&)>& send) {
+                                         const std::function<Result<SubmissionResult>(Nonce)>& send) {
   for (unsigned conflict_count = 0; conflict_count < conflict_count_max; ++conflict_count) {
     Result<SubmissionResult> result = choose_nonce(client, sender, conflict_count).and_then(send);
     if (!result || result->status != SubmissionStatus::conflict) return result;
@@ -27,8 +27,7 @@ SubmissionResult mark_repeat(SubmissionResult result) {
 }
 
 /// Decides what the receipt for a nonce that the client chose means for `transaction`.
-Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, const NonceChoice& choice,
-                                              SubmissionResult result) {
+Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, SubmissionResult result) {
   if (!result.proof || result.transaction == transaction) return result;
   const bool has_same_generated_reference =
       !has_caller_reference(transaction.operation) &&
@@ -39,11 +38,12 @@ Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, co
     result.status = SubmissionStatus::conflict;
     return result;
   }
-  if (choice.is_confirmed) return mark_repeat(std::move(result));
+  // Without the generated reference, a retry has the same bytes as an independent payment.
   return make_error(ErrorCode::from_name("possible_duplicate"),
-                    "an equal transaction used nonce {} of wallet {} at height {}, and only one producer had reported "
-                    "that nonce as unused; this one had no effect, so send it again only if that one was not its retry",
-                    transaction.nonce, transaction.sender, result.get_height());
+                    "an equal transaction was given nonce {} of wallet {}, and has the outcome {} at height {}; this "
+                    "one had no effect, so send it again only if that one was not its retry",
+                    transaction.nonce, transaction.sender, get_outcome_name(result.get_record().outcome),
+                    result.get_height());
 }
 
 }  // namespace
@@ -60,8 +60,8 @@ Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, 
 
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender, bool requires_own_effect,
                                                 const std::function<Result<SubmissionResult>(Nonce)>& send) {
-  return retry_conflicts(client, sender, [&](const NonceChoice& choice) {
-    Result<SubmissionResult> result = send(choice.nonce);
+  return retry_conflicts(client, sender, [&](Nonce nonce) {
+    Result<SubmissionResult> result = send(nonce);
     if (result && requires_own_effect && result->is_repeat) result->status = SubmissionStatus::conflict;
     return result;
   });
@@ -76,11 +76,13 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
   if (!has_caller_reference(earlier) || !is_same_operation(transaction.operation, replace_reference(earlier, {}))) {
     return result;
   }
-  return make_error(ErrorCode::from_name("reference_required"),
-                    "an equal transaction with the reference {} used nonce {} of wallet {} at height {}, and this one "
-                    "had no effect; if this is its retry, give that reference, and otherwise use another nonce",
-                    format_hex(find_reference(earlier).value()), transaction.nonce, transaction.sender,
-                    result.get_height());
+  return make_error(
+      ErrorCode::from_name("reference_required"),
+      "an equal transaction used nonce {} of wallet {}, and has the outcome {} at height {}; this one had "
+      "no effect. For the receipt, repeat with its reference {}. Versions before 0.2.1 chose a random "
+      "reference if none was given, so an unfamiliar one does not show that it is another payment",
+      transaction.nonce, transaction.sender, get_outcome_name(result.get_record().outcome), result.get_height(),
+      format_hex(find_reference(earlier).value()));
 }
 
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
@@ -101,9 +103,8 @@ Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& k
         .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
   }
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
-  return retry_conflicts(client, request.sender, [&](const NonceChoice& choice) {
-    return send(choice.nonce, NonceOrigin::client)
-        .and_then(std::bind_front(resolve_chosen_nonce, std::cref(transaction), choice));
+  return retry_conflicts(client, request.sender, [&](Nonce nonce) {
+    return send(nonce, NonceOrigin::client).and_then(std::bind_front(resolve_chosen_nonce, std::cref(transaction)));
   });
 }
 

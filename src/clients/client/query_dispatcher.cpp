@@ -59,6 +59,7 @@ bool is_negative(const Answer& answer) {
   if (const auto* error = std::get_if<QueryError>(&answer))
     return !error->is_retryable || error->code == "unknown_account";
   if (const auto* lookup = std::get_if<LookupAnswer>(&answer)) return !lookup->receipt;
+  if (const auto* bulk = std::get_if<BulkLookupAnswer>(&answer)) return bulk->receipts.empty();
   const auto* accounts = std::get_if<AccountsAnswer>(&answer);
   return accounts != nullptr && std::ranges::any_of(accounts->accounts, [](const auto& account) { return !account; });
 }

@@ -19,21 +19,40 @@ bool is_deal(const Transaction& transaction) {
          !list_cosigners(transaction.sender, transaction.operation).empty();
 }
 
+/// Removes what differs between the drafts of one deal: the cosignatures and the order of the legs.
+Operation normalize_deal(const Operation& operation) {
+  const auto* transfer = find_kind<AtomicTransfer>(operation);
+  if (transfer == nullptr) return replace_cosignatures(operation, {});
+  std::vector<Leg> legs = transfer->legs;
+  std::ranges::sort(legs, {}, [](const Leg& leg) { return std::tuple(leg.sender, leg.recipient, leg.amount); });
+  return AtomicTransfer{legs, transfer->reference};
+}
+
+AccountId find_lowest_sender(const AtomicTransfer& transfer) {
+  return std::ranges::min(transfer.legs, {}, &Leg::sender).sender;
+}
+
 /// Signers on other machines and of other versions must get the same result.
 Nonce derive_deal_nonce(const Operation& operation, uint32_t attempt) {
-  const Hash hash = hash_values(HashDomain("proofledger deal nonce"), replace_cosignatures(operation, {}), attempt);
+  const Hash hash = hash_values(HashDomain("proofledger deal nonce"), normalize_deal(operation), attempt);
   return first_draft_nonce + (Reader(hash.bytes).read<uint64_t>() % draft_nonce_count);
+}
+
+Status make_applied_deal_error(Height height, AccountId sender, Nonce nonce) {
+  return make_error(ErrorCode::from_name("possible_duplicate"),
+                    "this operation and reference were applied at height {}, with nonce {} of wallet {}; a further "
+                    "deal needs its own reference",
+                    height, nonce, sender);
 }
 
 Status check_deal_unapplied(Wallet& sender, const Operation& operation, Nonce used_nonce) {
   const auto consumers = sender.fetch_transactions({&used_nonce, 1});
   PROOFLEDGER_RETURN_IF_ERROR(consumers);
   const FinalTransaction& consumer = consumers->front();
-  if (consumer.outcome != Outcome::applied || !is_same_operation(consumer.transaction.operation, operation)) return {};
-  return make_error(ErrorCode::from_name("possible_duplicate"),
-                    "this operation and reference were applied at height {}, with nonce {}; a further deal needs its "
-                    "own reference",
-                    consumer.height, used_nonce);
+  const bool is_same_deal =
+      is_same_operation(normalize_deal(consumer.transaction.operation), normalize_deal(operation));
+  if (consumer.outcome != Outcome::applied || !is_same_deal) return {};
+  return make_applied_deal_error(consumer.height, sender.get_id(), used_nonce);
 }
 
 Result<Nonce> choose_draft_nonce(Wallet& sender, const Transaction& transaction) {
@@ -49,27 +68,32 @@ Result<Nonce> choose_draft_nonce(Wallet& sender, const Transaction& transaction)
   return make_error("nonces_exhausted", "wallet {} has used most nonces for drafts; give --nonce", sender.get_id());
 }
 
-/// Returns the height that the chain reaches within `validity` at 1.5 times its recent block rate.
-Result<Height> extrapolate_height(Wallet& sender, Duration validity) {
-  const Result<FinalAccount> state = sender.prove_account();
-  PROOFLEDGER_RETURN_IF_ERROR(state);
-  if (state->height <= sampled_block_count) return state->height;
-  const Result<FinalityProof> last = sender.get_client().fetch_headers(state->height);
-  PROOFLEDGER_RETURN_IF_ERROR(last);
-  const Result<FinalityProof> first = sender.get_client().fetch_headers(state->height - sampled_block_count);
+/// Reads no account, so that any token suffices.
+Result<Height> extrapolate_height(Client& client, Duration validity) {
+  const Result<RegistryAnswer> answer = client.prove_registry();
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const auto& last = answer->finality.headers.front();
+  if (last.height <= sampled_block_count) return last.height;
+  const Result<FinalityProof> first = client.fetch_headers(last.height - sampled_block_count);
   // That header may be pruned, or precede the checkpoint.
-  if (!first) return state->height;
-  const uint64_t duration_ms = last->headers.front().timestamp_ms - first->headers.front().timestamp_ms;
-  return state->height +
-         (static_cast<Height>(validity / 1ms) * sampled_block_count * 3 / 2 / std::max<uint64_t>(duration_ms, 1));
+  if (!first) return last.height;
+  return last.height + extrapolate_block_count(validity, last.timestamp_ms - first->headers.front().timestamp_ms);
 }
 
 }  // namespace
 
+Height extrapolate_block_count(Duration validity, uint64_t sample_duration_ms) {
+  // Timestamps stand still after clocks are set back, and then do not show the block rate.
+  if (sample_duration_ms <= sampled_block_count) return 0;
+  constexpr uint64_t block_interval_min_ms = 5;
+  return static_cast<Height>(validity / 1ms) * sampled_block_count * 3 / 2 /
+         std::max(sample_duration_ms, sampled_block_count * block_interval_min_ms);
+}
+
 Result<Transaction> plan_draft(Wallet& sender, const OperationRequest& request) {
   const Result<Height> default_height = sender.get_client().choose_expiry_height(request.validity);
   PROOFLEDGER_RETURN_IF_ERROR(default_height);
-  const Result<Height> extrapolated_height = extrapolate_height(sender, request.validity);
+  const Result<Height> extrapolated_height = extrapolate_height(sender.get_client(), request.validity);
   PROOFLEDGER_RETURN_IF_ERROR(extrapolated_height);
   const Height height = std::max(*default_height, *extrapolated_height);
   if (request.nonce) {
@@ -92,7 +116,43 @@ bool may_repeat_deal(const Transaction& transaction) {
   if (!is_deal(transaction)) return false;
   const auto* transfer = find_kind<AtomicTransfer>(transaction.operation);
   return transaction.nonce != derive_deal_nonce(transaction.operation, 0) ||
-         (transfer != nullptr && transaction.sender != transfer->legs.front().sender);
+         (transfer != nullptr && transaction.sender != find_lowest_sender(*transfer));
+}
+
+AccountId choose_default_sender(const AtomicTransfer& transfer, std::optional<Nonce> nonce, bool is_draft) {
+  const Transaction transaction{.sender = transfer.legs.front().sender, .operation = transfer};
+  if (!is_deal(transaction)) return transaction.sender;
+  bool uses_deal_nonce = is_draft && !nonce;
+  for (uint32_t attempt = 0; nonce && attempt < nonce_attempt_count_max; ++attempt)
+    uses_deal_nonce |= *nonce == derive_deal_nonce(transaction.operation, attempt);
+  return uses_deal_nonce ? find_lowest_sender(transfer) : transaction.sender;
+}
+
+Status scan_whole_statement(Wallet& wallet, const std::function<void(const OutcomeEntry&)>& visit) {
+  return wallet.wait_for_executed_transactions().and_then(
+      [&] { return wallet.scan_statement(1, wallet.get_observed_height(), visit); });
+}
+
+Status check_other_issuers(Client& client, const Transaction& transaction, Duration timeout) {
+  if (find_kind<Redeem>(transaction.operation) == nullptr || !has_caller_reference(transaction.operation)) return {};
+  if (transaction.nonce < first_draft_nonce) return {};
+  const std::vector<AccountId> cosigners = list_cosigners(transaction.sender, transaction.operation);
+  Wallet wallet(client, cosigners.empty() ? transaction.sender : cosigners.front(), std::nullopt, timeout);
+  Status status;
+  bool is_nonce_used = false;
+  const Status scan_status = scan_whole_statement(wallet, [&](const OutcomeEntry& entry) {
+    if (entry.record.sender == transaction.sender) {
+      is_nonce_used |= entry.record.first_nonce == transaction.nonce;
+    } else if (entry.record.outcome == Outcome::applied && is_same_operation(entry.operation, transaction.operation)) {
+      status = make_applied_deal_error(entry.position.height, entry.record.sender, entry.record.first_nonce);
+    }
+  });
+  if (scan_status) return is_nonce_used ? Status() : status;
+  // The redeemed wallet signs too, and its token may read the statement.
+  if (scan_status.error().code == "forbidden") return {};
+  return make_error(scan_status.error().code,
+                    "cannot check the statement of wallet {} for this redemption, so this command sent nothing: {}",
+                    wallet.get_id(), scan_status.error().message);
 }
 
 }  // namespace proofledger

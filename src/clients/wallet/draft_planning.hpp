@@ -15,4 +15,17 @@ Result<Transaction> plan_draft(Wallet& sender, const OperationRequest& request);
 /// Returns true for a deal with another sender or nonce than its default, which can execute besides another draft.
 bool may_repeat_deal(const Transaction& transaction);
 
+/// Returns the sender of the first leg. A deal's own nonce instead belongs to its lowest sender, in any order of legs.
+AccountId choose_default_sender(const AtomicTransfer& transfer, std::optional<Nonce> nonce, bool is_draft);
+
+/// Each issuer has its own nonces. Fails with "possible_duplicate" if `transaction` is a redemption with a reference
+/// and a nonce that plan_draft() chose, and another issuer has applied it.
+Status check_other_issuers(Client& client, const Transaction& transaction, Duration timeout);
+
+/// Waits for the pending transactions of `wallet`, and calls `visit` for each entry of its statement.
+Status scan_whole_statement(Wallet& wallet, const std::function<void(const OutcomeEntry&)>& visit);
+
+/// Returns the block count of `validity` at 1.5 times the rate of 32 blocks that took `sample_duration_ms`.
+Height extrapolate_block_count(Duration validity, uint64_t sample_duration_ms);
+
 }  // namespace proofledger

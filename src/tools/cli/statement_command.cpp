@@ -139,11 +139,13 @@ Result<boost::json::object> read_statement(const WalletSession& session, Stateme
                       session.format_amount(page->closing_balance),
                       session.format_amount(session.state.account.balance));
   }
+  // Without --to, the range ends at the proof, which may precede --from.
+  const bool begins_later = ends_at_proof && page->first_height > page->last_height;
   boost::json::object summary{{"wallet", query.account_id},
                               {"currency", get_currency_code(session.state.currency)},
                               {"first_height", page->first_height},
                               {"last_height", page->last_height},
-                              {"is_range_final", page->is_closed},
+                              {"is_range_final", page->is_closed && !begins_later},
                               {"opening_balance", session.format_amount(page->opening_balance)},
                               {"closing_balance", session.format_amount(page->closing_balance)},
                               {"is_closing_balance_proven", ends_at_proof},

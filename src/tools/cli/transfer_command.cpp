@@ -2,6 +2,7 @@
 #include "cli/operation_command.hpp"
 #include "cli/submission_report.hpp"
 #include "client/payment.hpp"
+#include "payout/payout_log.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,6 +28,10 @@ Status check_amount_syntax(const std::string& text, const Genesis& genesis) {
 Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Payment payment,
                                          const std::string& amount_text) {
   if (options.key_files.size() > 1) return make_error(usage_error_code, "--key-file may be repeated only with --legs");
+  if (options.nonce && is_log_entry(*options.nonce, Transfer{payment.recipient})) {
+    return make_error(usage_error_code, "--nonce {} with --to {} would be an entry of the payout log", *options.nonce,
+                      payment.recipient);
+  }
   WalletOptions sender = options.wallet;
   sender.account_id = payment.sender;
   if (!options.key_files.empty()) sender.key_file = options.key_files.front();
@@ -85,7 +90,8 @@ void add_transfer_command(CommandLine& command_line) {
                                [options] { return run_transfer(*options); });
   command
       .add_option("--from", options->sender,
-                  "Sender's id or address; with --legs, the wallet whose nonce is used (default: the first row's)")
+                  "Sender's id or address; with --legs, the wallet whose nonce is used (default: the first row's, "
+                  "or the lowest for a --draft with --reference)")
       ->transform(make_address_parser())
       ->type_name("ID");
   command.add_option("--to", options->recipient, "Recipient's id or address")
