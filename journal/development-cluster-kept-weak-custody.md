@@ -13,5 +13,4 @@ four signers, the partition now gives no receipt.
 
 **Test.** `test_cluster_add_raises_the_signer_count` in `tests/cluster/test_unsafe_changes.py`.
 
-**Cost.** The guarantee cannot fall again, so four holders that become five and then four all have to run. To replace one of four, remove it
-first, or use one draft for both steps.
+**Cost.** The guarantee cannot fall again. For a fifth holder, that [prevented replacements](dead-holder-not-replaceable.md), so the count now rises with the sixth.

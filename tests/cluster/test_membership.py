@@ -64,14 +64,14 @@ class MembershipTest(MembershipTestCase):
         self.assert_audit_passes(cluster)
 
     def test_leader_is_replaced_under_load(self):
-        self.start_cluster(producers=5)
+        self.start_cluster()
         cluster = self.cluster
         self.start_load(self.scale.rate, self.scale.load_seconds)
         name = self.add_node("producer")
         wait_until(f"{name} attests", lambda: cluster.fetch_node_status(name)["attesting"])
         self.remove_node(cluster.wait_for_leader())
         self.finish_load()
-        # Four holders remain, and custody needs all of them.
+        # Three holders remain, and custody needs all of them.
         cluster.kill_node(next(other for other in self.list_names("producer") if other != name))
         self.assert_payment_applies(cluster)
         self.assert_audit_passes(cluster)

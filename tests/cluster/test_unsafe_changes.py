@@ -33,9 +33,20 @@ class UnsafeChangeTest(MembershipTestCase):
 
     def test_cluster_add_raises_the_signer_count(self):
         self.start_cluster(producers=4, validators=4)
-        for role, signer_count in (("producer", 4), ("producer", 4), ("archive", 5)):
+        for role, signer_count in (("producer", 3), ("producer", 4), ("archive", 5)):
             name = self.add_node(role)
             self.assertEqual(self.cluster.fetch_node_status(name)["custody_signer_count_min"], signer_count)
+        self.assert_payment_applies(self.cluster)
+
+    def test_dead_holder_of_four_is_replaced_and_another_may_then_fail(self):
+        self.start_cluster(producers=4, validators=4)
+        self.cluster.kill_node("producer-3")
+        for node in self.cluster.list_nodes("producer")[:3]:
+            wait_until("the holder has noticed the failure",
+                       lambda: "producer-3" in send_http_request(node["url"] + "/v1/absent-members")[1])
+        name = self.add_node("producer")
+        self.remove_node("producer-3")
+        self.cluster.kill_node(name)
         self.assert_payment_applies(self.cluster)
 
     def test_overlapping_additions_run_in_turn(self):

@@ -53,7 +53,7 @@ TEST_F(ChangeTest, ProverOfRemovedProducerMovesToTheProducerWithFewestProvers) {
   EXPECT_EQ(draft_edit({.removals = {"producer-1"}}).value().next_membership.provers[1].home_producer, 4U);
 }
 
-TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCount) {
+TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCountOfAProductionChain) {
   const TestChain chain({.governance_key_count = 1});
   const EpochHistory epochs(chain.get_shared_context());
   MembershipEdit edit{
@@ -61,6 +61,8 @@ TEST(FourHolderChangeTest, FifthHolderRaisesTheSignerCount) {
   EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 4U);
   edit.custody_signer_count = 3;
   EXPECT_EQ(draft_change(epochs, edit).error().code, ErrorCode("custody_too_weak"));
+  edit.is_development_cluster = true;
+  EXPECT_EQ(draft_change(epochs, edit).value().next_membership.custody_policy.signer_count_min, 3U);
 }
 
 TEST_F(ChangeTest, HoldersThatStayMustFormTheReleaseAndReadQuorums) {

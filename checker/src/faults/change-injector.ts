@@ -7,8 +7,14 @@ import type { LocalCluster } from "./local-cluster.js";
 import { type MembershipAction, planMembershipFault } from "./membership-faults.js";
 
 const REVOCATION_MS = 1500;
-/** Another fault of the episode may have stopped members, which return when it is healed. */
-const HALT_WARNINGS = "quorum_lost,custody_lost,release_lost,proving_lost,leader_lost,offline_members_unknown";
+const HOLDER_HALT_WARNINGS = ["custody_lost", "release_lost"];
+/** The warnings that stopped members of each role can cause. */
+const HALT_WARNINGS_BY_ROLE: Record<string, string[]> = {
+  validator: ["quorum_lost"],
+  producer: [...HOLDER_HALT_WARNINGS, "leader_lost", "offline_members_unknown"],
+  archive: HOLDER_HALT_WARNINGS,
+  prover: ["proving_lost"],
+};
 
 /** Injects membership changes. Each `start` method returns the function that waits for the change and heals it. */
 export class ChangeInjector {
@@ -83,23 +89,24 @@ export class ChangeInjector {
   }
 
   /**
-   * Adds a running node with `cluster add`, and removes it again with `cluster remove`. A fifth holder stays: it raises
-   * the signer count to four for good, so four holders could no longer lose or replace one.
+   * Adds a running node with `cluster add`, and removes it again with `cluster remove`. Accepts only the halt warnings
+   * that the nodes in `faultyNames`, the targets of the episode's other faults, can cause.
    */
-  async startJoin(role: string, name: string): Promise<() => Promise<void>> {
-    const knownNames = new Set(this.cluster.listNodes().map((node) => node.name));
-    const options = [...this.writeGovernanceKeys(), `--accept=${HALT_WARNINGS}`];
+  async startJoin(role: string, name: string, faultyNames: string[]): Promise<() => Promise<void>> {
+    const nodes = this.cluster.listNodes();
+    const knownNames = new Set(nodes.map((node) => node.name));
+    const warnings = nodes
+      .filter((node) => faultyNames.includes(node.name))
+      .flatMap((node) => HALT_WARNINGS_BY_ROLE[node.role] ?? []);
+    const options = [...this.writeGovernanceKeys(), ...new Set(warnings.map((code) => `--accept=${code}`))];
     const runChange = async (command: string[]) => {
       this.writeEvent(await this.cluster.runTool(["cluster", ...command, `--from=${this.senderId}`, ...options]));
     };
     const startMs = getTimeMs();
     await runChange(["add", role]);
     return async () => {
-      const nodes = this.cluster.listNodes();
-      const holders = nodes.filter((node) => ["producer", "archive"].includes(node.role));
-      const retainedNodes = holders.length <= 5 ? holders : [];
-      for (const node of nodes)
-        if (!knownNames.has(node.name) && !retainedNodes.includes(node)) await runChange(["remove", node.name]);
+      for (const node of this.cluster.listNodes())
+        if (!knownNames.has(node.name)) await runChange(["remove", node.name]);
       this.writeEvent({ kind: "fault", name, start_ms: startMs, end_ms: getTimeMs() });
     };
   }

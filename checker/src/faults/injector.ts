@@ -109,7 +109,14 @@ export class FaultInjector {
     );
     if (completions.length > 0) await sleep(random.drawInteger(0, BOUNDARY_DELAY_MAX_MS));
     const otherFaults = faults.filter((fault) => !isMembershipAction(fault.action));
-    const heals = await Promise.all(otherFaults.map((fault) => this.injectFault(fault, leader, preparationMs, seed)));
+    const faultyNames = faults.flatMap((fault) => (fault.action === "join" ? [] : fault.names));
+    const heals = await Promise.all(
+      otherFaults.map((fault) =>
+        fault.action === "join"
+          ? this.changeInjector.startJoin(fault.target.replace("new-", ""), describeFault(fault), faultyNames)
+          : this.injectFault(fault, leader, preparationMs, seed),
+      ),
+    );
     await sleep(durationMs);
     for (const heal of random.drawSample(heals, heals.length)) await heal();
     for (const complete of completions) await complete();
@@ -170,7 +177,6 @@ export class FaultInjector {
     const writeFault = (start_ms: number, fields: Partial<Fault>) => {
       this.controller.writeFault(describeFault(fault), start_ms, fields);
     };
-    if (action === "join") return this.changeInjector.startJoin(target.replace("new-", ""), describeFault(fault));
     if (isMisbehavior(action) || isClockAction(action)) {
       // A restart ends a leader's view, so the only way to a faulty leader is to restart its predecessor.
       await (target === "next-leader"

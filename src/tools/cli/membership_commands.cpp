@@ -120,6 +120,8 @@ Result<CommandOutput> run_draft(const MembershipOptions& options) {
   auto additions = load_member_files(options.member_paths);
   PROOFLEDGER_RETURN_IF_ERROR(additions);
   edit.additions = std::move(*additions);
+  const fs::path& cluster_directory = options.sender.connection.cluster_directory;
+  edit.is_development_cluster = !cluster_directory.empty() && load_cluster(cluster_directory).has_value();
   auto draft = connect_client(options.sender.connection).and_then([&](const std::unique_ptr<Client>& client) {
     return draft_change(client->get_epochs(), edit);
   });

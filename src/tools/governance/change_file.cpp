@@ -12,6 +12,9 @@ BOOST_DESCRIBE_STRUCT(ChangeFile, (), (chain_id, change, offline_members, handov
 namespace {
 
 constexpr uint32_t format_version = 1;
+/// The default four holders and the replacement of one. A raised signer count cannot fall again, and four holders with
+/// four signers tolerate no failure.
+constexpr uint32_t development_holder_count_max = 5;
 
 Result<ChangeDraft> verify_change(ChangeFile file, std::shared_ptr<const ChainContext> chain) {
   auto next_membership = apply_membership_delta(chain->membership, file.change.delta);
@@ -43,7 +46,9 @@ Result<ChangeDraft> draft_change(const EpochSource& epochs, const MembershipEdit
   if (count_holders(*next_membership) > count_holders(chain->membership)) {
     signer_count = std::max(signer_count, make_default_custody_policy(next_membership->producers).signer_count_min);
   }
-  if (next_membership->custody_policy.signer_count_min < signer_count) {
+  const bool keeps_signer_count =
+      edit.is_development_cluster && count_holders(*next_membership) <= development_holder_count_max;
+  if (!keeps_signer_count && next_membership->custody_policy.signer_count_min < signer_count) {
     if (edit.custody_signer_count) PROOFLEDGER_RETURN_IF_ERROR(check_copy_guarantee(*next_membership));
     next_membership->custody_policy.signer_count_min = signer_count;
   }

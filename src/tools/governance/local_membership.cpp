@@ -18,14 +18,27 @@ uint32_t choose_failure_domain(const Membership& membership, const HostPlan& hos
   return static_cast<uint32_t>(std::ranges::min_element(holder_counts) - holder_counts.begin());
 }
 
-Result<ChangeDraft> sign_edit(const LocalGovernance& governance, const MembershipEdit& edit) {
+/// A review counts a new holder as offline, because its key or address may be wrong. add_node() generates both, and
+/// starts the holder before it submits the change.
+bool has_release_quorum_with_new_holders(const ChangeDraft& draft) {
+  const auto& offline_members = draft.file.offline_members;
+  if (!offline_members) return false;
+  const std::vector<ReviewWarning> warnings =
+      list_membership_warnings(draft.next_membership, {offline_members->begin(), offline_members->end()});
+  return std::ranges::count(warnings, "release_lost", &ReviewWarning::code) == 0;
+}
+
+Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit edit) {
+  edit.is_development_cluster = true;
   auto draft = draft_change(governance.wallet.get_client().get_epochs(), edit);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   // Without an answer, the draft has the warning offline_members_unknown.
   if (const auto urls = governance.cluster.list_reachable_urls(NodeRole::producer); !urls.empty()) {
     std::ignore = record_offline_members(*draft, urls);
   }
-  PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(*draft, governance.accepted_warnings));
+  std::vector<std::string> accepted_warnings = governance.accepted_warnings;
+  if (has_release_quorum_with_new_holders(*draft)) accepted_warnings.emplace_back("release_lost");
+  PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(*draft, accepted_warnings));
   for (const KeySeed& seed : governance.governance_keys)
     PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(seed)));
   PROOFLEDGER_RETURN_IF_ERROR(

@@ -24,6 +24,8 @@ struct MembershipEdit {
   std::optional<uint32_t> custody_signer_count;
   std::optional<uint32_t> custody_failure_domain_count;
   std::optional<uint32_t> custody_archive_count;
+  /// A development cluster keeps its signer count up to five holders, even below three guaranteed copies.
+  bool is_development_cluster = false;
 
   /// Hexadecimal public keys.
   std::vector<std::string> removed_governance_keys;
