@@ -72,6 +72,9 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     // Its heartbeat may not cover the newest blocks yet.
     if (status.history.state == HistoryState::complete) {
       heights += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+    } else {
+      // In any other state, it may claim blocks that it has not read since its start.
+      heights.clear();
     }
     if (status.history.is_sharding) heights -= context_.shards.list_unassigned_heights(index, final_height);
     pruned_height = std::max(pruned_height, status.pruned_height);

@@ -6,6 +6,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration tick_interval = 500ms;
+constexpr Duration record_scrub_interval = 10s;
 /// A removed relay or producer keeps its links this long, because others may get the hand-over only through it.
 constexpr Duration slot_grace_duration = 1s;
 /// A holder without a final block for this long looks for holders that lack a hand-over.
@@ -40,6 +41,14 @@ EpochTracker::EpochTracker(Dependencies dependencies)
   dependencies_.runtime.transport.set_membership(chain_);
   bootstrap_.update_attempt(false);
   dependencies_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
+  dependencies_.runtime.scheduler.schedule_periodic(record_scrub_interval, [this] {
+    if (stored_epoch_ == 0) return;
+    run_job(
+        append_queue_, [&store = dependencies_.store] { return store.scrub_next_record(); },
+        [this](const Status& status) {
+          if (!status) dependencies_.runtime.logger.warn("cannot restore the hand-overs: {}", status.error().message);
+        });
+  });
 }
 
 void EpochTracker::on_connected(NodeId peer) {

@@ -37,9 +37,23 @@ Status HandoverStore::open_log() {
   auto log = RecordLog::open(file_system_, directory_ / file_name, OpenMode::read_write_create,
                              {.format = file_format, .chain_id = genesis_chain_->chain_id});
   PROOFLEDGER_RETURN_IF_ERROR(log);
-  log_.emplace(std::move(*log));
   file_system_.sync_directory(directory_);
+  auto opened_log = std::make_shared<RecordLog>(std::move(*log));
+  const std::lock_guard lock(mutex_);
+  log_.swap(opened_log);
   return {};
+}
+
+Status HandoverStore::restore_file() {
+  if (log_->is_at_path()) return {};
+  log_->copy_to_path(file_system_);
+  return open_log();
+}
+
+Status HandoverStore::scrub_next_record() {
+  if (records_.empty()) return {};
+  std::ignore = read_handover(scrubbed_record_count_++ % records_.size());
+  return restore_file();
 }
 
 // Signatures were verified before the records were written. The last header binds the result of all deltas.
@@ -72,7 +86,7 @@ Status HandoverStore::append(std::span<const Handover> handovers) {
     PROOFLEDGER_RETURN_IF_ERROR(next_chain);
     ended_chain = std::exchange(chain, std::move(*next_chain));
   }
-  if (!log_) PROOFLEDGER_RETURN_IF_ERROR(open_log());
+  PROOFLEDGER_RETURN_IF_ERROR(log_ ? restore_file() : open_log());
   std::vector<StoredRecord> records;
   for (const Handover& handover : handovers) {
     records.push_back({log_->append_record(encode(handover)), hash_content(handover)});
@@ -135,8 +149,9 @@ std::optional<Handover> HandoverStore::read_handover(Epoch epoch) const {
   std::unique_lock lock(mutex_);
   if (epoch >= records_.size()) return std::nullopt;
   const uint64_t offset = records_[epoch].offset;
+  const std::shared_ptr<const RecordLog> log = log_;
   lock.unlock();
-  auto handover = read_value<Handover>(*log_, offset);
+  auto handover = read_value<Handover>(*log, offset);
   if (handover) return std::move(*handover);
   lock.lock();
   damaged_epochs_.insert(epoch);

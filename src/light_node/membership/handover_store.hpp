@@ -22,6 +22,8 @@ class HandoverStore final : public EpochSource {
   Status append(std::span<const Handover> handovers);
   /// Verifies `handover`, whose epoch has ended, and durably rewrites its record. Not concurrent with append().
   Status repair_record(const Handover& handover);
+  /// Restores a deleted file, and reads the next record in cyclic order to find damage. Not concurrent with append().
+  Status scrub_next_record();
   /// Returns the lowest epoch whose record a read has found corrupt since its last repair. Never waits for I/O.
   std::optional<Epoch> find_damaged_epoch() const;
 
@@ -42,13 +44,16 @@ class HandoverStore final : public EpochSource {
 
   Status open_log();
   Status load_records();
+  /// Writes the file back if another process has deleted or replaced it.
+  Status restore_file();
   std::optional<Handover> read_handover(Epoch epoch) const;
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
   const std::shared_ptr<const ChainContext> genesis_chain_;
-  /// The file is created with its first record.
-  std::optional<RecordLog> log_;
+  /// The file is created with its first record. Readers copy the pointer under `mutex_`.
+  std::shared_ptr<RecordLog> log_;
+  uint64_t scrubbed_record_count_ = 0;
 
   /// Never held during I/O.
   mutable std::mutex mutex_;

@@ -120,6 +120,31 @@ TEST_F(ArchiveRemovalTest, RemovalStaysRefusedThroughManyViewsWithoutFinality) {
   EXPECT_FALSE(submission.record);
 }
 
+/// Reports the state of a holder whose first scrub has not ended.
+class RestoringStateTransport final : public ForwardingTransport {
+ public:
+  explicit RestoringStateTransport(Transport& transport) : ForwardingTransport(transport) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
+    if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message)) {
+      status->history.state = std::min(status->history.state, HistoryState::restoring);
+      message = encode_shared<OrderingMessage>(std::move(*status));
+    }
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+};
+
+TEST_F(ArchiveRemovalTest, UnverifiedCopiesDoNotCount) {
+  SimulatedHost& host = get_holder(first_archive_index + 1).host;
+  host.settings.decorate_transport = [](Runtime& runtime) {
+    return std::make_unique<RestoringStateTransport>(runtime.transport);
+  };
+  host.restart();
+  cluster.wait_until_ready();
+  expect_refusal(make_replacement(first_archive_index, 0));
+}
+
 /// Claims its old blocks only to the leaders of the current and the next view.
 class CopyConcealer final : public ForwardingTransport {
  public:
