@@ -1,5 +1,6 @@
 """What a backup says about the chain in it, for sources that lack data or are corrupt."""
 
+import fcntl
 import shutil
 import signal
 import tarfile
@@ -70,6 +71,16 @@ class BackupContentTest(ClusterTestCase):
         report = self.create_backup()
         self.assertEqual((report["complete"], report["epoch"], report["missing_handovers"]), (False, 0, 1))
 
+    def test_missing_file_of_the_header_store_is_counted(self):
+        final_height = self.create_backup()["final_height"]
+        for extension in ("certificates", "headers"):
+            path = max(self.source.rglob(f"*.{extension}"))
+            path.rename(self.directory / "removed")
+            report = self.create_backup(extension)
+            self.assertEqual((report["complete"], report["final_height"]), (False, final_height))
+            self.assertGreater(report["missing_headers"], 0)
+            (self.directory / "removed").rename(path)
+
     def test_corruption_is_reported_in_every_kind_of_file(self):
         for pattern in ("*.blocks", "*.offsets", "*.headers", "*.certificates", "*.snapshot", "handovers", "*.sst"):
             path = max(self.source.rglob(pattern))
@@ -94,11 +105,14 @@ class BackupContentTest(ClusterTestCase):
 
     def start_backup_and_change_source(self, change_source):
         output = self.directory / "backup"
-        backup = Command("backup", data_directory=self.source, output=output, rate=1, json=True)
-        wait_until("the backup copies the snapshot", (output / "data/snapshots").exists, 0.001)
-        backup.process.send_signal(signal.SIGSTOP)
-        change_source()
-        backup.process.send_signal(signal.SIGCONT)
+        # A write lease blocks the backup's open() of the snapshot, and its break raises SIGIO here.
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        with open(max(self.source.rglob("*.snapshot")), "rb") as snapshot:
+            fcntl.fcntl(snapshot, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            backup = Command("backup", data_directory=self.source, output=output, rate=1, json=True)
+            wait_until("the backup opens the snapshot",
+                       lambda: fcntl.fcntl(snapshot, fcntl.F_GETLEASE) == fcntl.F_RDLCK)
+            change_source()
         return backup, output
 
     def test_pass_is_repeated_if_blocks_above_its_snapshot_are_removed(self):

@@ -44,6 +44,15 @@ class RetentionTest(ClusterTestCase):
         self.assert_audit_passes(cluster)
         wait_until("all copies are counted",
                    lambda: cluster.fetch_node_status("producer-0").get("block_copy_count") == 8)
+        self.assert_backup_needs_a_snapshot(cluster, producers[0])
+
+    def assert_backup_needs_a_snapshot(self, cluster, node):
+        cluster.stop()
+        report = cluster.run_command("backup", node=node["name"], output=self.get_path("intact"))
+        self.assertFalse(report["missing_snapshot"])
+        shutil.rmtree(Path(node["data_directory"]) / "snapshots")
+        report = cluster.run_command("backup", node=node["name"], output=self.get_path("no-snapshot"))
+        self.assertEqual((report["complete"], report["missing_snapshot"]), (False, True))
 
 
 if __name__ == "__main__":

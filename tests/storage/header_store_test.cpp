@@ -2,6 +2,7 @@
 
 #include "storage/disk_faults.hpp"
 #include "storage/record_log.hpp"
+#include "storage/stored_finality.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -70,6 +71,7 @@ class HeaderStoreTest : public testing::Test {
     const bool is_newest_segment = segment_height + segment_height_count >= headers.size();
     const auto later_proof = proofs.lower_bound(is_newest_segment ? segment_height : headers.size());
     EXPECT_GE(store->get_last_header().height, std::prev(later_proof)->first);
+    EXPECT_EQ(get_stored_finality(*store).height, headers.back().height);
     append_missing_proofs(*store);
     EXPECT_EQ(store->get_last_header(), headers.back());
     // A proof of up to 3 headers can start in the segment before the damaged one.
@@ -252,6 +254,39 @@ TEST_F(HeaderStoreTest, RepairRestoresFilesThatWereDeletedWhileOpen) {
   store = open_store(disk);
   EXPECT_EQ(store->get_last_header(), headers.back());
   EXPECT_EQ(count_corrupt_heights(*store), 0);
+}
+
+TEST_F(HeaderStoreTest, SyncRestoresDeletedFilesOfTheNewestSegment) {
+  add_proofs({1, 2});
+  auto store = open_store(disk);
+  append_missing_proofs(*store);
+  for (const auto& [path, contents] : disk.copy_image().files) disk.remove_file(path);
+  store->sync();
+  store.reset();
+  EXPECT_EQ(open_store(disk)->get_last_header(), headers.back());
+}
+
+TEST_F(HeaderStoreTest, CheckFindsADeletedFileOfACachedSegment) {
+  add_proofs({4, 2});
+  const auto store = open_store(disk);
+  append_missing_proofs(*store);
+  disk.remove_file("data/headers/00000000000000000001/00000000000000000001.certificates");
+  store->check_heights(std::array<Height, 2>{4, 5});
+  EXPECT_EQ(store->find_damaged_height(0), 4);
+}
+
+TEST_F(HeaderStoreTest, BitFlipDropsNoLaterProof) {
+  add_proofs({1, 1, 1, 1});
+  write_store();
+  for_each_bit_flip(disk.copy_image(), [&](auto& target, const auto&, size_t) {
+    open_store(target);
+    const auto store = open_store(target);
+    EXPECT_EQ(get_stored_finality(*store).height, 4);
+    if (const Height height = store->get_last_header().height; height < 4) store->append(proofs.at(height + 1));
+    while (const auto proof = find_retained_proof(*store)) store->append(*proof);
+    EXPECT_EQ(store->get_last_header(), headers.back());
+    EXPECT_EQ(count_corrupt_heights(*store), 0);
+  });
 }
 
 TEST_F(HeaderStoreTest, StartsEmptyIfAllUnprunedHeadersAreLost) {

@@ -12,6 +12,7 @@
 #include "node/data_directory_monitor.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -50,7 +51,7 @@ std::unique_ptr<File> open_source(const fs::path& path) {
 }
 
 Height read_last_header_height(const fs::path& data_directory) {
-  return find_last_stored_header(get_native_file_system(), data_directory / "headers").value_or(BlockHeader{}).height;
+  return scan_stored_finality(get_native_file_system(), data_directory / "headers").header_height;
 }
 
 /// Repeats passes over the data directory until the node has removed nothing that one of them needs. A pass copies only
@@ -162,6 +163,10 @@ class BackupWriter {
 
   void copy_segments(const fs::path& directory, std::string_view first_extension, std::string_view second_extension) {
     for (fs::path path : list_files(directory)) {
+      if (path.extension() == second_extension &&
+          !fs::exists((options_.data_directory / path).replace_extension(first_extension))) {
+        copy_file(path);
+      }
       if (path.extension() != first_extension) continue;
       copy_file(path);
       copy_file(path.replace_extension(second_extension));

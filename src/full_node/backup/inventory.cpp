@@ -11,6 +11,7 @@
 #include "storage/header_segment.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -20,7 +21,7 @@ namespace fs = std::filesystem;
 /// The keys of the intact records of one store, of which one segment at a time is in memory.
 struct SegmentKeys {
   std::map<Height, fs::path> unread_paths;
-  BlockKey (*decode_key)(ByteSpan payload) = nullptr;
+  std::function<std::set<BlockKey>(const fs::path&)> read_keys;
   std::set<BlockKey> keys;
 
   const BlockKey* find_key(Height height) const {
@@ -28,15 +29,6 @@ struct SegmentKeys {
     return key != keys.end() && key->height == height ? &*key : nullptr;
   }
 };
-
-BlockKey decode_header_key(ByteSpan payload) {
-  const auto record = Reader(payload).read<HeaderRecord>();
-  return {record.header.height, record.header.ordering_id};
-}
-
-BlockKey decode_block_key(ByteSpan payload) {
-  return Reader(payload).read<BlockRecordPrefix>().key;
-}
 
 class InventoryReader {
  public:
@@ -47,10 +39,11 @@ class InventoryReader {
 
   BackupInventory read_inventory() && {
     read_handovers();
-    if (const auto header = find_last_stored_header(file_system_, data_directory_ / "headers")) {
-      inventory_.final_height = std::max(inventory_.final_height, header->height);
-      inventory_.missing_handover_count = header->epoch - std::min(header->epoch, inventory_.epoch);
-    }
+    const StoredFinality finality = scan_stored_finality(file_system_, data_directory_ / "headers");
+    // Certificates are copied after the headers of their segment, so those of a running node can be ahead.
+    inventory_.final_height =
+        std::max(inventory_.final_height, lacks_newest_header_file() ? finality.height : finality.header_height);
+    inventory_.missing_handover_count = finality.epoch - std::min(finality.epoch, inventory_.epoch);
     inventory_.pruned_height = read_stored_pruned_height(data_directory_ / "headers");
     for (const Height height : list_snapshots(file_system_, data_directory_ / "snapshots")) {
       inventory_.final_height = std::max(inventory_.final_height, height);
@@ -87,12 +80,47 @@ class InventoryReader {
     });
   }
 
+  bool lacks_newest_header_file() const {
+    auto paths = list_segment_files(file_system_, data_directory_ / "headers", certificate_file_kind.extension);
+    return !paths.empty() && !fs::exists(paths.rbegin()->second.replace_extension(header_file_kind.extension));
+  }
+
+  /// Omits a header whose certificate is lost, because a replay stops there.
+  std::set<BlockKey> read_header_keys(const fs::path& path) {
+    std::map<uint64_t, Height> certified_heights;
+    const size_t corrupt_path_count = inventory_.corrupt_paths.size();
+    read_file(fs::path(path).replace_extension(certificate_file_kind.extension), [&](const Record& record) {
+      if (const auto certificate = decode<QuorumCertificate>(record.payload)) {
+        certified_heights[record.offset] = certificate->vote.justify_tip.height;
+      }
+    });
+    // A repair appends a certificate, and leaves the corrupt one in the file.
+    bool is_corruption_unreferenced = inventory_.corrupt_paths.size() > corrupt_path_count;
+    std::set<BlockKey> keys;
+    read_file(path, [&](const Record& record) {
+      const auto entry = Reader(record.payload).read<HeaderRecord>();
+      if (!entry.has_certificate() || certified_heights[entry.certificate_offset] == entry.header.height) {
+        keys.insert({entry.header.height, entry.header.ordering_id});
+      } else {
+        is_corruption_unreferenced = false;
+      }
+    });
+    if (is_corruption_unreferenced) {
+      inventory_.corrupt_paths.erase(inventory_.corrupt_paths.begin() + static_cast<ptrdiff_t>(corrupt_path_count));
+    }
+    return keys;
+  }
+
+  std::set<BlockKey> read_block_keys(const fs::path& path) {
+    std::set<BlockKey> keys;
+    read_file(path, [&](const Record& record) { keys.insert(Reader(record.payload).read<BlockRecordPrefix>().key); });
+    return keys;
+  }
+
   /// Reads the segment that covers `height`, which must not fall between calls.
-  void load_segment(SegmentKeys& store, Height height) {
+  static void load_segment(SegmentKeys& store, Height height) {
     while (!store.unread_paths.empty() && store.unread_paths.begin()->first <= height) {
-      store.keys.clear();
-      read_file(store.unread_paths.begin()->second,
-                [&](const Record& record) { store.keys.insert(store.decode_key(record.payload)); });
+      store.keys = store.read_keys(store.unread_paths.begin()->second);
       store.unread_paths.erase(store.unread_paths.begin());
     }
   }
@@ -102,12 +130,13 @@ class InventoryReader {
     const bool is_holder = std::ranges::any_of(std::array{"blocks", "index", "snapshots"},
                                                [this](const char* name) { return fs::exists(data_directory_ / name); });
     SegmentKeys headers{list_segment_files(file_system_, data_directory_ / "headers", header_file_kind.extension),
-                        decode_header_key};
+                        std::bind_front(&InventoryReader::read_header_keys, this)};
     SegmentKeys blocks{list_segment_files(file_system_, data_directory_ / "blocks", block_file_kind.extension),
-                       decode_block_key};
+                       std::bind_front(&InventoryReader::read_block_keys, this)};
     // The highest height of the segments that are counted as missing.
     Height counted_height = 0;
     if (is_holder) {
+      inventory_.is_snapshot_missing = inventory_.snapshot_height < inventory_.pruned_height;
       inventory_.missing_segment_count = (inventory_.pruned_height + segment_height_count - 1) / segment_height_count;
       counted_height = inventory_.missing_segment_count * segment_height_count;
     }

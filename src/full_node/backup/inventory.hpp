@@ -14,6 +14,7 @@ struct BackupInventory {
   uint64_t missing_handover_count = 0;
   /// The counts of headers and blocks below cover the heights above this one, up to final_height.
   Height pruned_height = 0;
+  /// Includes the headers whose certificate is lost.
   uint64_t missing_header_count = 0;
   /// Final blocks without an intact record; 0 for a validator.
   uint64_t missing_block_count = 0;
@@ -23,13 +24,15 @@ struct BackupInventory {
   uint64_t missing_segment_count = 0;
   /// The intact snapshot that a restored producer starts from, or 0.
   Height snapshot_height = 0;
+  /// A replay from snapshot_height needs pruned blocks; false for a validator.
+  bool is_snapshot_missing = false;
   /// Files whose source was corrupt. A node repairs them from its peers.
   std::vector<std::string> corrupt_paths;
 
   /// Returns true if no file is corrupt and no height or epoch is missing, apart from the pruned heights.
   bool is_complete() const {
     return missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&
-           corrupt_paths.empty();
+           !is_snapshot_missing && corrupt_paths.empty();
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/hex.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -59,6 +60,9 @@ void FinalityTracker::advance() {
   const HeaderTree::Key target_key = HeaderTree::get_key(target_->vote.justify_tip);
   const HeaderTree::Key link = headers_.find_oldest_link(target_key, final_height);
   if (link.height > final_height || target_key.height > final_height + finality_header_count_max) {
+    if (auto proof = find_retained_proof(store_); proof && proof->headers.back().height <= target_key.height) {
+      return append_proof(std::move(*proof));
+    }
     start_fetch(
         link, target_key.height - final_height > header_response_count_max || find_fetch_height() != final_height + 1);
     return;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/stored_finality.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -67,6 +69,11 @@ Follower::Follower(ConsensusContext& context, const ProofVerifier& verifier, Hea
   const Height final_height = headers_.get_final_header().height;
   if (const auto proof = header_store.read_finality_proof(final_height, 1)) {
     restore_state(proof->certificate.vote.rank.view, proof->certificate);
+  }
+  // The headers that this certificate finalizes are fetched, or computed again from their blocks.
+  if (const auto certificate = get_stored_finality(header_store).certificate;
+      certificate && certificate->vote.justify_tip.height > final_height) {
+    restore_state(certificate->vote.rank.view, *certificate);
   }
   if (context.epoch.base_certificate) adopt_epoch_base();
 }
@@ -295,7 +302,9 @@ void Follower::add_status(NodeStatus& status) const {
   status.numbers["pruned_height"] = headers_.get_pruned_height();
   status.numbers["finalized_height"] = headers_.get_final_header().height;
   status.numbers["last_header_height"] = headers_.get_final_header().height;
-  status.numbers["last_header_epoch"] = headers_.get_final_header().epoch;
+  const StoredFinality stored = get_stored_finality(headers_.get_store());
+  status.numbers["last_header_epoch"] = stored.epoch;
+  status.numbers["stored_final_height"] = stored.height;
   status.numbers["certified_height"] = certificates_.get_highest().vote.tip.height;
   status.numbers["certified_round"] = certificates_.get_highest_rank().round;
   status.numbers["finality_age_ms"] = (context_.get_time() - certificates_.get_finality_time()) / 1ms;

@@ -35,6 +35,7 @@ class HeaderTree : public ChainEvidence {
   void set_final_header(const BlockHeader& header);
 
   const BlockHeader& get_final_header() const { return final_header_; }
+  const HeaderStore& get_store() const { return store_; }
   Height get_pruned_height() const { return store_.get_pruned_height(); }
   /// Looks in the cache, then in the store.
   std::optional<BlockHeader> find_header(const Key& key) const;

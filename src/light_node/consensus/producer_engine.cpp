@@ -5,6 +5,7 @@
 #include "consensus/leader.hpp"
 #include "consensus/pacemaker.hpp"
 #include "consensus/stall_detector.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -86,11 +87,12 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   ConsensusState get_consensus_state() const override {
+    const StoredFinality stored = get_stored_finality(follower_.get_headers().get_store());
     return {.highest_certificate = follower_.get_highest_certificate(),
             .previous_certificate = follower_.get_previous_certificate(),
             .durable_height = host_.get_durable_height(),
-            .stored_epoch = follower_.get_headers().get_final_header().epoch,
-            .final_height = follower_.get_headers().get_final_header().height};
+            .stored_epoch = stored.epoch,
+            .final_height = stored.height};
   }
 
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {

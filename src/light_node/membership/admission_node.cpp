@@ -1,14 +1,13 @@
 #include "membership/admission_node.hpp"
 
 #include "base/hex.hpp"
-#include "storage/segment_scan.hpp"
 
 namespace proofledger {
 
 AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverStore> store, NodeRole role,
                              const PublicKey& identity_key, std::optional<Duration> timeout)
     : store_(std::move(store)),
-      last_header_(find_last_stored_header(runtime.file_system, store_->get_data_directory() / "headers")),
+      finality_(scan_stored_finality(runtime.file_system, store_->get_data_directory() / "headers")),
       tracker_({.runtime = runtime,
                 .store = *store_,
                 .role = role,
@@ -28,10 +27,9 @@ NodeStatus AdmissionNode::get_status() const {
   NodeStatus status;
   tracker_.add_status(status);
   status.numbers["bootstrap_link_count"] = tracker_.list_peers().size();
-  if (last_header_) {
-    status.numbers["last_header_height"] = last_header_->height;
-    status.numbers["last_header_epoch"] = last_header_->epoch;
-  }
+  status.numbers["last_header_height"] = finality_.header_height;
+  status.numbers["last_header_epoch"] = finality_.epoch;
+  status.numbers["stored_final_height"] = finality_.height;
   status.labels["state"] = "awaiting_admission";
   return status;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "membership/epoch_tracker.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 
@@ -24,8 +25,8 @@ class AdmissionNode final : public Node {
 
  private:
   std::unique_ptr<HandoverStore> store_;
-  /// A former member has one, and so has a member that lost the hand-over which admitted it.
-  std::optional<BlockHeader> last_header_;
+  /// A former member has final headers, and so has a member that lost the hand-over which admitted it.
+  StoredFinality finality_;
   EpochTracker tracker_;
   bool has_timed_out_ = false;
 };

@@ -1,7 +1,5 @@
 #include "storage/header_segment.hpp"
 
-#include "base/assert.hpp"
-
 namespace proofledger {
 
 Result<std::unique_ptr<HeaderSegment>> HeaderSegment::open(const SegmentDirectory& directory, Height first_height) {
@@ -21,29 +19,22 @@ HeaderSegment::HeaderSegment(const SegmentDirectory& directory, Height first_hei
 
 std::optional<Height> HeaderSegment::recover() {
   std::optional<Height> last_height;
-  uint64_t certificates_end_offset = RecordLog::first_record_offset;
-  for (Height height = first_height_;; ++height) {
+  Height end_height = first_height_;
+  bool is_prefix_intact = true;
+  for (Height height = first_height_; get_header_offset(height) < headers_.get_end_offset(); ++height) {
     const auto record = read_header(height);
-    if (!record) break;
-    if (!record->has_certificate()) continue;
-    const auto certificate = read_certificate(*record);
-    if (!certificate) break;
-    last_height = height;
-    // A repaired certificate follows those of later heights.
-    certificates_end_offset =
-        std::max(certificates_end_offset,
-                 record->certificate_offset + RecordLog::compute_record_size(encode(*certificate).size()));
+    if (record) end_height = height + 1;
+    is_prefix_intact = is_prefix_intact && record && (!record->has_certificate() || read_certificate(*record));
+    if (is_prefix_intact && record->has_certificate()) last_height = height;
   }
-  headers_.truncate(get_header_offset(last_height ? *last_height + 1 : first_height_));
+  uint64_t certificates_end_offset = RecordLog::first_record_offset;
+  while (const auto record = certificates_.find_next_record(certificates_end_offset)) {
+    certificates_end_offset = record->end_offset;
+  }
+  headers_.truncate(get_header_offset(end_height));
   certificates_.truncate(certificates_end_offset);
   sync();
   return last_height;
-}
-
-HeaderRecord HeaderSegment::append_header(const BlockHeader& header, const QuorumCertificate* certificate) {
-  PROOFLEDGER_ASSERT(headers_.get_end_offset() == get_header_offset(header.height),
-                     "height {} is not the next of segment {}", header.height, first_height_);
-  return write_header(header, certificate);
 }
 
 HeaderRecord HeaderSegment::write_header(const BlockHeader& header, const QuorumCertificate* certificate) {

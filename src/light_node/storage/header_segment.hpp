@@ -25,11 +25,10 @@ class HeaderSegment {
   static Result<std::unique_ptr<HeaderSegment>> open(const SegmentDirectory& directory, Height first_height);
   HeaderSegment(const SegmentDirectory& directory, Height first_height, RecordLog headers, RecordLog certificates);
 
-  /// Keeps the longest intact prefix that ends with a certificate, durably, and returns its last height, if any.
+  /// Durably truncates each file after its last intact record, since any such record may be the only evidence of a
+  /// final block. Returns the last height of the longest intact prefix that ends with a certificate, if any.
   std::optional<Height> recover();
 
-  /// `header` must have the next height of the segment. `certificate` may be null.
-  HeaderRecord append_header(const BlockHeader& header, const QuorumCertificate* certificate);
   /// Replaces the record of `header`, which may be missing. `certificate` may be null.
   HeaderRecord write_header(const BlockHeader& header, const QuorumCertificate* certificate);
   void sync();

@@ -9,11 +9,13 @@
 #include "storage/header_segment.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_cache.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr size_t open_segment_count_max = 4;
+constexpr size_t retained_proof_header_count_max = 512;
 constexpr size_t damaged_height_count_max = 1024;
 
 std::string format_pruned_hint(const Membership& membership) {
@@ -43,6 +45,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     directory_.remove_segments_through(*pruned_height, certificate_file_kind);
     const auto last_height = drop_torn_suffix();
     PROOFLEDGER_RETURN_IF_ERROR(last_height);
+    initial_finality_ = scan_stored_finality(file_system_, path_);
     // Damage can take all headers above the pruned height. The last one that remains must be readable.
     pruned_height_ = std::min(*pruned_height, std::max<Height>(*last_height, 1) - 1);
     if (pruned_height_ != *pruned_height) write_pruned_height(file_system_, path_, chain_id_, pruned_height_);
@@ -74,12 +77,12 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (header.height != 1 && directory_.get_first_height(header.height) == header.height) {
         active_segment_->sync();
         active_segment_ = segments_.open_segment_or_throw(header.height);
-        // Drops the certificate file that a crash can leave without its header file.
+        // A crash can leave a torn certificate file without its header file.
         active_segment_->recover();
       }
       Entry& entry = entries.emplace_back();
       if (&header == &proof.headers.back()) entry.certificate = std::make_shared<QuorumCertificate>(proof.certificate);
-      entry.record = active_segment_->append_header(header, entry.certificate.get());
+      entry.record = active_segment_->write_header(header, entry.certificate.get());
     }
     if (is_skip) record_damage(last_header.height + 1, {});
     const std::lock_guard lock(recent_mutex_);
@@ -92,6 +95,7 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   void sync() override {
     std::unique_lock write_lock(write_mutex_);
+    if (!active_segment_->is_at_path()) std::ignore = open_for_repair(std::max<Height>(get_last_header().height, 1));
     const std::shared_ptr<HeaderSegment> segment = active_segment_;
     // Receipts wait for append(), which must therefore not wait for the disk.
     write_lock.unlock();
@@ -156,8 +160,10 @@ class SegmentedHeaderStore final : public HeaderStore {
   void check_heights(std::span<const Height> heights) const override {
     Cursor cursor;
     for (const Height height : heights) {
+      const Height previous_first_height = cursor.first_height;
       // Both calls record what they find damaged.
       if (auto entry = read_stored_entry(height, cursor)) std::ignore = load_certificate(*entry);
+      if (cursor.first_height != previous_first_height && !cursor.segment->is_at_path()) record_damage(height, {});
     }
   }
 
@@ -203,6 +209,31 @@ class SegmentedHeaderStore final : public HeaderStore {
     return repaired_count;
   }
 
+  StoredFinality get_stored_finality() const {
+    const BlockHeader header = get_last_header();
+    return {std::max(initial_finality_.height, header.height), std::max(initial_finality_.epoch, header.epoch),
+            std::max(initial_finality_.header_height, header.height), initial_finality_.certificate};
+  }
+
+  std::optional<FinalityProof> find_retained_proof() const {
+    FinalityProof proof;
+    BlockHeader parent = get_last_header();
+    while (initial_finality_.certificate && parent.height < initial_finality_.certificate->vote.justify_tip.height &&
+           proof.headers.size() < retained_proof_header_count_max) {
+      const auto segment = segments_.find_segment(parent.height + 1, "corrupt");
+      if (!segment) break;
+      const auto record = (*segment)->read_header(parent.height + 1);
+      if (!record || !verify_header_parent(parent, record->header)) break;
+      parent = proof.headers.emplace_back(record->header);
+      if (!record->has_certificate()) continue;
+      const auto certificate = (*segment)->read_certificate(*record);
+      if (!certificate || certificate->vote.justify_tip != make_reference(parent)) continue;
+      proof.certificate = *certificate;
+      return proof;
+    }
+    return std::nullopt;
+  }
+
  private:
   struct Entry {
     HeaderRecord record;
@@ -228,16 +259,14 @@ class SegmentedHeaderStore final : public HeaderStore {
     return reopened;
   }
 
-  /// Returns the last height that remains. A proof can span segments, so whole segments may be dropped.
+  /// Returns the height after which appends continue. A proof can span segments, so it may precede the newest one.
   Result<Height> drop_torn_suffix() {
-    while (const auto first_height = directory_.find_last_segment()) {
+    for (auto first_height = directory_.find_last_segment(); first_height;
+         first_height = directory_.find_last_segment(*first_height)) {
       const auto last_height =
           HeaderSegment::open(directory_, *first_height).map([](const auto& segment) { return segment->recover(); });
       PROOFLEDGER_RETURN_IF_ERROR(last_height);
       if (last_height->has_value() || *first_height == 1) return last_height->value_or(0);
-      directory_.remove_log(*first_height, certificate_file_kind);
-      directory_.remove_log(*first_height, header_file_kind);
-      directory_.sync_names(*first_height);
     }
     return HeaderSegment::open(directory_, 1).map([](const auto& segment) { return segment->recover().value_or(0); });
   }
@@ -330,6 +359,7 @@ class SegmentedHeaderStore final : public HeaderStore {
   const Hash chain_id_;
   const BlockHeader genesis_header_;
   mutable SegmentCache<HeaderSegment> segments_{directory_, open_segment_count_max};
+  StoredFinality initial_finality_;
 
   mutable std::mutex hint_mutex_;
   std::string pruned_hint_;
@@ -364,6 +394,14 @@ Result<std::unique_ptr<HeaderStore>> HeaderStore::open(FileSystem& file_system, 
       std::make_unique<SegmentedHeaderStore>(file_system, directory, std::move(*segments), chain, segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(store->recover());
   return store;
+}
+
+std::optional<FinalityProof> find_retained_proof(const HeaderStore& store) {
+  return dynamic_cast<const SegmentedHeaderStore&>(store).find_retained_proof();
+}
+
+StoredFinality get_stored_finality(const HeaderStore& store) {
+  return dynamic_cast<const SegmentedHeaderStore&>(store).get_stored_finality();
 }
 
 }  // namespace proofledger

@@ -4,21 +4,26 @@
 
 #include "storage/header_segment.hpp"
 #include "storage/height_name.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
 
-std::optional<BlockHeader> find_last_certified_header(const RecordLog& headers, const RecordLog& certificates) {
-  std::optional<BlockHeader> last_header;
-  uint64_t offset = RecordLog::first_record_offset;
-  while (const auto record = headers.read_record(offset)) {
-    offset = record->end_offset;
-    const auto entry = decode<HeaderRecord>(record->payload);
-    if (entry && !entry->has_certificate()) continue;
-    if (!entry || !certificates.read_record(entry->certificate_offset)) break;
-    last_header = entry->header;
+/// Calls `visit` with each intact record of the newest file of `kind` that has one.
+template <typename Value, typename Visitor>
+void visit_newest_records(FileSystem& file_system, const std::filesystem::path& directory, const SegmentFileKind& kind,
+                          Visitor visit) {
+  const auto paths = list_segment_files(file_system, directory, kind.extension);
+  for (const auto& [first_height, path] : boost::adaptors::reverse(paths)) {
+    const auto log = open_record_file(file_system, path);
+    if (!log) continue;
+    uint64_t offset = RecordLog::first_record_offset;
+    while (const auto record = log->find_next_record(offset)) {
+      offset = record->end_offset;
+      if (const auto value = decode<Value>(record->payload)) visit(*value);
+    }
+    if (offset != RecordLog::first_record_offset) return;
   }
-  return last_header;
 }
 
 }  // namespace
@@ -44,15 +49,21 @@ std::map<Height, std::filesystem::path> list_segment_files(const FileSystem& fil
   return paths;
 }
 
-std::optional<BlockHeader> find_last_stored_header(FileSystem& file_system, const std::filesystem::path& directory) {
-  auto paths = list_segment_files(file_system, directory, header_file_kind.extension);
-  for (auto& [first_height, path] : boost::adaptors::reverse(paths)) {
-    const auto headers = open_record_file(file_system, path);
-    const auto certificates = open_record_file(file_system, path.replace_extension(certificate_file_kind.extension));
-    if (!headers || !certificates) continue;
-    if (const auto header = find_last_certified_header(*headers, *certificates)) return header;
-  }
-  return std::nullopt;
+StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory) {
+  StoredFinality finality;
+  visit_newest_records<QuorumCertificate>(
+      file_system, directory, certificate_file_kind, [&](const QuorumCertificate& certificate) {
+        // A repaired certificate follows those of later heights.
+        if (certificate.vote.justify_tip.height < finality.height) return;
+        finality = {
+            .height = certificate.vote.justify_tip.height, .epoch = certificate.vote.epoch, .certificate = certificate};
+      });
+  visit_newest_records<HeaderRecord>(file_system, directory, header_file_kind, [&](const HeaderRecord& record) {
+    finality.header_height = std::max(finality.header_height, record.header.height);
+    finality.epoch = std::max(finality.epoch, record.header.epoch);
+  });
+  finality.height = std::max(finality.height, finality.header_height);
+  return finality;
 }
 
 }  // namespace proofledger

@@ -16,7 +16,4 @@ std::map<Height, std::filesystem::path> list_segment_files(const FileSystem& fil
                                                            const std::filesystem::path& directory,
                                                            std::string_view extension);
 
-/// Returns the last header that HeaderStore::open() would keep in `directory`.
-std::optional<BlockHeader> find_last_stored_header(FileSystem& file_system, const std::filesystem::path& directory);
-
 }  // namespace proofledger

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -217,11 +218,11 @@ ConsensusState Voter::get_consensus_state() const {
   const bool uses_restored =
       !rules_.has_record() && restored && restored->get_epoch() == rules_.get_record().get_epoch();
   const VotingRecord& locks = uses_restored ? *restored : rules_.get_record();
-  const BlockHeader& final_header = dependencies_.follower.get_headers().get_final_header();
+  const StoredFinality stored = get_stored_finality(dependencies_.follower.get_headers().get_store());
   return {.highest_certificate = dependencies_.follower.get_highest_certificate(),
           .previous_certificate = dependencies_.follower.get_previous_certificate(),
-          .stored_epoch = std::max({final_header.epoch, locks.get_epoch(), restored ? restored->get_epoch() : 0}),
-          .final_height = final_header.height,
+          .stored_epoch = std::max({stored.epoch, locks.get_epoch(), restored ? restored->get_epoch() : 0}),
+          .final_height = stored.height,
           // Without an endorsed Join, the record may be rolled back, and must not make the validator a witness.
           .has_record = rules_.has_record() && (!rules_.is_abstaining() || join_count_ != 0),
           .is_abstaining = rules_.is_abstaining(),

@@ -54,10 +54,11 @@ CommandOutput summarize_backup(const BackupReport& report) {
   for (const auto& [path, file] : report.manifest) size += file.size;
   const BackupInventory& inventory = report.inventory;
   if (!inventory.is_complete()) {
-    print_progress(fmt::format(
-        "the backup is incomplete: it lacks {} final blocks, {} headers and {} hand-overs, and has {} corrupt files",
-        inventory.missing_block_count, inventory.missing_header_count, inventory.missing_handover_count,
-        inventory.corrupt_paths.size()));
+    print_progress(
+        fmt::format("the backup is incomplete: it lacks {} final blocks, {} headers, {} hand-overs and {} snapshots, "
+                    "and has {} corrupt files",
+                    inventory.missing_block_count, inventory.missing_header_count, inventory.missing_handover_count,
+                    inventory.is_snapshot_missing ? 1 : 0, inventory.corrupt_paths.size()));
   }
   return {
       .json = {{"file_count", report.manifest.size()},
@@ -68,6 +69,7 @@ CommandOutput summarize_backup(const BackupReport& report) {
                {"epoch", inventory.epoch},
                {"pruned_height", inventory.pruned_height},
                {"snapshot_height", inventory.snapshot_height},
+               {"missing_snapshot", inventory.is_snapshot_missing},
                {"missing_handovers", inventory.missing_handover_count},
                {"missing_headers", inventory.missing_header_count},
                {"missing_blocks", inventory.missing_block_count},

@@ -78,10 +78,16 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
     }
     const std::string name = get_node_name(report);
     const auto has_name = [&](uint32_t index) { return format_node_id(make_validator_id(index)) == name; };
-    if (std::ranges::none_of(options.excluded_validator_indexes, has_name)) {
-      tips.push_back({fmt::format("{} at {}", name, (*urls)[url_index]), get_stored_epoch(report),
-                      get_number(report, "last_header_height")});
+    if (std::ranges::any_of(options.excluded_validator_indexes, has_name)) continue;
+    const bool stores_headers = get_string_member(report.status, "role") != "prover";
+    if (!report.status.contains(stores_headers ? "stored_final_height" : "epoch")) {
+      return make_error("not_ready",
+                        "{} at {} does not report the final height and epoch on its disk, which the lock must cover. "
+                        "Run diagnose: a node with disk_full needs free space, and one with data_deleted a restart",
+                        name, (*urls)[url_index]);
     }
+    tips.push_back({fmt::format("{} at {}", name, (*urls)[url_index]), get_stored_epoch(report),
+                    get_number(report, "stored_final_height")});
   }
   return tips;
 }

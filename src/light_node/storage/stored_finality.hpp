@@ -1,0 +1,28 @@
+#pragma once
+
+#include "storage/header_store.hpp"
+
+namespace proofledger {
+
+/// What the intact records of a header store show as final. It exceeds HeaderStore::get_last_header() if the newest
+/// segment has a damaged or missing record.
+struct StoredFinality {
+  Height height = 0;
+  Epoch epoch = 0;
+  /// Of the highest intact header record.
+  Height header_height = 0;
+  /// The intact certificate that finalizes the highest height.
+  std::optional<QuorumCertificate> certificate;
+};
+
+/// Reads the header store in `directory` without changing it. Blocking.
+StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory);
+
+/// Returns what HeaderStore::open() found, with the heights and epoch of later appends. Never waits for I/O.
+StoredFinality get_stored_finality(const HeaderStore& store);
+
+/// Returns the proof that continues HeaderStore::get_last_header(), if it is among the intact records that
+/// HeaderStore::open() found after a damaged one. Blocking, but only while such records remain.
+std::optional<FinalityProof> find_retained_proof(const HeaderStore& store);
+
+}  // namespace proofledger
