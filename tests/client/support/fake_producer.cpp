@@ -61,7 +61,11 @@ Answer FakeProducer::answer_query(const Query& query) {
             if (!ledger_.find_account(account.account_id)) return QueryError{"unknown_account", "no such account"};
             return ledger_.prove_account(account.account_id);
           },
-          [&](const HeadersQuery& headers) -> Answer { return ledger_.prove_finality(headers.first_height); },
+          [&](const HeadersQuery& headers) -> Answer {
+            if (headers.first_height > ledger_.get_executed_height())
+              return QueryError{"not_found", "first_height is above the executed height", true};
+            return ledger_.prove_finality(headers.first_height);
+          },
           [](const auto&) -> Answer { return QueryError{"invalid_query", "the fake producer has no history"}; },
           [](const BlockQuery&) -> Answer { return QueryError{"not_found", "the fake ledger has no block data"}; },
       },
