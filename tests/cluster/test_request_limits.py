@@ -36,7 +36,7 @@ class RequestLimitTest(AccessTestCase):
         self.assertGreaterEqual(time.monotonic() - start_time, 0.9)
 
     def test_long_poll_leaves_its_token_a_quota(self):
-        token_file, _ = self.issue_loaded_token("quiet", accounts=12, queries_per_second=1000)
+        token_file, _ = self.issue_loaded_token("quiet", accounts=12, queries_per_second=100)
         cursor = self.send_request("/v1/outcomes?account=12")[1]["next_cursor"]
         # A page costs the quota of one second.
         path = f"/v1/outcomes?account=12&receipts=true&limit=1000&timeout_ms=25000&cursor={cursor}"
