@@ -23,7 +23,7 @@ cannot raise the limit beyond what equally equipped honest ones would. If under 
 
 Four producers with 10 million wallets got 50,000 transfers a second for 60 s while all validators were paused. From the 15th second
 to the 60th, resident memory grew by 1,126 to 1,157 MiB: at most 539 bytes for each committed transfer, with its subscription.
-The limit assumes 576. That is an estimate for plain transfers in blocks of 2,500, not an accounting of allocations.
+The limit assumed 576, an estimate for plain transfers in blocks of 2,500 that [proved too low](salt-tail-memory.md).
 
 ## Result
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from api_client import sign_transactions
 from failure_case import read_process_status
 from harness import SMALL_CLUSTER, ClusterTestCase, send_http_request, wait_until
-from known_failure import expect_known_failure
 from test_access import AccessTestCase
 
 
@@ -98,5 +97,4 @@ class TailMemoryTest(ClusterTestCase):
                                                     json.dumps({"transactions": sign_transactions(cluster, rows)}))
             self.assertEqual(status_code, 200, answer)
         growth_mib = (read_process_status(node["pid"], "RssAnon") - initial_memory_kib) / 1024
-        with expect_known_failure("salt_accounts takes ten times the memory that the tail limit assumes"):
-            self.assertLess(growth_mib, 3 * memory_max_mib)
+        self.assertLess(growth_mib, 3 * memory_max_mib)

@@ -25,8 +25,8 @@ TEST(TailLimitTest, SlowProofsGetTheProvingRateTimesTheTimeToFinality) {
 }
 
 TEST(TailLimitTest, MemoryBudgetCapsTheDerivedLimit) {
-  EXPECT_EQ(compute_limit("stark", 160), (uint64_t{16} << 30) / 576);
-  EXPECT_EQ(compute_limit("dev", 8, {.tail_memory_max_mib = 576}), 1U << 20);
+  EXPECT_EQ(compute_limit("stark", 160), (uint64_t{16} << 30) / 896);
+  EXPECT_EQ(compute_limit("dev", 8, {.tail_memory_max_mib = 896}), 1U << 20);
 }
 
 TEST(TailLimitTest, ExplicitLimitOverridesTheDerivedLimit) {

@@ -45,7 +45,7 @@ struct ProducerContext {
   /// Returns how many more transactions the leader may order.
   uint64_t get_tail_capacity() const {
     if (pipeline.get_executed_height() - pipeline.get_finalized_height() >= tail_block_count_max) return 0;
-    return tail_size_max - std::min(tail_size_max, pipeline.count_transactions());
+    return tail_size_max - std::min(tail_size_max, pipeline.get_memory_weight());
   }
 
   /// Returns the shortest interval between two blocks that are not full.

@@ -482,7 +482,7 @@ void ProducerNode::execute_blocks() {
   for (Height height = pipeline_.get_executed_height() + 1; height <= tree.get_tip().height; ++height) {
     const BlockTree::Entry* entry = tree.find_entry(tree.get_key(height));
     if (entry == nullptr || !entry->data || ordering_.get_context().is_epoch_ending()) return;
-    if (pipeline_.count_transactions() >= get_tail_limit(height)) return;
+    if (pipeline_.get_memory_weight() >= get_tail_limit(height)) return;
     if (pipeline_.count_transactions() - initial_count >= update_transaction_count_max) return request_update();
     stage_timer_.record_executed(*entry->data);
     if (entry->data->weight >= options_.producer.concurrent_block_size_min &&

@@ -8,7 +8,7 @@ namespace proofledger {
 namespace {
 
 /// Bytes of memory for one committed transfer: its transaction, results, outcome and previous account versions.
-constexpr uint64_t memory_size_per_transaction = 576;
+constexpr uint64_t memory_size_per_transaction = 896;
 /// The time to finality as a multiple of the cost of a merged child: a full segment, and eight merges of four children.
 constexpr int64_t finality_to_child_cost_ratio = 64;
 

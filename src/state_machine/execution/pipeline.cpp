@@ -45,6 +45,7 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
     ambiguous_heights_.insert(descriptor.height);
   }
   commit_queue_.submit([this, executed] { committer_->append_block(executed); }, [] {});
+  memory_weight_ += block->memory_weight;
   tail_.push_back(
       {.ordered = std::move(block), .executed = std::move(executed), .transaction_total = transaction_total});
 }
@@ -52,6 +53,7 @@ void Pipeline::append_to_tail(OrderedBlockPtr block, ExecutedBlockPtr executed) 
 std::vector<OrderedBlockPtr> Pipeline::roll_back(Height height) {
   std::vector<OrderedBlockPtr> dropped;
   for (Height next = height + 1; next <= get_executed_height(); ++next) dropped.push_back(get_block(next).ordered);
+  for (const OrderedBlockPtr& block : dropped) memory_weight_ -= block->memory_weight;
   tail_.resize(height - finalized_header_.height);
   ambiguous_heights_.erase(ambiguous_heights_.upper_bound(height), ambiguous_heights_.end());
   running_block_.reset();
@@ -88,6 +90,7 @@ TailBlock Pipeline::finalize_block(const BlockHeader& final_header) {
                      format_hex(final_header.state_root));
   TailBlock block = std::move(tail_.front());
   tail_.pop_front();
+  memory_weight_ -= block.ordered->memory_weight;
   ambiguous_heights_.erase(final_header.height);
   finalized_header_ = final_header;
   finalized_transaction_total_ = block.transaction_total;

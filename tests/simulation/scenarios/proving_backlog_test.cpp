@@ -115,7 +115,7 @@ TEST(ProvingBacklogTest, TailGrowsWithSlowProofsUpToTheMemoryBudget) {
   cluster.wait_until_ready();
   cluster.start_load({.transactions_per_second = 200});
   cluster.run_for(20s);
-  EXPECT_EQ(cluster.get_leader().get_number("unproven_transfers_max"), (1 << 20) / 576);
+  EXPECT_EQ(cluster.get_leader().get_number("unproven_transfers_max"), (1 << 20) / 896);
   EXPECT_GT(cluster.get_leader().get_number("unfinalized_transfers"), 500);
   cluster.finish(300s);
   EXPECT_EQ(cluster.get_view(), 1);
