@@ -70,7 +70,7 @@ struct HolderStatus {
   uint64_t wall_time_ms = 0;
   /// By producer index: how much slower than its peers the sender finds it. See DelayMeter.
   std::vector<uint16_t> excess_delays_ms;
-  /// The sender answers clients. Only the status reports this and the next field.
+  /// The sender answers clients. Only the status reports this.
   bool is_ready = false;
   /// The provers to which a producer has no link, ascending.
   std::vector<uint32_t> absent_prover_indexes;

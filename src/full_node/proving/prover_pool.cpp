@@ -214,7 +214,8 @@ void ProverPool::remove_dispatch(Job& job, uint32_t prover_index) {
   job.dispatches.erase(dispatch);
 }
 
-bool ProverPool::is_owner(const ProverMember& prover) const {
+bool ProverPool::is_owner(uint32_t prover_index) const {
+  const ProverMember& prover = context_.chain->membership.provers[prover_index];
   const auto& producers = context_.chain->membership.producers;
   // An owner in another failure domain pays its round trip for each job.
   for (const bool requires_same_domain : {true, false}) {
@@ -222,7 +223,10 @@ bool ProverPool::is_owner(const ProverMember& prover) const {
       const auto index = static_cast<uint32_t>((prover.home_producer + step) % producers.size());
       if (requires_same_domain && producers[index].failure_domain != producers[prover.home_producer].failure_domain)
         continue;
-      if (!producers[index].is_archive && context_.peers.is_serving(index)) return index == context_.self_index;
+      if (producers[index].is_archive || !context_.peers.is_serving(index)) continue;
+      if (index == context_.self_index) return true;
+      if (!std::ranges::binary_search(context_.peers.get_status(index).absent_prover_indexes, prover_index))
+        return false;
     }
   }
   return false;
@@ -231,7 +235,7 @@ bool ProverPool::is_owner(const ProverMember& prover) const {
 void ProverPool::update_ownership() {
   for (uint32_t index = 0; index < provers_.size(); ++index) {
     const ProverMember& member = context_.chain->membership.provers[index];
-    const bool is_owned = is_owner(member);
+    const bool is_owned = is_owner(index);
     // A prover may be cut off together with its home, before its link here times out.
     if (std::exchange(provers_[index].is_owned, is_owned) != is_owned && member.home_producer != context_.self_index) {
       tracker_.set_probe_required(index, is_owned);

@@ -18,8 +18,8 @@ inline constexpr size_t job_input_size_max = message_size_max / 2;
 /// Runs jobs on provers, and repeats a job on another prover if its prover is late, disconnects, rejects it, or returns
 /// an invalid proof. Other producers would blame this one for a prover's bad proof.
 ///
-/// A producer prefers the provers that it owns: those whose home it is, or whose home is down and precedes it. The
-/// producers of the home's failure domain come first.
+/// A producer prefers the provers that it owns: those whose home it is, or whose home is down or cut off from them,
+/// and precedes it. The producers of the home's failure domain come first.
 class ProverPool {
  public:
   ProverPool(const HolderContext& context, const CostModel& costs);
@@ -82,7 +82,7 @@ class ProverPool {
   };
   using JobIterator = std::map<uint64_t, Job>::iterator;
 
-  bool is_owner(const ProverMember& prover) const;
+  bool is_owner(uint32_t prover_index) const;
   void update_ownership();
   std::vector<uint32_t> list_owned_provers() const;
   std::vector<uint32_t> list_preferred_provers() const;

@@ -23,7 +23,7 @@ TEST_F(ProverPartitionTest, ProverThatOneFollowerReachesGetsWork) {
   cluster.run_for(8s);
   const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
   cluster.run_for(60s);
-  expect_known_failure("a prover that only one follower reaches gets no work", [&] { EXPECT_TRUE(submission.record); });
+  EXPECT_TRUE(submission.record);
   cluster.get_network().heal();
   cluster.finish();
 }
