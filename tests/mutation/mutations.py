@@ -269,6 +269,8 @@ MUTATIONS = [
                       [make_change_test("ChangeThatLowersTheCopyGuaranteeAppliesOnlyUnderVersion1")]),
     Mutation("unsafe-removal", "src/full_node/producer/change_guard.cpp", "return is_safe;", "return true;",
              [make_scenario("ArchiveRemovalTest.RemovalThatAFaultyLeaderOrdersGetsNoCustody")]),
+    Mutation("earlier-rules", "src/full_node/producer/block_clock.cpp", "version == current_rules_version && ", "",
+             [make_scenario("RulesVersionTest.LeaderCannotOrderANewBlockOfVersion1")]),
     Mutation("removal-guard-lapse", "src/full_node/producer/change_guard.cpp", "return is_safe;",
              "return is_safe || pending_views_.size() > 2;",
              [make_scenario("ArchiveRemovalTest.RemovalStaysRefusedThroughManyViewsWithoutFinality")]),

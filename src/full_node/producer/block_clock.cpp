@@ -88,14 +88,16 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const bool is_out_of_range =
         timestamp_ms > range.latest_ms || timestamp_ms < std::min(range.earliest_ms, get_timestamp(height));
     const BlockKey key = tree_.get_key(height + 1);
+    const BlockTree::Entry* entry = tree_.find_entry(key);
+    const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
     if (height < locked_height) {
       // A locked block had custody, so its honest signers accepted it before the clocks were set back.
-      if (is_out_of_range && !timely_blocks_.contains(key) &&
+      if ((is_out_of_range || version < final_rules_version_) && !timely_blocks_.contains(key) &&
           custody_.list_attestations(key).size() <= faulty_count_max)
         break;
     } else if (is_out_of_range) {
       break;
-    } else if (timestamp_ms + stale_age_ms >= range.earliest_ms) {
+    } else if (version == current_rules_version && timestamp_ms + stale_age_ms >= range.earliest_ms) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {
       // The tail from before an outage needs new attestations, but a new block must not pass for a part of it.

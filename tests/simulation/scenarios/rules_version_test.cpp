@@ -1,0 +1,45 @@
+// Only a block that was stored before an upgrade may have the rules of an earlier version.
+
+#include <gtest/gtest.h>
+
+#include "history/block_store.hpp"
+#include "simulation/simulated_cluster.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Starts a cluster whose first `holder_count` producers, including the leader, have a block of version 1 with the
+/// current time on disk.
+bool finalizes_version_1_block(uint32_t holder_count) {
+  SimulatedCluster cluster;
+  const ChainContext& chain = cluster.get_chain();
+  const BlockHeader& genesis = chain.genesis_header;
+  const OrderedBlockPtr block = create_block(
+      {0, genesis.ordering_id}, cluster.get_member(make_producer_id(0)).host.get_runtime().scheduler.get_wall_time_ms(),
+      {}, RulesVersion::version_1);
+  for (uint32_t index = 0; index < holder_count; ++index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    holder.host.crash();
+    BlockStore::open(holder.host.get_file_system(), "/data/blocks", chain.chain_id,
+                     ClusterOptions().settings.producer.block_segment_height_count)
+        .value()
+        ->append_blocks(std::array{block});
+    holder.restart();
+  }
+  cluster.wait_until_ready();
+  cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.finish();
+  const HeaderStore& headers = *cluster.get_member(make_producer_id(3)).get_header_store();
+  return headers.read_header(1).value().ordering_id == block->block->ordering_id;
+}
+
+TEST(RulesVersionTest, LeaderCannotOrderANewBlockOfVersion1) {
+  EXPECT_FALSE(finalizes_version_1_block(1));
+}
+
+TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
+  EXPECT_TRUE(finalizes_version_1_block(3));
+}
+
+}  // namespace
+}  // namespace proofledger
