@@ -93,6 +93,7 @@ void ClusterChecker::check_message(const SentMessage& message) {
     for (VoteChecker& votes : votes_) votes.observe_membership_message(message);
     return check_membership_message(message);
   }
+  observe_finality_request(message);
   observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
   if (sender.role == NodeRole::producer && message.channel == Channel::client) check_new_headers(message.sender);
@@ -100,6 +101,23 @@ void ClusterChecker::check_message(const SentMessage& message) {
   PROOFLEDGER_CHECK(message.channel == Channel::consensus, "a validator's link carries a message {}", format_message());
   const ClusterMember* honest_sender = is_honest(message.sender) ? find_member(message.sender) : nullptr;
   for (VoteChecker& votes : votes_) votes.observe_message(message, honest_sender);
+}
+
+// A node that lags by header_skip_lag_min may skip the heights below the one that it requests.
+void ClusterChecker::observe_finality_request(const SentMessage& message) {
+  if (message.channel != Channel::consensus || durable_blocks_.empty()) return;
+  const auto request = decode_alternative<ConsensusMessage, FinalityRequest>(*message.bytes);
+  const ClusterMember* sender = request ? find_member(message.sender) : nullptr;
+  const HeaderStore* store = sender == nullptr ? nullptr : sender->get_header_store();
+  if (store == nullptr) return;
+  const Height next_height = store->get_last_header().height + 1;
+  // Its target is a certificate, which can precede every stored header, but not the first vote.
+  const Height target_height_max = durable_blocks_.rbegin()->height;
+  if (request->first_height > next_height &&
+      target_height_max >= next_height + deployment_.settings.consensus.header_skip_lag_min) {
+    Height& height = skippable_heights_[message.sender.get_index()];
+    height = std::max(height, request->first_height - 1);
+  }
 }
 
 void ClusterChecker::observe_finality_proof(const SentMessage& message) {
@@ -210,15 +228,10 @@ void ClusterChecker::check_headers(const ClusterMember& member, const HeaderStor
   Height& skippable_height = skippable_heights_[member.host.get_index()];
   if (member.get_id().role == NodeRole::producer)
     skippable_height = std::max(skippable_height, store.get_pruned_height());
-  // A producer that skips headers restores them later. It also skips those that its source has pruned.
-  // Its target is a certificate, which can precede every stored header, but not the first vote.
-  const Height target_height_max = durable_blocks_.empty() ? 0 : durable_blocks_.rbegin()->height;
-  const bool may_have_gap = member.has_lost_data() || std::max(last_height, target_height_max) >
-                                                          deployment_.settings.consensus.header_skip_lag_min;
   for (; progress.height < last_height; ++progress.height) {
     const auto header = store.read_header(progress.height + 1);
-    PROOFLEDGER_CHECK(header || may_have_gap || progress.height < skippable_height, "{} cannot read a final header: {}",
-                      format_node_id(member.get_id()), header.error().message);
+    PROOFLEDGER_CHECK(header || member.has_lost_data() || progress.height < skippable_height,
+                      "{} cannot read a final header: {}", format_node_id(member.get_id()), header.error().message);
     if (header) check_final_header(member.get_id(), *header);
   }
 }

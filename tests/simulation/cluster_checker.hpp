@@ -42,6 +42,7 @@ class ClusterChecker {
   bool is_honest(const SimulatedHost& host) const;
   void check_message(const SentMessage& message);
   void observe_finality_proof(const SentMessage& message);
+  void observe_finality_request(const SentMessage& message);
   void check_producer_has_caught_up(const SentMessage& message) const;
   /// Keeps the ledger at or above the height of every answer, although its sender may end before the periodic check.
   void check_new_headers(const SimulatedHost& host);

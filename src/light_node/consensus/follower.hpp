@@ -86,6 +86,7 @@ class Follower {
   View get_refused_view() const { return joins_.get_refused_view(); }
   /// Returns when the highest finality certificate was verified, or when the node started.
   TimePoint get_finality_time() const { return certificates_.get_finality_time(); }
+  const HeaderRepairer& get_header_repairer() const { return header_repairer_; }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
   const HeaderTree& get_headers() const { return headers_; }
   const RestartChallenge& get_challenge() const { return restart_.get_challenge(); }

@@ -329,7 +329,7 @@ Status Follower::handle_finality_proof(NodeId peer, FinalityProof proof) {
                                       return;
                                     }
                                     shared_proof->certificate = *verified;
-                                    if (is_repair) return header_repairer_.add_proof(*shared_proof);
+                                    if (is_repair) return header_repairer_.add_proof(peer, *shared_proof);
                                     finality_.add_proof(*shared_proof);
                                   });
   return {};

@@ -1,9 +1,13 @@
 #include "consensus/header_repairer.hpp"
 
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
 constexpr Duration request_timeout = 1s;
+/// One request for each home upstream of a validator.
+constexpr uint64_t unanswered_count_max = 2;
 constexpr Duration scrub_pass_interval = 600s;
 /// Heights that one run_maintenance() checks: 640 to 1,280 each second, where the chain grows by at most 20.
 constexpr size_t scrub_height_count = 64;
@@ -40,23 +44,38 @@ void HeaderRepairer::request_next_proof() {
   // Taking the heights in cyclic order keeps one that no peer has from blocking the others.
   const auto height = store_.find_damaged_height(previous_height_);
   const std::set<NodeId>& upstreams = context_.links.get_upstreams();
+  if (!height) unanswered_count_ = 0;
   if (!height || upstreams.empty()) return;
-  const auto peer_offset = static_cast<std::ptrdiff_t>(context_.runtime.random.draw_uint64() % upstreams.size());
-  requested_peer_ = *std::next(upstreams.begin(), peer_offset);
+  std::erase_if(asked_peers_, [&](NodeId peer) { return !upstreams.contains(peer); });
+  std::vector<NodeId> candidates;
+  std::ranges::set_difference(upstreams, asked_peers_, std::back_inserter(candidates));
+  if (candidates.empty()) candidates.assign(upstreams.begin(), upstreams.end());
+  requested_peer_ = candidates[context_.runtime.random.draw_uint64() % candidates.size()];
   if (const auto peer = std::exchange(useful_peer_, std::nullopt); peer && upstreams.contains(*peer))
     requested_peer_ = peer;
-  previous_height_ = requested_height_ = *height;
+  asked_peers_.insert(*requested_peer_);
+  ++unanswered_count_;
+  previous_height_ = *height;
   deadline_ = context_.get_time() + request_timeout;
   context_.send(*requested_peer_, FinalityRequest{*height});
 }
 
 bool HeaderRepairer::is_expected(NodeId sender, const FinalityProof& proof) const {
-  return requested_peer_ == sender && !proof.headers.empty() && proof.headers.front().height == requested_height_;
+  if (!asked_peers_.contains(sender) || proof.headers.empty()) return false;
+  const Height first_height = proof.headers.front().height;
+  return store_.find_damaged_height(first_height - 1) == first_height;
 }
 
-void HeaderRepairer::add_proof(FinalityProof proof) {
+bool HeaderRepairer::is_stalled() const {
+  return unanswered_count_ > unanswered_count_max;
+}
+
+void HeaderRepairer::add_proof(NodeId sender, FinalityProof proof) {
   if (std::exchange(is_repairing_, true)) return;
-  useful_peer_ = std::exchange(requested_peer_, std::nullopt);
+  useful_peer_ = sender;
+  requested_peer_.reset();
+  asked_peers_.clear();
+  unanswered_count_ = 0;
   // A long gap continues at the next height, and must take turns with other damage.
   previous_height_ = proof.headers.back().height + 1;
   const Height first_height = proof.headers.front().height;

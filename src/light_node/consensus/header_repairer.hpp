@@ -13,12 +13,15 @@ class HeaderRepairer {
 
   /// Call it every 50 to 100 ms.
   void run_maintenance();
-  /// Returns true if `proof` is from the peer that was asked, and begins at the requested height.
+  /// Returns true if `proof` is from a peer that was asked, however long ago, and begins at a damaged height.
   bool is_expected(NodeId sender, const FinalityProof& proof) const;
   /// `proof` must be verified.
-  void add_proof(FinalityProof proof);
+  void add_proof(NodeId sender, FinalityProof proof);
 
   uint64_t get_repaired_count() const { return repaired_count_; }
+  bool has_damage() const { return store_.find_damaged_height(0).has_value(); }
+  /// Returns true if the upstreams have left several consecutive requests without a usable answer.
+  bool is_stalled() const;
 
  private:
   void scrub_next_heights();
@@ -34,7 +37,9 @@ class HeaderRepairer {
   std::optional<NodeId> requested_peer_;
   /// The peer that answered the last request. Peers that have pruned the heights do not answer.
   std::optional<NodeId> useful_peer_;
-  Height requested_height_ = 0;
+  /// The upstreams that were asked since the last usable answer, and the number of those requests.
+  std::set<NodeId> asked_peers_;
+  uint64_t unanswered_count_ = 0;
   /// The next request is for the first damaged height after this one.
   Height previous_height_ = 0;
   TimePoint deadline_;

@@ -15,9 +15,13 @@ HttpResponse make_not_final_response(Height height) {
   return make_problem_response(404, {"not_found", fmt::format("height {} is not final at this node", height)}, true);
 }
 
-HttpResponse make_block_response(Height height, const Result<BlockHeader>& header) {
+HttpResponse make_block_response(Height height, const Result<BlockHeader>& header, bool is_restoring_history) {
   if (!header && header.error().code == "not_found") return make_not_final_response(height);
   if (!header && header.error().code == "pruned") return make_problem_response(410, header.error(), true);
+  if (!header && is_restoring_history) {
+    const Error error{"unavailable", fmt::format("this node has not restored the header of height {} yet", height)};
+    return make_problem_response(503, error, true);
+  }
   if (!header) return make_problem_response(500, header.error(), true);
   const boost::json::object object{{"epoch", header->epoch},
                                    {"height", header->height},
@@ -65,7 +69,7 @@ std::optional<HttpResponse> NodeEndpoints::get_status_response(std::string_view 
   if (path == "/readyz") {
     const NodeStatus status = get_status();
     if (!status.is_restoring_history) return status.is_ready ? ok_response : make_not_ready_response();
-    return make_problem_response(503, {"not_ready", "the holder serves clients, but is restoring its history"}, true);
+    return make_problem_response(503, {"not_ready", "the node serves clients, but is restoring its history"}, true);
   }
   if (path == "/v1/status") return HttpResponse{.body = format_status_json(self, chain_id, get_status())};
   if (path == "/v1/absent-members") return HttpResponse{.body = format_absent_members(get_status())};
@@ -83,7 +87,8 @@ void NodeEndpoints::read_block(std::string_view height_text, bool allows_stale, 
     const Error error{"height_invalid", fmt::format("height \"{:.40}\" is not a 64-bit decimal number", height_text)};
     return respond(make_problem_response(400, error, false));
   }
-  if (!allows_stale && !dependencies_.get_status().is_serving()) return respond(make_not_ready_response());
+  const NodeStatus status = dependencies_.get_status();
+  if (!allows_stale && !status.is_serving()) return respond(make_not_ready_response());
   if (header_store == nullptr) {
     return respond(make_problem_response(404, {"not_found", "this node keeps no block headers"}, false));
   }
@@ -91,8 +96,11 @@ void NodeEndpoints::read_block(std::string_view height_text, bool allows_stale, 
     return respond(make_problem_response(503, {"overloaded", "too many header reads are in progress"}, true));
   }
   ++queued_read_count_;
-  read_queue_.submit([=] { respond(make_block_response(*height, header_store->read_header(*height))); },
-                     [this] { --queued_read_count_; });
+  read_queue_.submit(
+      [=, is_restoring = status.is_restoring_history] {
+        respond(make_block_response(*height, header_store->read_header(*height), is_restoring));
+      },
+      [this] { --queued_read_count_; });
 }
 
 }  // namespace proofledger

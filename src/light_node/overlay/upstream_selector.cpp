@@ -11,6 +11,9 @@ constexpr Duration disconnection_timeout = 300ms;
 constexpr Duration attempt_duration = 700ms;
 constexpr uint32_t cycle_count_max = 4;
 constexpr uint32_t attempts_per_cycle = 3;
+/// Once the attempts have stopped growing, the producer of every second cycle gets this long to connect. The other
+/// attempts stay short, so that dead peers delay the search little.
+constexpr Duration slow_connection_timeout = 12s;
 /// Upstreams that drop votes still look healthy, so only a trial without the fallback shows that they have recovered.
 /// A brief overload looks the same, so the first trial comes early, and each later one after four times as long.
 constexpr Duration hold_duration_min = 20s;
@@ -49,6 +52,7 @@ void UpstreamSelector::inherit_state(const UpstreamSelector& previous) {
   hold_duration_ = previous.hold_duration_;
   failback_time_ = previous.failback_time_;
   if (is_usable(previous.held_fallback_)) held_fallback_ = previous.held_fallback_;
+  if (previous.probe_ && !is_home(*previous.probe_)) runtime_.transport.disconnect(*previous.probe_);
   if (!is_usable(previous.fallback_)) return;
   fallback_ = previous.fallback_;
   runtime_.transport.connect(*fallback_);
@@ -64,7 +68,7 @@ bool UpstreamSelector::can_carry_votes(NodeId peer) const {
 }
 
 void UpstreamSelector::note_heartbeat(NodeId peer, TimePoint time) {
-  if (!can_carry_votes(peer)) return;
+  if (!can_carry_votes(peer) || peer == probe_) return;
   heartbeat_time_ = std::max(heartbeat_time_, time);
   if (is_home(peer)) home_heartbeat_time_ = std::max(home_heartbeat_time_, time);
 }
@@ -82,9 +86,10 @@ void UpstreamSelector::note_omission() {
 void UpstreamSelector::update_fallback(bool is_view_changing) {
   const TimePoint now = runtime_.scheduler.get_time();
   if (now >= std::max(hold_end_ + hold_duration_, failback_time_ + hold_duration_min)) held_fallback_.reset();
+  update_attempt_deadline();
   bool is_home_connected = false;
   for (const NodeId peer : links_.get_upstreams()) {
-    if (!can_carry_votes(peer)) continue;
+    if (!can_carry_votes(peer) || peer == probe_) continue;
     connected_time_ = now;
     is_home_connected = is_home_connected || is_home(peer);
   }
@@ -102,17 +107,32 @@ void UpstreamSelector::update_fallback(bool is_view_changing) {
   }
 }
 
+void UpstreamSelector::update_attempt_deadline() {
+  if (!dial_time_ || !fallback_ || !links_.is_upstream(*fallback_)) return;
+  const TimePoint dial_time = *std::exchange(dial_time_, std::nullopt);
+  connection_duration_ = std::min(runtime_.scheduler.get_time() - dial_time, slow_connection_timeout);
+  // The subscription takes fewer round trips than the connection did.
+  next_move_time_ = dial_time + std::max(attempt_timeout_, 2 * connection_duration_);
+}
+
 void UpstreamSelector::move_fallback() {
   const TimePoint now = runtime_.scheduler.get_time();
   if (now < next_move_time_) return;
-  next_move_time_ = now + attempt_duration * std::min(attempt_count_ / attempts_per_cycle + 1, cycle_count_max);
+  attempt_timeout_ = attempt_duration * std::min(attempt_count_ / attempts_per_cycle + 1, cycle_count_max);
   if (!held_fallback_) ++attempt_count_;
+  const bool is_slow_attempt =
+      attempt_count_ >= cycle_count_max * attempts_per_cycle && attempt_count_ % (2 * attempts_per_cycle) == 0;
+  next_move_time_ =
+      now + (is_slow_attempt ? slow_connection_timeout
+                             : std::clamp(2 * connection_duration_, attempt_timeout_, slow_connection_timeout));
   const NodeId peer = held_fallback_ ? *held_fallback_ : draw_fallback();
   held_fallback_.reset();
   if (peer == fallback_ || is_home(peer)) return;
   drop_fallback();
   runtime_.logger.debug("dialling {} as fallback upstream", format_node_id(peer));
+  if (peer == probe_) probe_.reset();
   fallback_ = peer;
+  dial_time_ = now;
   ++fallback_count_;
   runtime_.transport.connect(peer);
 }
@@ -123,10 +143,22 @@ void UpstreamSelector::drop_fallback() {
   runtime_.transport.disconnect(*std::exchange(fallback_, std::nullopt));
 }
 
+void UpstreamSelector::dial_probe(NodeId peer) {
+  runtime_.logger.debug("dialling {} as probe", format_node_id(peer));
+  probe_ = peer;
+  runtime_.transport.connect(peer);
+}
+
+void UpstreamSelector::drop_probe() {
+  if (!probe_) return;
+  links_.remove_peer(*probe_);
+  runtime_.transport.disconnect(*std::exchange(probe_, std::nullopt));
+}
+
 NodeId UpstreamSelector::draw_fallback() {
   std::vector<NodeId> candidates;
   const auto add_candidate = [&](NodeId peer) {
-    if (!is_selected(peer)) candidates.push_back(peer);
+    if (!is_selected(peer) || peer == probe_) candidates.push_back(peer);
   };
   if (!topology_.is_relay(self_) && attempt_count_ % attempts_per_cycle != 0) {
     for (const uint32_t index : topology_.get_relays()) add_candidate(make_validator_id(index));

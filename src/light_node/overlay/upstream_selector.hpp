@@ -7,7 +7,7 @@
 namespace proofledger {
 
 /// Chooses whom a validator dials: always its two home upstreams and, while those fail it, one fallback. The fallback
-/// moves over other relays and then to a producer.
+/// moves over other relays and then to a producer. A ProbeScheduler may add one more.
 class UpstreamSelector {
  public:
   /// Dials the home upstreams. `relay_delay` is how long large proposals can hold up their heartbeats.
@@ -17,7 +17,7 @@ class UpstreamSelector {
   /// Keeps the fallback of the previous epoch, if it can still serve this validator.
   void inherit_state(const UpstreamSelector& previous);
 
-  bool is_selected(NodeId peer) const { return is_home(peer) || peer == fallback_; }
+  bool is_selected(NodeId peer) const { return is_home(peer) || peer == fallback_ || peer == probe_; }
   bool is_home(NodeId peer) const;
   uint64_t get_fallback_count() const { return fallback_count_; }
 
@@ -29,8 +29,14 @@ class UpstreamSelector {
   /// home upstreams do not show that they deliver Joins.
   void update_fallback(bool is_view_changing);
 
+  std::optional<NodeId> get_probe() const { return probe_; }
+  /// `peer` must not be selected, and there must be no probe.
+  void dial_probe(NodeId peer);
+  void drop_probe();
+
  private:
   bool can_carry_votes(NodeId peer) const;
+  void update_attempt_deadline();
   void move_fallback();
   void drop_fallback();
   NodeId draw_fallback();
@@ -45,6 +51,13 @@ class UpstreamSelector {
   std::optional<NodeId> fallback_;
   /// The fallback that worked until the current trial began. It is dialled first if the trial fails.
   std::optional<NodeId> held_fallback_;
+  std::optional<NodeId> probe_;
+  /// When the fallback was dialled, until its link is up.
+  std::optional<TimePoint> dial_time_;
+  /// The time that the last connected fallback took to connect.
+  Duration connection_duration_{};
+  /// The timeout of the current attempt, without the extensions for a slow link.
+  Duration attempt_timeout_{};
   /// Fallbacks tried since the home upstreams last sufficed.
   uint32_t attempt_count_ = 0;
   uint64_t fallback_count_ = 0;

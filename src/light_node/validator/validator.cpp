@@ -2,6 +2,7 @@
 
 #include "consensus/epoch_switch.hpp"
 #include "overlay/direct_link.hpp"
+#include "overlay/probe_scheduler.hpp"
 #include "overlay/standby_selector.hpp"
 #include "validator/voter.hpp"
 
@@ -17,9 +18,6 @@ constexpr Duration push_duration_per_byte = 8us;
 constexpr Duration announcement_timeout = 700ms;
 /// While the leader is heard, a challenge gets a path well within this time unless the upstreams drop it.
 constexpr Duration challenge_timeout = 2500ms;
-/// An idle ledger still finalizes a block every few seconds. Without one for this long, the upstreams may be hiding a
-/// newer view behind the heartbeats of a deposed leader.
-constexpr Duration isolation_timeout = 30s;
 
 Status check_options(const ChainContext& chain, const ValidatorOptions& options) {
   const std::vector<ValidatorMember>& validators = chain.membership.validators;
@@ -65,13 +63,13 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
         follower_(context_, *verifier_, *stores.headers, *this),
         upstreams_(runtime, context_.chain, context_.topology, context_.links, options.validator_index,
                    context_.estimate_relay_delay()),
+        probes_(runtime, context_.topology, context_.links, upstreams_, context_.self, context_.estimate_relay_delay()),
         standby_(runtime.scheduler, context_.topology, context_.links, options.validator_index),
         direct_link_(runtime, context_.chain, upstreams_, context_.links),
         hub_link_(runtime, context_.chain, context_.topology, upstreams_, context_.links, context_.self),
         voter_({context_, follower_, upstreams_, hub_link_, [this](const Error& error) { count_rejection(error); }},
                options.key_seed, *stores.record_file),
-        challenge_path_time_(context_.get_time()),
-        isolation_check_time_(context_.get_time()) {
+        challenge_path_time_(context_.get_time()) {
     runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
     runtime.scheduler.schedule_periodic(resubscription_interval, [this] { renew_silent_subscriptions(); });
   }
@@ -90,6 +88,9 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
     const std::optional<Height> recovery_height = follower_.get_recovery_height();
     NodeStatus status{.is_ready =
                           recovery_height && follower_.get_headers().get_final_header().height >= *recovery_height};
+    if (context_.settings.header_retention_count == 0 && follower_.get_header_repairer().has_damage()) {
+      status.is_restoring_history = std::exchange(status.is_ready, false);
+    }
     follower_.add_status(status);
     voter_.add_status(status);
     status.numbers["upstream_count"] = context_.links.get_upstreams().size();
@@ -260,12 +261,14 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   }
 
   void run_tick() {
-    upstreams_.update_fallback(follower_.get_pending_join().has_value());
+    const auto& pending_join = follower_.get_pending_join();
+    const HeaderRepairer& repairer = follower_.get_header_repairer();
+    upstreams_.update_fallback(pending_join.has_value());
+    probes_.update_probe({.finality_time = follower_.get_finality_time(),
+                          .pending_view = pending_join ? pending_join->request.join.view : 0,
+                          .is_repair_stalled = repairer.is_stalled(),
+                          .repaired_count = repairer.get_repaired_count()});
     update_upstream_modes();
-    if (context_.get_time() >= std::max(follower_.get_finality_time(), isolation_check_time_) + isolation_timeout) {
-      isolation_check_time_ = context_.get_time();
-      upstreams_.note_omission();
-    }
     follower_.run_maintenance();
   }
 
@@ -276,6 +279,7 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   std::unique_ptr<ProofVerifier> verifier_;
   Follower follower_;
   UpstreamSelector upstreams_;
+  ProbeScheduler probes_;
   StandbySelector standby_;
   DirectLink direct_link_;
   HubLink hub_link_;
@@ -285,7 +289,6 @@ class ValidatorEngine final : public ConsensusEngine, private FollowerListener {
   uint64_t fetch_count_ = 0;
   std::map<std::string, uint64_t> rejection_counts_;
   TimePoint challenge_path_time_;
-  TimePoint isolation_check_time_;
   /// Upstreams that delivered a heartbeat in the current resubscription interval.
   std::set<NodeId> heard_upstreams_;
   SyncState announced_state_;

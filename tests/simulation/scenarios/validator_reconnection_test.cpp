@@ -23,8 +23,7 @@ TEST_F(ValidatorReconnectionTest, ValidatorsWithALongRoundTripFallBackToProducer
   for (const uint32_t index : {0, 1}) get_validator(index).host.crash();
   const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
   cluster.run_for(120s);
-  expect_known_failure("a validator with a long round trip abandons every fallback",
-                       [&] { EXPECT_TRUE(submission.record); });
+  EXPECT_TRUE(submission.record);
 }
 
 TEST_F(ValidatorReconnectionTest, MinorityVotesAgainAfterAPartitionAndARestart) {
@@ -63,9 +62,10 @@ TEST_F(RelayedHaltTest, ValidatorsStayWithWorkingRelays) {
   cluster.get_member(make_prover_id(0)).host.pause();
   cluster.run_for(20s);
   ASSERT_LT(count_producer_subscribers(), validator_count / 2);
-  cluster.run_for(140s);
-  expect_known_failure("a long halt moves the validators to the producers",
-                       [&] { EXPECT_LT(count_producer_subscribers(), validator_count / 2); });
+  for (int second = 0; second < 200; ++second) {
+    cluster.run_for(1s);
+    ASSERT_LT(count_producer_subscribers(), validator_count / 2);
+  }
 }
 
 TEST(FullHistoryValidatorTest, FetchesTheHeadersThatItsRelaysHavePruned) {
@@ -82,11 +82,12 @@ TEST(FullHistoryValidatorTest, FetchesTheHeadersThatItsRelaysHavePruned) {
   cluster.finish();
   validator.keeps_all_headers = true;
   validator.restart();
-  cluster.wait_until_ready();
-  cluster.run_for(60s);
-  expect_known_failure("a validator that keeps all headers has a permanent gap", [&] {
-    EXPECT_EQ(get_error_code(validator.get_header_store()->read_header(missed_height)), "ok");
-  });
+  cluster.wait_until("the validator reports its gap", [&] { return validator.get_status().is_restoring_history; });
+  cluster.wait_until("the validator is ready", [&] { return validator.get_status().is_ready; }, 60s);
+  for (Height height = 1; height <= missed_height + 100; ++height) {
+    ASSERT_EQ(get_error_code(validator.get_header_store()->read_header(height)), "ok") << height;
+  }
+  cluster.wait_until("only the relays are upstreams", [&] { return validator.get_number("upstream_count") == 2; });
 }
 
 }  // namespace
