@@ -90,11 +90,15 @@ class TailMemoryTest(ClusterTestCase):
         initial_memory_kib = read_process_status(node["pid"], "RssAnon")
         tail_size_max = cluster.fetch_node_status(node["name"])["unproven_transfers_max"]
         first_accounts = range(0, wallet_count, salted_count)
+        tail_size, timeout_ms = 0, 2000
         for nonce in range(tail_size_max // len(first_accounts)):
             rows = [(first, nonce, {"kind": "salt_accounts", "first_account": first,
                                     "last_account": first + salted_count - 1}) for first in first_accounts]
-            status_code, answer = send_http_request(node["url"] + "/v1/transactions/batch?timeout_ms=2000",
+            status_code, answer = send_http_request(node["url"] + f"/v1/transactions/batch?timeout_ms={timeout_ms}",
                                                     json.dumps({"transactions": sign_transactions(cluster, rows)}))
             self.assertEqual(status_code, 200, answer)
+            previous_size, tail_size = tail_size, cluster.fetch_node_status(node["name"])["unfinalized_transfers"]
+            # While the tail is full, every batch waits for its whole timeout.
+            timeout_ms = 2000 if tail_size > previous_size else 100
         growth_mib = (read_process_status(node["pid"], "RssAnon") - initial_memory_kib) / 1024
         self.assertLess(growth_mib, 3 * memory_max_mib)
