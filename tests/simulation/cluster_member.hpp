@@ -88,6 +88,7 @@ class ClusterMember {
   bool keeps_all_blocks = false;
   /// True if the validator's next processes have a header_retention_count of 0.
   bool keeps_all_headers = false;
+  bool skips_periodic_snapshots = false;
   /// How often the disk was restored, erased or corrupted.
   uint64_t data_loss_count = 0;
 

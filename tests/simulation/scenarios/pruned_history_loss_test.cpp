@@ -12,10 +12,12 @@ TEST(PrunedHistoryLossTest, ProducerWithCorruptSnapshotsGetsANewOneFromAPeer) {
   cluster.wait_until_ready();
   cluster.start_load({.transactions_per_second = 1000});
   cluster.run_for(15s);
-  // A restart begins a new snapshot interval, so only one producer reaches the end of its first.
   ClusterMember& producer = cluster.get_member(make_producer_id(2));
   for (uint32_t index = 0; index < 8; ++index) {
-    if (index != 2) cluster.get_member(make_producer_id(index)).restart();
+    if (index == 2) continue;
+    ClusterMember& peer = cluster.get_member(make_producer_id(index));
+    peer.skips_periodic_snapshots = true;
+    peer.restart();
   }
   cluster.wait_until("the producer has pruned",
                      [&] { return producer.get_number("pruned_height") + 32 > cluster.get_finalized_height(); });
