@@ -20,4 +20,5 @@ Separating torn from damaged records by the last synced height was rejected: a v
 **Cost.** A start reads the newest segment twice. If no node or receipt has the certificate of a stored header,
 the recovery is refused while that node runs. No format changed.
 
-**Limit.** A disk that has lost both the header and the certificate of a block no longer shows that block as final.
+**Still open.** A block whose header and certificate are both lost looks like a pending one, and a recovery without witnesses can replace it.
+A snapshot would show some of those blocks as final, but is not consulted. The expected failure is in the same test file.

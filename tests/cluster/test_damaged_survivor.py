@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 from harness import flip_bit, wait_until
+from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 
 SURVIVOR = "producer-3"
@@ -52,6 +53,12 @@ class DamagedSurvivorTest(RestoreTestCase):
         self.assert_error(self.recover_cluster(survey_seconds=2, expected_exit_code=1), "recovery_outdated", SURVIVOR)
         self.cluster.kill_node(SURVIVOR)
         self.assert_error(self.recover_cluster(survey_seconds=2, expected_exit_code=1), "recovery_outdated", SURVIVOR)
+
+    def test_blocks_without_headers_and_certificates_are_locked(self):
+        shutil.rmtree(self.restore_all_but_survivor().parent)
+        recovery = self.recover_cluster(survey_seconds=200)
+        with expect_known_failure("a final block without its header and certificate is taken for a pending one"):
+            self.assertGreaterEqual(recovery["lock_height"], int(self.payment["height"]))
 
     def is_survivor_halted(self):
         with contextlib.suppress(OSError):
