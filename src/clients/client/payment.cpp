@@ -39,7 +39,7 @@ Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, Su
     return result;
   }
   // Without the generated reference, a retry has the same bytes as an independent payment.
-  return make_error(ErrorCode::from_name("possible_duplicate"),
+  return make_error("possible_duplicate",
                     "an equal transaction was given nonce {} of wallet {}, and has the outcome {} at height {}; this "
                     "one had no effect, so send it again only if that one was not its retry",
                     transaction.nonce, transaction.sender, get_outcome_name(result.get_record().outcome),
@@ -77,7 +77,7 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
     return result;
   }
   return make_error(
-      ErrorCode::from_name("reference_required"),
+      "reference_required",
       "an equal transaction used nonce {} of wallet {}, and has the outcome {} at height {}; this one had "
       "no effect. For the receipt, repeat with its reference {}. Versions before 0.2.1 chose a random "
       "reference if none was given, so an unfamiliar one does not show that it is another payment",

@@ -244,7 +244,7 @@ std::optional<Error> QueryDispatcher::PendingQuery::find_refusal() const {
 Result<Answer> QueryDispatcher::make_timeout_result(PendingQuery& pending) const {
   if (const std::optional<Error> refusal = pending.find_refusal()) return tl::unexpected(*refusal);
   if (!pending.negative_answers.empty()) {
-    return make_error(ErrorCode::from_name("answer_unconfirmed"),
+    return make_error("answer_unconfirmed",
                       "producer-{} has no such receipt or account, but no second producer confirmed that; retry later",
                       pending.negative_answers.begin()->first);
   }

@@ -183,7 +183,7 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& se
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
   if (!selection_.payout.empty() || options_.name.empty()) return {};
   return refuse_matches(
-      ErrorCode::from_name("payout_repeated"),
+      "payout_repeated",
       {{{.payments = set.payout_payments},
         fmt::format("The name \"{}\" is new, but a payout{} made these payments. If it was for this file, repeat its "
                     "exact name. If it was for an earlier period, give --after with the name of the latest such "
@@ -351,7 +351,7 @@ std::string RepeatCheck::format_removal_advice() const {
 }
 
 bool is_repeat_refusal(const Error& error) {
-  return error.code == "payout_similar" || error.code == ErrorCode::from_name("payout_repeated");
+  return error.code == "payout_similar" || error.code == "payout_repeated";
 }
 
 }  // namespace proofledger

@@ -39,7 +39,7 @@ Nonce derive_deal_nonce(const Operation& operation, uint32_t attempt) {
 }
 
 Status make_applied_deal_error(Height height, AccountId sender, Nonce nonce) {
-  return make_error(ErrorCode::from_name("possible_duplicate"),
+  return make_error("possible_duplicate",
                     "this operation and reference were applied at height {}, with nonce {} of wallet {}; a further "
                     "deal needs its own reference",
                     height, nonce, sender);

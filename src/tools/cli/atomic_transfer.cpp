@@ -28,7 +28,7 @@ Result<Currency> find_leg_currency(const WalletConnection& connection, const Leg
 Status check_different_legs(const AtomicTransfer& transfer, const TransactionKey& key, const Operation& earlier) {
   const auto* earlier_transfer = find_kind<AtomicTransfer>(earlier);
   if (earlier_transfer == nullptr || !std::ranges::is_permutation(earlier_transfer->legs, transfer.legs)) return {};
-  return make_error(ErrorCode::from_name("possible_duplicate"),
+  return make_error("possible_duplicate",
                     "wallet {0} has sent these legs with nonce {1}, so nothing was sent now; for the outcome, run "
                     "\"wallet status --wallet {0} --nonce {1}\"",
                     key.sender, key.nonce);
@@ -72,8 +72,7 @@ Status check_other_senders(const WalletConnection& connection, const AtomicTrans
 }
 
 Error add_sender_advice(Error error) {
-  if (error.code != ErrorCode::from_name("possible_duplicate"))
-    error.message += "; give --from, the wallet that --nonce belongs to";
+  if (error.code != "possible_duplicate") error.message += "; give --from, the wallet that --nonce belongs to";
   return error;
 }
 

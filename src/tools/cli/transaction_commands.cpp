@@ -82,7 +82,7 @@ Status check_draft_nonce(const Transaction& transaction, std::optional<Nonce> ex
     return make_error("draft_mismatch", "the nonce is {}, expected --nonce {}", transaction.nonce, *expected_nonce);
   }
   if (expected_nonce || !may_repeat_deal(transaction)) return {};
-  return make_error(ErrorCode::from_name("possible_duplicate"),
+  return make_error("possible_duplicate",
                     "nonce {} of wallet {} is not the default for this operation and reference, so another draft of "
                     "them could execute too; confirm it with --nonce only if each other draft of this deal that you "
                     "signed has this sender and nonce, has failed or has expired",
@@ -134,7 +134,7 @@ Result<SubmissionResult> submit_draft(Client& client, const Transaction& transac
       result->transaction.expiry_height == transaction.expiry_height) {
     return result;
   }
-  return make_error(ErrorCode::from_name("possible_duplicate"),
+  return make_error("possible_duplicate",
                     "another draft of this operation and reference used nonce {} of wallet {} at height {}, with the "
                     "outcome {}; this draft had no effect",
                     transaction.nonce, transaction.sender, result->get_height(),
