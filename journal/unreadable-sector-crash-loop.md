@@ -1,19 +1,14 @@
-# An unreadable sector ended the producer after every start
+# Open: an unreadable sector ends the producer after every start
 
 **Found by.** A model tester of the core, on version 0.2.0.
 
-**Symptom.** Reads of one sector of an old block failed with `EIO`. The scrub of each start reached it, and the producer exited.
+**Symptom.** Reads of one sector of an old block fail with `EIO`. The scrub of each start reaches it, and the producer exits.
 
-**Cause.** Every failed read was fatal, even of data that peers can restore. Headers, snapshots and the index had the same flaw.
+**Cause.** Every failed read of a block, header or snapshot is fatal, even of data that peers can restore.
 
-**Fix.** In segment files and snapshots, a failed read is repeated page by page, and a page that fails again reads as zeros. Checksums
-and repair then treat it as any corruption. A write that fails on such a page replaces the whole page. Catching the error in the record
-log was rejected: a start would have truncated attested blocks as a torn tail. The [index](index-ingestion-read-error.md) is rebuilt.
+**Failed attempts.** Reading such a page as zeros let the repair of corruption handle it, but
+[destroyed intact blocks](failed-read-destroyed-blocks.md) and [hid a failed write](failed-write-zeroed-attested-block.md), so it was
+undone. Catching the error in the record log would truncate attested blocks as a torn tail. A safe repair must fetch the data first,
+and write it to a new file. Only the [index](index-ingestion-read-error.md) is rebuilt.
 
-**Limits.** The node still exits, naming the file, for over 64 bad pages in one file, for a bad end of a block file that no offset
-record lists, and for a bad sector in the small files, such as `handovers`.
-
-**Test.** `tests/history/unreadable_page_test.cpp` makes each page of each store unreadable in turn. The tester's script passes. No
-real bad disk was tried.
-
-**Cost.** None without a failed read.
+**Test.** `UnreadablePageTest.BadSectorOfAnOldBlockIsNotFatal` is expected to fail.

@@ -6,7 +6,8 @@
 #include "history/snapshot.hpp"
 #include "simulator/simulated_file_system.hpp"
 #include "storage/header_store.hpp"
-#include "storage/unreadable_pages.hpp"
+#include "support/decorated_file_system.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -43,19 +44,49 @@ class BadSectorFile final : public FileDecorator {
   std::set<uint64_t>& bad_offsets_;
 };
 
+/// Fails the write after `remaining_count` others, and all later reads.
+class FailedWriteFile final : public FileDecorator {
+ public:
+  FailedWriteFile(std::unique_ptr<File> base, int& remaining_count)
+      : FileDecorator(std::move(base)), remaining_count_(remaining_count) {}
+
+  size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
+    if (remaining_count_ < 0) throw IoError("failed read");
+    return FileDecorator::read_at(offset, output);
+  }
+
+  void write_at(uint64_t offset, ByteSpan bytes) override {
+    if (remaining_count_-- == 0) throw IoError("failed write");
+    FileDecorator::write_at(offset, bytes);
+  }
+
+ private:
+  int& remaining_count_;
+};
+
+bool throws_io_error(const std::function<void()>& operation) try {
+  operation();
+  return false;
+} catch (const IoError&) {
+  return true;
+}
+
 class UnreadablePageTest : public testing::Test {
  protected:
-  /// Calls `verify` once for each page on the disk, with only that page unreadable.
+  /// Calls `verify` once for each page on the disk, with only that page unreadable. No file may change.
   void fail_each_page(const std::function<void()>& verify) {
     const DiskImage image = disk.copy_image();
+    size_t failure_count = 0;
     for (const auto& [path, content] : image.files) {
       for (uint64_t offset = 0; offset < content.size(); offset += page_size) {
         SCOPED_TRACE(fmt::format("offset {} of {}", offset, path.string()));
         disk.restore_image(image);
         bad_offsets = {{path, {offset}}};
-        EXPECT_NO_THROW(verify());
+        if (throws_io_error(verify)) ++failure_count;
+        EXPECT_TRUE(disk.copy_image().files == image.files);
       }
     }
+    EXPECT_GT(failure_count, 0);
   }
 
   std::unique_ptr<BlockStore> open_blocks() { return BlockStore::open(file_system, "blocks", Hash(), 4).value(); }
@@ -77,18 +108,38 @@ class UnreadablePageTest : public testing::Test {
                                   }};
 };
 
-TEST_F(UnreadablePageTest, CostsAtMostOneBlockWhichCanBeStoredAgain) {
+TEST_F(UnreadablePageTest, FailedReadChangesNoBlockFile) {
   const auto blocks = write_blocks(7);
-  fail_each_page([&] {
-    std::vector<OrderedBlockPtr> lost_blocks = blocks;
-    std::erase_if(lost_blocks, [&](const auto& ordered) {
-      return open_blocks()->read_block(ordered->block->get_key()).has_value();
+  const auto read_blocks = [&] {
+    for (const auto& ordered : blocks) EXPECT_TRUE(open_blocks()->read_block(ordered->block->get_key()));
+  };
+  read_blocks();
+  fail_each_page(read_blocks);
+}
+
+TEST_F(UnreadablePageTest, EveryFailedWriteOfABlockThrows) {
+  const DiskImage image = disk.copy_image();
+  const auto blocks = write_blocks(2);
+  for (int failing_index = 0;; ++failing_index) {
+    disk.restore_image(image);
+    int remaining_count = failing_index;
+    DecoratedFileSystem failing_disk(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+      return std::make_unique<FailedWriteFile>(std::move(file), remaining_count);
     });
-    EXPECT_LE(lost_blocks.size(), 1);
-    open_blocks()->append_blocks(lost_blocks);
-    for (const auto& ordered : blocks)
-      EXPECT_EQ(encode(open_blocks()->read_block(ordered->block->get_key()).value()), encode(ordered));
-  });
+    const bool has_thrown =
+        throws_io_error([&] { BlockStore::open(failing_disk, "blocks", Hash(), 4).value()->append_blocks(blocks); });
+    EXPECT_EQ(has_thrown, remaining_count < 0) << failing_index;
+    if (remaining_count < 0) continue;
+    EXPECT_GT(failing_index, 2);
+    return;
+  }
+}
+
+TEST_F(UnreadablePageTest, BadSectorOfAnOldBlockIsNotFatal) {
+  const BlockKey key = write_blocks(7).front()->block->get_key();
+  bad_offsets["blocks/00000000000000000001/00000000000000000001.blocks"] = {0};
+  const bool has_thrown = throws_io_error([&] { EXPECT_FALSE(open_blocks()->read_block(key)); });
+  expect_known_failure("an unreadable sector ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
 }
 
 TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {
@@ -101,7 +152,7 @@ TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {
   EXPECT_TRUE(open_blocks()->read_block(key));
 }
 
-TEST_F(UnreadablePageTest, HeadersAreRepairedInPlace) {
+TEST_F(UnreadablePageTest, FailedReadChangesNoHeaderFile) {
   const TestChain chain;
   const auto open_headers = [&] { return HeaderStore::open(file_system, "headers", chain.get_context(), 32).value(); };
   std::vector<FinalityProof> proofs;
@@ -110,31 +161,20 @@ TEST_F(UnreadablePageTest, HeadersAreRepairedInPlace) {
     ++header.height;
     open_headers()->append(proofs.emplace_back(chain.make_finality_proof({header})));
   }
-  fail_each_page([&] {
-    auto store = open_headers();
-    for (const FinalityProof& proof : proofs) {
-      if (proof.headers[0].height > store->get_last_header().height) store->append(proof);
-      store->repair_headers(proof);
-    }
-    store = open_headers();
+  const auto read_headers = [&] {
+    const auto store = open_headers();
     for (const FinalityProof& proof : proofs)
       EXPECT_EQ(encode(store->read_finality_proof(proof.headers[0].height, 1).value()), encode(proof));
-  });
+  };
+  read_headers();
+  fail_each_page(read_headers);
 }
 
-TEST_F(UnreadablePageTest, SnapshotIsCorrupt) {
+TEST_F(UnreadablePageTest, UnreadableSnapshotIsNotReportedAsCorrupt) {
   const auto writer = SnapshotWriter::create(disk, "snapshot", {.account_count = 200});
   writer->append_accounts(std::vector(200, Account{.balance = 1}));
   writer->commit();
-  fail_each_page([&] { EXPECT_EQ(get_error_code(read_snapshot(file_system, "snapshot", [](auto) {})), "corrupt"); });
-}
-
-TEST_F(UnreadablePageTest, ManyUnreadablePagesAreAFailureOfTheDisk) {
-  Bytes content((unreadable_page_count_max + 1) * page_size);
-  const auto file = tolerate_unreadable_pages(file_system).open_file("file", OpenMode::read_write_create);
-  file->write_at(0, content);
-  for (uint64_t offset = 0; offset < content.size(); offset += page_size) bad_offsets["file"].insert(offset);
-  EXPECT_THROW(file->read_at(0, content), IoError);
+  fail_each_page([&] { EXPECT_TRUE(read_snapshot(file_system, "snapshot", [](auto) {})); });
 }
 
 }  // namespace

@@ -8,10 +8,8 @@
 
 namespace proofledger {
 
-inline constexpr SegmentFileKind block_file_kind{".blocks",
-                                                 {{'P', 'L', 'B', 'L', 'O', 'C', 'K', 'S'}, packed_block_format},
-                                                 unpacked_block_format,
-                                                 /*has_attested_records=*/true};
+inline constexpr SegmentFileKind block_file_kind{
+    ".blocks", {{'P', 'L', 'B', 'L', 'O', 'C', 'K', 'S'}, packed_block_format}, unpacked_block_format};
 inline constexpr SegmentFileKind offset_file_kind{".offsets", {{'P', 'L', 'O', 'F', 'F', 'S', 'E', 'T'}, 1}};
 
 /// The blocks of one range of heights, on all forks: a log of blocks, and a log of their offsets that is derived from

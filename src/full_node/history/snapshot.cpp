@@ -3,7 +3,6 @@
 #include "base/assert.hpp"
 #include "history/snapshot_limits.hpp"
 #include "storage/height_name.hpp"
-#include "storage/unreadable_pages.hpp"
 
 namespace proofledger {
 namespace {
@@ -110,8 +109,7 @@ std::unique_ptr<SnapshotWriter> SnapshotWriter::create(FileSystem& file_system, 
 
 Result<SnapshotReader> SnapshotReader::open(FileSystem& file_system, const std::filesystem::path& path) {
   if (!file_system.exists(path)) return make_error("not_found", "snapshot {} does not exist", path.string());
-  auto tolerant_file_system = tolerate_unreadable_pages(file_system);
-  auto log = RecordLog::open(tolerant_file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
+  auto log = RecordLog::open(file_system, path, OpenMode::read_only, snapshot_identity, /*oldest_version=*/1);
   PROOFLEDGER_RETURN_IF_ERROR(log);
   const auto record = read_value<InfoRecord>(*log, RecordLog::first_record_offset);
   PROOFLEDGER_RETURN_IF_ERROR(record);

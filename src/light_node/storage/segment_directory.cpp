@@ -4,7 +4,6 @@
 
 #include "base/assert.hpp"
 #include "storage/height_name.hpp"
-#include "storage/unreadable_pages.hpp"
 
 namespace proofledger {
 namespace {
@@ -58,8 +57,7 @@ std::vector<Height> SegmentDirectory::list_segments(Height height, size_t count_
 Result<RecordLog> SegmentDirectory::open_log(Height first_height, const SegmentFileKind& kind) const {
   const auto path = get_log_path(first_height, kind);
   if (!file_system_->exists(path.parent_path())) file_system_->create_directories(path.parent_path());
-  auto file_system = tolerate_unreadable_pages(*file_system_, !kind.has_attested_records);
-  return RecordLog::open(file_system, path, OpenMode::read_write_create, get_identity(first_height, kind),
+  return RecordLog::open(*file_system_, path, OpenMode::read_write_create, get_identity(first_height, kind),
                          kind.oldest_version);
 }
 
@@ -125,8 +123,7 @@ std::optional<SegmentDirectory::StoredSegment> SegmentDirectory::find_last_store
 Status SegmentDirectory::check_newest_identity() const {
   for (auto segment = find_last_stored_segment(UINT64_MAX); segment;
        segment = find_last_stored_segment(segment->first_height)) {
-    const auto file = tolerate_unreadable_pages(*file_system_).open_file(segment->path, OpenMode::read_only);
-    if (const auto identity = read_file_identity(*file)) {
+    if (const auto identity = read_file_identity(*file_system_->open_file(segment->path, OpenMode::read_only))) {
       return check_file_identity(*identity, get_identity(segment->first_height, primary_kind_), segment->path,
                                  primary_kind_.oldest_version);
     }

@@ -10,8 +10,6 @@ struct SegmentFileKind {
   FileFormat format;
   /// Existing files from this format version on are opened, and keep their version.
   uint32_t oldest_version = format.version;
-  /// The node may have attested what an unreadable end of the file holds, so it must not be dropped as torn.
-  bool has_attested_records = false;
 };
 
 /// Maps heights to segments. A segment covers a fixed range of heights and is named by the first, so finding it needs
