@@ -1,5 +1,6 @@
 """Outdated and newly created voting records halt the chain instead of forking it."""
 
+import os
 import shutil
 import subprocess
 import unittest
@@ -66,6 +67,30 @@ class VotingRecordTest(ClusterTestCase):
             self.assertEqual(cluster.fetch_node_status(name)["joins_total"], 0)
         cluster.run_command("cluster", "recover")
         self.assert_payment_applies(cluster)
+
+    def test_repeated_installation_keeps_the_start_id(self):
+        cluster = self.workspace.add_cluster()
+        cluster.run_command("cluster", "create", producers=4, provers=1, validators=1, wallets=10)
+        root = self.get_path("root")
+        (root / "etc").mkdir(parents=True)
+        (root / "etc/passwd").write_text(f"proofledger-validator:x:{os.getuid()}:{os.getgid()}::/:/bin/false\n")
+        (cluster.directory / "keys/validator-0.key.start-id").write_text("before the installation")
+        run_daemon(cluster, "validator-0", "--install", "0", "--prefix", root).check_returncode()
+        [installed_file] = (root / "var/lib/proofledger-start-ids/validator-0").iterdir()
+        self.assertEqual(installed_file.read_text(), "before the installation")
+        installed_file.write_text("after a start")
+        shutil.rmtree(root / "etc/proofledger/validator-0")
+        run_daemon(cluster, "validator-0", "--install", "0", "--prefix", root).check_returncode()
+        self.assertEqual(installed_file.read_text(), "after a start")
+
+    def test_redeployed_key_directory_keeps_the_record(self):
+        cluster = self.workspace.start_cluster(validators=1, provers=1)
+        cluster.stop()
+        (cluster.directory / "keys/validator-0.key.start-id").unlink()
+        cluster.start(no_wait=True)
+        has_record = cluster.fetch_node_status("validator-0")["has_voting_record"]
+        with expect_known_failure("an intact voting record without its start id counts as lost"):
+            self.assertEqual(has_record, 1)
 
     def test_interrupted_initialization_is_repeated(self):
         cluster = self.workspace.add_cluster()

@@ -152,13 +152,18 @@ fs::path get_default_start_id_file(const fs::path& key_file) {
          file.lexically_relative(config_root);
 }
 
-/// Copies `source`, if it exists, so that a moved data directory keeps its voting record.
+/// Copies `source`, if it exists, so that a moved data directory keeps its voting record. An existing `destination`
+/// is kept: the installed validator changes it at each start, which outdates `source`.
 void install_start_id(const fs::path& source, const fs::path& destination, const Permissions& user) {
   const fs::path directory = destination.parent_path();
   create_shared_directory(directory.parent_path());
-  fs::remove_all(directory);
   get_native_file_system().create_directories(directory);
-  if (fs::exists(source)) install_file(source, destination, {user.user_id, user.group_id, 0600});
+  if (fs::exists(source) && !fs::exists(destination)) {
+    // The copy is made outside `directory`, in which `user` can create symbolic links.
+    const fs::path temporary_file = directory.string() + temporary_extension;
+    install_file(source, temporary_file, {user.user_id, user.group_id, 0600});
+    fs::rename(temporary_file, destination);
+  }
   set_permissions(directory, {user.user_id, user.group_id, 0700});
   get_native_file_system().sync_directory(directory);
 }
