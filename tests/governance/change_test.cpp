@@ -72,7 +72,9 @@ TEST_F(ChangeTest, HoldersThatStayMustFormTheReleaseAndReadQuorums) {
         {.role = "producer", .address = fmt::format("127.0.0.1:{}", 7000 + index), .failure_domain = index}, index));
   };
   add_holder(0);
+  EXPECT_THAT(list_warning_codes(draft_edit(edit).value(), {}), Not(Contains("restart_marginal")));
   add_holder(1);
+  EXPECT_THAT(list_warning_codes(draft_edit(edit).value(), {}), Contains("restart_marginal"));
   EXPECT_THAT(list_warning_codes(draft_edit(edit).value(), {}), Contains("release_marginal"));
   add_holder(2);
   EXPECT_EQ(get_error_code(draft_edit(edit)), "membership_change_unsafe");

@@ -1,1 +1,2 @@
-add_module(governance proofledger_audit proofledger_availability proofledger_deployment proofledger_wallet)
+add_module(governance proofledger_audit proofledger_availability proofledger_consensus proofledger_deployment
+           proofledger_wallet)

@@ -5,6 +5,7 @@
 #include "availability/quorum_continuity.hpp"
 #include "base/hex.hpp"
 #include "chain/custody.hpp"
+#include "consensus/join_endorsement.hpp"
 
 namespace proofledger {
 namespace {
@@ -133,9 +134,11 @@ void check_validators(const Membership& membership, const NameSet& absent_member
 
 void check_holders(const Membership& membership, const NameSet& absent_members, std::vector<ReviewWarning>& warnings) {
   std::vector<CustodyAttestation> present;
+  std::vector<JoinEndorsement> endorsements;
   for (uint32_t index = 0; index < membership.producers.size(); ++index) {
     if (!membership.producers[index].is_vacant() && !absent_members.contains(format_node_id(make_producer_id(index)))) {
       present.push_back({.producer_index = index});
+      endorsements.push_back({.holder_index = index});
     }
   }
   const auto is_indispensable = [&](const CustodyAttestation& holder) {
@@ -159,6 +162,11 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
     warnings.push_back({"release_lost", fact + " Both stop until more of them run, and no change can undo that."});
   } else if (present.size() == required_count) {
     warnings.push_back({"release_marginal", fact + " One failure stops both."});
+  }
+  if (!has_endorsement_quorum(membership, endorsements)) {
+    warnings.push_back({"restart_marginal",
+                        "The holders that are online and not new are no endorsement quorum. After a power loss or a "
+                        "restart of all nodes, finality stops until more of them run."});
   }
   if (std::ranges::all_of(present,
                           [&](const auto& holder) { return membership.producers[holder.producer_index].is_archive; })) {
