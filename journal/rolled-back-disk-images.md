@@ -34,6 +34,8 @@ for a site, for all validators, or for one validator beside two liars.
 
 ## What stays open
 
+**A rollback across a hand-over** has [its own entry](rollback-across-handover-fork.md).
+
 **The rollback of every disk.** Take images of all disks at time t. In one history the power fails at t. In another the chain runs on, and
 the images are restored later. Every node starts from the same bytes in both, and wall clocks cannot tell a long outage from the
 second. So a rule that resumes unaided in the first resumes in the second, and reverts its blocks. Only state outside the images helps: a

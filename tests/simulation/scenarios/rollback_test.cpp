@@ -10,6 +10,17 @@ namespace {
 
 using MemberList = std::vector<ClusterMember*>;
 
+/// Returns true if `run_cluster` throws a CheckFailure that matches `message_pattern`. Rethrows any other.
+bool detect_fork(const char* message_pattern, const std::function<void()>& run_cluster) {
+  try {
+    run_cluster();
+  } catch (const CheckFailure& failure) {
+    if (!testing::Value(failure.what(), testing::ContainsRegex(message_pattern))) throw;
+    return true;
+  }
+  return false;
+}
+
 class RollbackTest : public LoadedClusterTest {
  protected:
   RollbackTest()
@@ -88,13 +99,7 @@ TEST_F(RollbackTest, UnreleasedFinalBlockIsKept) {
   for (ClusterMember* holder : holders) holder->host.settings.sync_duration = HostSettings().sync_duration;
   for (ClusterMember* member : site_a) member->restore_disk(images.at(member));
   for (const MemberList& members : {site_a, site_c, holders}) start_members(members);
-  bool has_forked = false;
-  try {
-    cluster.finish();
-  } catch (const CheckFailure& failure) {
-    ASSERT_THAT(failure.what(), testing::HasSubstr("but another node had"));
-    has_forked = true;
-  }
+  const bool has_forked = detect_fork("but another node had", [&] { cluster.finish(); });
   expect_known_failure("a rollback reverts a final block whose certificate no holder has synced",
                        [&] { EXPECT_FALSE(has_forked); });
 }
@@ -103,6 +108,20 @@ TEST_F(RollbackTest, PowerLossThatDestroysOneHolderNeedsNoOperator) {
   cut_power(all_sites);
   start_members(select_members({1, 2, 3, 4, 5, 6}));
   cluster.finish();
+}
+
+TEST_F(RollbackTest, RestartWithoutOneFailureDomainNeedsNoOperator) {
+  cut_power(select_members({1, 5}, {NodeRole::producer}));
+  wait_for_progress();
+  cut_power(all_sites);
+  start_members(select_members({0, 2, 3, 4, 6}));
+  start_members(select_members({1, 5}, {NodeRole::validator}));
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(10s);
+  if (!submission.record) {
+    cluster.wait_until("endorsements are missing", [&] { return get_validator(0).get_number("awaits_holders") == 1; });
+  }
+  expect_known_failure("a restart of all nodes needs 6 of 7 holders", [&] { EXPECT_TRUE(submission.record); });
 }
 
 TEST_F(RollbackTest, RunningHoldersResumeRestartedValidatorsWithoutASite) {
@@ -136,6 +155,73 @@ TEST_F(RollbackTest, NewRecordsCountAsEmptyDisks) {
   EXPECT_EQ(get_validator(0).get_number("has_voting_record"), 0);
   RecoveryOperator(cluster).recover_if_halted();
   cluster.finish();
+}
+
+TEST(LateValidatorTest, FirstStartRestoresTheQuorum) {
+  SimulatedCluster cluster({.chain = {.validator_count = 4}});
+  ClusterMember& late_validator = cluster.get_member(make_validator_id(3));
+  late_validator.host.crash();
+  cluster.wait_until("a block is final", [&] { return cluster.get_finalized_height() > 1; });
+  cluster.get_member(make_validator_id(2)).host.crash();
+  cluster.run_for(1s);
+  late_validator.restart();
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(10s);
+  ASSERT_TRUE(late_validator.read_durable_voting_record());
+  ASSERT_TRUE(submission.record || late_validator.get_number("has_voting_record") == 0);
+  expect_known_failure("an unused voting record counts as lost", [&] { EXPECT_TRUE(submission.record); });
+}
+
+class HandoverRollbackTest : public LoadedClusterTest {
+ protected:
+  HandoverRollbackTest() : LoadedClusterTest({.chain = {.governance_key_count = 1}}) {}
+
+  ClusterMember& get_holder(uint32_t index) { return cluster.get_member(make_producer_id(index)); }
+};
+
+TEST_F(HandoverRollbackTest, ReceiptOfTheNextEpochIsKept) {
+  get_holder(3).host.crash();
+  wait_for_progress();
+  std::map<NodeId, DiskBackup> images;
+  for (const ClusterMember& member : cluster.get_members()) {
+    images[member.get_id()] = member.back_up_disk();
+    // Without provers, the change gets custody but no finality.
+    if (member.get_id().role == NodeRole::prover) member.host.crash();
+  }
+  EpochPlan& plan = cluster.get_plan();
+  ProducerMember colocated_holder = plan.create_producer(4);
+  colocated_holder.failure_domain = cluster.get_chain().membership.producers[0].failure_domain;
+  CustodyPolicy policy = cluster.get_chain().membership.custody_policy;
+  policy.signer_count_min = 4;
+  cluster.change_membership(
+      {.producers = {{4, colocated_holder}, {5, plan.create_producer(5)}}, .custody_policy = policy});
+  cluster.run_for(2s);
+  const Height change_height = cluster.get_leader().get_number("available_height");
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.restart();
+  }
+  // Holder 2 has attested the change, and crashes at the first vote for its finality.
+  const auto has_voted = [&](const ClusterMember& member) {
+    return member.get_id().role == NodeRole::validator && member.get_number("last_vote_height") >= change_height;
+  };
+  ASSERT_TRUE(
+      cluster.get_simulator().run_until([&] { return std::ranges::any_of(cluster.get_members(), has_voted); }, 10s));
+  get_holder(2).host.crash();
+  cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; });
+  wait_for_progress(30s);
+  const Height released_height = get_holder(1).get_number("finalized_height");
+
+  for (ClusterMember& member : cluster.get_members()) {
+    member.host.lose_power(PowerLossMode::drop_all);
+    if (&member == &get_holder(1) || &member == &get_holder(5)) continue;
+    if (&member != &get_holder(2) && &member != &get_holder(3)) member.restore_disk(images[member.get_id()]);
+    member.restart();
+  }
+  const bool has_forked = detect_fork("voted in epoch 1 .* for two different proposals|but another node had",
+                                      [&] { cluster.run_for(30s); });
+  ASSERT_LE(get_holder(2).get_number("finalized_height"), released_height);
+  expect_known_failure("a receipt does not wait for the previous epoch's holders to sync the hand-over",
+                       [&] { EXPECT_FALSE(has_forked); });
 }
 
 }  // namespace

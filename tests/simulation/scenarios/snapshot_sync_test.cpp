@@ -132,7 +132,13 @@ TEST_F(SnapshotSyncTest, ResultsAreRecomputedIfTheOnlyHolderWithAnIndexIsSilent)
   expect_recovery();
 }
 
-TEST_F(SnapshotSyncTest, PowerLossDuringDownloadAndBackfillResumes) {
+/// The parameter is true if the second power loss also loses the headers.
+class InterruptedSnapshotSyncTest : public SnapshotSyncTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HeaderLoss, InterruptedSnapshotSyncTest, testing::Bool());
+
+TEST_P(InterruptedSnapshotSyncTest, PowerLossDuringDownloadAndBackfillResumes) {
+  const bool loses_headers = GetParam();
   erase_target();
   wait_for_number("snapshot_downloaded_bytes_total");
   ASSERT_EQ(target.get_number("snapshot_syncs_total"), 0);
@@ -143,12 +149,16 @@ TEST_F(SnapshotSyncTest, PowerLossDuringDownloadAndBackfillResumes) {
   ASSERT_LT(target.get_number("history_height"), target.get_number("finalized_height") / 2);
   target.host.lose_power();
   // A slow disk may not have synced the headers yet. The snapshot is then loaded only after they are fetched again.
-  SimulatedFileSystem& disk = target.host.get_file_system();
-  for (const auto& [path, content] : disk.copy_durable_image("/data/headers/").files) disk.remove_file(path);
+  if (loses_headers) {
+    SimulatedFileSystem& disk = target.host.get_file_system();
+    for (const auto& [path, content] : disk.copy_durable_image("/data/headers/").files) disk.remove_file(path);
+  }
   chunk_counts.clear();
   target.restart();
+  // With its header, the snapshot is loaded at the start, which snapshot_syncs_total does not count.
+  EXPECT_EQ(target.get_number("executed_height") == 0, loses_headers);
   expect_recovery();
-  EXPECT_EQ(target.get_number("snapshot_syncs_total"), 1);
+  EXPECT_EQ(target.get_number("snapshot_syncs_total"), loses_headers ? 1U : 0U);
   EXPECT_THAT(chunk_counts, testing::IsEmpty());
 }
 

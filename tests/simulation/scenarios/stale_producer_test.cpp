@@ -1,4 +1,5 @@
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,28 +31,43 @@ TEST_F(StaleProducerTest, MessagesThatWaitedDuringAPauseDoNotMakeAProducerReady)
   cluster.finish();
 }
 
-TEST(StaleEpochTest, HalfOfThePreviousHoldersDoNotConfirmEachOther) {
-  SimulatedCluster cluster({.chain = {.governance_key_count = 1}, .links = {.latency = {10ms, 10ms}}});
+/// Adds a holder while two of four are slow to store the hand-over, and checks that those two are not ready after 3 s.
+/// Returns true if the leader is ready then.
+bool run_slow_handover(uint64_t seed, bool restarts_new_holder) {
+  SimulatedCluster cluster({.seed = seed, .chain = {.governance_key_count = 1}, .links = {.latency = {10ms, 10ms}}});
   cluster.wait_until_ready();
   ClusterMember& leader = cluster.get_member(make_producer_id(0));
   const std::array slow_producers{&cluster.get_member(make_producer_id(2)), &cluster.get_member(make_producer_id(3))};
   cluster.change_membership({.producers = {{4, cluster.get_plan().create_producer(4)}}});
-  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return leader.get_number("epoch") == 1; }, 10s));
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return leader.get_number("epoch") == 1; }, 10s));
   // Delays the jobs that store the final header and the hand-over. Probes are still answered.
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {5s, 5s};
   // The leader needs the new holder, which asks one random producer for the hand-over after each start.
   ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
   for (Duration elapsed{}; elapsed < 3s; elapsed += 200ms) {
     cluster.run_for(200ms);
-    if (!new_holder.is_admitted()) new_holder.restart();
+    if (restarts_new_holder && !new_holder.is_admitted()) new_holder.restart();
   }
-  EXPECT_TRUE(leader.get_status().is_ready);
+  const bool is_leader_ready = leader.get_status().is_ready;
+  EXPECT_TRUE(is_leader_ready || !new_holder.is_admitted());
   for (ClusterMember* producer : slow_producers) {
-    ASSERT_EQ(producer->get_number("epoch"), 0);
+    EXPECT_EQ(producer->get_number("epoch"), 0);
     EXPECT_FALSE(producer->get_status().is_ready);
     producer->host.settings.job_duration = HostSettings().job_duration;
   }
   cluster.finish();
+  return is_leader_ready;
+}
+
+TEST(StaleEpochTest, HalfOfThePreviousHoldersDoNotConfirmEachOther) {
+  EXPECT_TRUE(run_slow_handover(1, true));
+}
+
+TEST(StaleEpochTest, SlowBootstrapPeerDoesNotDelayANewHolder) {
+  // The seed selects the bootstrap peer.
+  bool is_leader_ready = true;
+  for (uint64_t seed = 1; seed <= 16 && is_leader_ready; ++seed) is_leader_ready = run_slow_handover(seed, false);
+  expect_known_failure("a new holder waits for one slow bootstrap peer", [&] { EXPECT_TRUE(is_leader_ready); });
 }
 
 class StaleMinorityTest : public LoadedClusterTest {
