@@ -8,7 +8,7 @@
 
 **Fix.** The index gives RocksDB a logger that discards its messages. Failures still arrive as statuses, which the producer logs.
 
-**Test.** `FailedWriteToTheTextLogDoesNotAbort`, and `FailedAccessTest` for every other write. The tester's script now fails in its
+**Test.** `IndexCreatesNoTextLog`, and `FailedAccessTest` for every other write. The tester's script now fails in its
 set-up, since nothing writes that file.
 
 **Cost.** RocksDB's compaction statistics are no longer recorded. Old `LOG` files stay, and can be deleted.

@@ -21,9 +21,10 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
-enum class Access : uint8_t { read, write };
+/// A write includes the sync of a file. A directory access is an open, a link, a rename or the sync of a directory.
+enum class Access : uint8_t { read, write, directory };
 
-/// Fails the reads, or the writes and syncs, for which `should_fail` returns true.
+/// Fails the accesses of one kind for which `should_fail` returns true.
 class FailingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   /// The offset is 0 unless the access is a random read.
@@ -47,10 +48,36 @@ class FailingFileSystem final : public rocksdb::FileSystemWrapper {
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
-    return wrap_file<WritableFile>(Access::write, target()->NewWritableFile(path, options, file, context), *file);
+    IOStatus status =
+        wrap_file<WritableFile>(Access::write, target()->NewWritableFile(path, options, file, context), *file);
+    if (auto* wrapper = dynamic_cast<WritableFile*>(file->get());
+        wrapper != nullptr && path.find("/MANIFEST-") != std::string::npos) {
+      wrapper->on_sync_failure = [this] { has_failed_manifest_sync_ = true; };
+    }
+    return status;
   }
 
+  IOStatus NewDirectory(const std::string& path, const IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory, IODebugContext* context) override {
+    return wrap_file<Directory>(Access::directory, target()->NewDirectory(path, options, directory, context),
+                                *directory);
+  }
+
+  IOStatus LinkFile(const std::string& source, const std::string& destination, const IOOptions& options,
+                    IODebugContext* context) override {
+    return should_fail_directory_access() ? make_failure() : target()->LinkFile(source, destination, options, context);
+  }
+
+  IOStatus RenameFile(const std::string& source, const std::string& destination, const IOOptions& options,
+                      IODebugContext* context) override {
+    return should_fail_directory_access() ? make_failure()
+                                          : target()->RenameFile(source, destination, options, context);
+  }
+
+  bool has_failed_manifest_sync() const { return has_failed_manifest_sync_; }
+
  private:
+  bool should_fail_directory_access() const { return access_ == Access::directory && should_fail_(0); }
   static IOStatus make_failure() { return IOStatus::IOError("injected failure"); }
 
   struct SequentialFile final : rocksdb::FSSequentialFileOwnerWrapper {
@@ -79,14 +106,33 @@ class FailingFileSystem final : public rocksdb::FileSystemWrapper {
     }
     // No test here loses power, so a sync need not reach the disk.
     IOStatus Sync(const IOOptions&, IODebugContext*) override {
-      return should_fail(0) ? make_failure() : IOStatus::OK();
+      if (!should_fail(0)) return IOStatus::OK();
+      if (on_sync_failure) on_sync_failure();
+      return make_failure();
     }
     IOStatus Fsync(const IOOptions& options, IODebugContext* context) override { return Sync(options, context); }
+    Predicate should_fail;
+    std::function<void()> on_sync_failure;
+  };
+
+  struct Directory final : rocksdb::FSDirectoryWrapper {
+    using FSDirectoryWrapper::FSDirectoryWrapper;
+    IOStatus Fsync(const IOOptions&, IODebugContext*) override {
+      return should_fail(0) ? make_failure() : IOStatus::OK();
+    }
+    IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* context,
+                                 const rocksdb::DirFsyncOptions&) override {
+      return Fsync(options, context);
+    }
     Predicate should_fail;
   };
 
   template <typename Wrapper, typename Base>
   IOStatus wrap_file(Access access, IOStatus status, std::unique_ptr<Base>& file) const {
+    if (status.ok() && should_fail_directory_access()) {
+      file.reset();
+      return make_failure();
+    }
     if (!status.ok() || access != access_) return status;
     auto wrapper = std::make_unique<Wrapper>(std::move(file));
     wrapper->should_fail = should_fail_;
@@ -96,6 +142,7 @@ class FailingFileSystem final : public rocksdb::FileSystemWrapper {
 
   Access access_;
   Predicate should_fail_;
+  std::atomic<bool> has_failed_manifest_sync_ = false;
 };
 
 constexpr AccountId account_count = 3;
@@ -188,20 +235,27 @@ class OutcomeDatabaseFaultTest : public testing::Test {
     return failure_count;
   }
 
-  /// Runs `scenario` on a copy of the current database once for each `access` that it makes, with only that one
-  /// failing. It raises `durable_height` after each ingestion.
-  void fail_each_access(Access access, const std::function<void(OutcomeDatabase&)>& scenario) {
+  /// Runs `scenario` on a copy of the current database once for each `access` that it makes, with `burst_length`
+  /// accesses failing from that one on. It raises `durable_height` after each ingestion.
+  void fail_each_access(Access access, int64_t burst_length, const std::function<void(OutcomeDatabase&)>& scenario) {
     fs::copy(path, original_path);
+    const Height initial_height = open_database()->get_recovered_height();
     for (int64_t failing_index = 0;; ++failing_index) {
       SCOPED_TRACE(fmt::format("access {} fails", failing_index));
       restore_original();
       remaining_count = failing_index;
-      const auto file_system =
-          std::make_shared<FailingFileSystem>(access, [&](uint64_t) { return remaining_count-- == 0; });
-      durable_height = 0;
+      const auto file_system = std::make_shared<FailingFileSystem>(access, [&](uint64_t) {
+        const int64_t count = remaining_count--;
+        return count <= 0 && count > -burst_length;
+      });
+      durable_height = initial_height;
+      requested_pruned_height = durable_pruned_height = 0;
       try {
         const auto database = OutcomeDatabase::open(path, Hash(), file_system);
         if (!database) throw IoError(database.error().message);
+        if (access != Access::read && !file_system->has_failed_manifest_sync()) {
+          ASSERT_EQ((*database)->get_recovered_height(), initial_height);
+        }
         scenario(**database);
       } catch (const IoError& error) {
         ASSERT_LT(remaining_count, 0) << error.what();
@@ -210,9 +264,15 @@ class OutcomeDatabaseFaultTest : public testing::Test {
       const Height height = database->get_recovered_height();
       // A failed read discards the index. So does a failed sync of the manifest, after which RocksDB deletes a listed
       // table.
-      ASSERT_TRUE(height >= durable_height || height == 0) << height;
+      const bool may_discard =
+          remaining_count < 0 && (access == Access::read || file_system->has_failed_manifest_sync());
+      ASSERT_TRUE(height >= durable_height || (height == 0 && may_discard)) << height;
+      ASSERT_NO_THROW(database->check_pruned_height(std::min(height, requested_pruned_height)));
       database->ingest_blocks(make_blocks(height + 1, height + 3));
       ASSERT_EQ(count_failed_lookups(*database, height + 3), 0);
+      if (height != 0 && durable_pruned_height != 0) {
+        ASSERT_THROW(database->check_pruned_height(durable_pruned_height - 1), IndexCorruptionError);
+      }
       if (remaining_count < 0) continue;
       EXPECT_GT(failing_index, 10);
       return;
@@ -229,23 +289,43 @@ class OutcomeDatabaseFaultTest : public testing::Test {
   fs::path path = directory.get_path() / "index";
   fs::path original_path = directory.get_path() / "original";
   Height durable_height = 0;
+  Height requested_pruned_height = 0;
+  Height durable_pruned_height = 0;
   /// The accesses before the failing one. Negative after it.
   std::atomic<int64_t> remaining_count = 0;
 };
 
-class FailedAccessTest : public OutcomeDatabaseFaultTest, public testing::WithParamInterface<Access> {};
-INSTANTIATE_TEST_SUITE_P(OutcomeDatabase, FailedAccessTest, testing::Values(Access::read, Access::write),
-                         [](const auto& test) { return test.param == Access::read ? "read" : "write"; });
+struct FailurePattern {
+  const char* name;
+  Access access;
+  int64_t burst_length;
+};
+
+std::ostream& operator<<(std::ostream& stream, const FailurePattern& pattern) {
+  return stream << pattern.name;
+}
+
+class FailedAccessTest : public OutcomeDatabaseFaultTest, public testing::WithParamInterface<FailurePattern> {};
+INSTANTIATE_TEST_SUITE_P(OutcomeDatabase, FailedAccessTest,
+                         testing::Values(FailurePattern{"read", Access::read, 1},
+                                         FailurePattern{"read_burst", Access::read, 4},
+                                         FailurePattern{"write", Access::write, 1},
+                                         FailurePattern{"write_burst", Access::write, 4},
+                                         FailurePattern{"directory", Access::directory, 1},
+                                         FailurePattern{"directory_burst", Access::directory, 4}),
+                         testing::PrintToStringParamName());
 
 TEST_P(FailedAccessTest, CreationIngestionAndLookUpsAreExactOrFail) {
   fs::create_directory(path);
-  fail_each_access(GetParam(), [&](OutcomeDatabase& database) {
+  fail_each_access(GetParam().access, GetParam().burst_length, [&](OutcomeDatabase& database) {
     for (const Height height : {2, 6, 7}) {
       database.ingest_blocks(make_blocks(durable_height + 1, height));
       durable_height = height;
     }
-    EXPECT_LE(count_failed_lookups(database, durable_height), 1);
+    EXPECT_LE(count_failed_lookups(database, durable_height), static_cast<size_t>(GetParam().burst_length));
+    requested_pruned_height = 1;
     database.prune_through(1);
+    durable_pruned_height = 1;
   });
 }
 
@@ -257,7 +337,7 @@ TEST_P(FailedAccessTest, CompactionLosesNoRow) {
   // With the table of the creation, the next one is the 20th, which starts a compaction.
   for (Height height = 1; height <= 18; ++height) open_database()->ingest_blocks(make_blocks(height, height));
   bool is_compacted = false;
-  fail_each_access(GetParam(), [&](OutcomeDatabase& database) {
+  fail_each_access(GetParam().access, GetParam().burst_length, [&](OutcomeDatabase& database) {
     database.ingest_blocks(make_blocks(database.get_recovered_height() + 1, 19));
     durable_height = 19;
     while ((count_tables() >= 20 && remaining_count >= 0) || database.is_compacting())

@@ -88,6 +88,12 @@ class NullLogger final : public rocksdb::Logger {
 
 /// Returns false for failures that discarding the index would not cure, such as a full disk or a held lock.
 bool is_corruption(const rocksdb::Status& status) {
+  if (status.IsInvalidArgument() && status.getState() != nullptr) {
+    // DB::Open() reports a failed open of CURRENT with one of these messages.
+    const std::string_view message = status.getState();
+    if (message.starts_with("Direct I/O is not supported") || message.starts_with("Found options incompatible"))
+      return false;
+  }
   return !status.ok() && (!status.IsIOError() || status.IsPathNotFound() || is_read_failure(status));
 }
 
