@@ -5,10 +5,9 @@ timed out.
 
 **Cause.** Both, and the stall alert, take new blocks as the evidence that the ledger works.
 
-**Fix.** A producer refuses an interval above 5,000 ms. Allowing for the interval was rejected: a halted ledger would be `healthy`
-for 30 minutes.
+**Fix.** A producer lowers an interval above 5,000 ms to that, and logs a warning. Allowing for the interval was rejected: a halted
+ledger would be `healthy` for 30 minutes. Refusing it [broke upgrades](upgrade-refused-idle-interval.md).
 
-**Test.** `test_idle_interval_that_would_look_like_a_stall_is_refused` and `test_longest_idle_interval_is_not_a_stall`. The set-up
-of the original script is now refused.
+**Test.** `test_long_idle_interval_is_not_a_stall`.
 
-**Cost.** A configuration with a longer interval must be edited before the upgrade.
+**Cost.** An idle ledger stores a block at least every 5 s.

@@ -61,6 +61,9 @@ class DerivedDataTest(FailureTestCase):
         wait_until("the index is discarded", lambda: self.get_number("index_discards_total"))
         url = f"{self.cluster.get_node(NAME)['url']}/v1/transactions/1/{payment['nonce']}"
         wait_until("the payment is indexed", lambda: send_http_request(url)[1].get("height") == payment["height"])
+        lines = Path(self.cluster.get_node(NAME)["log_file"]).read_text().splitlines()
+        records = [json.loads(line) for line in lines if "outcome index" in line]
+        self.assertIn(("warning", NAME), [(record["level"], record["node"]) for record in records])
 
     def test_producer_with_a_stalled_index_is_not_ready(self):
         self.start_cluster(["producer.block_interval_ms=3", "producer.snapshot_interval_transactions=1000",

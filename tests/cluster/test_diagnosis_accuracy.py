@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 
-from harness import ClusterTestCase, send_http_request, wait_until
+from harness import ClusterTestCase, poll_until, send_http_request, wait_until
 
 
 def run_diagnosis(cluster):
@@ -51,6 +51,7 @@ class DiagnosisAccuracyTest(ClusterTestCase):
         # Some diagnoses name the holder as down, because a pause has delayed its heartbeat.
         for _ in range(12):
             self.assertFalse(is_holder_omitted())
+        self.assertFalse(poll_until(is_holder_omitted, timeout_seconds=25))
 
     def test_archive_reports_a_stopped_prover(self):
         cluster = self.workspace.start_cluster(validators=4, archives=1)
@@ -61,6 +62,20 @@ class DiagnosisAccuracyTest(ClusterTestCase):
 
         wait_until("a producer reports the prover", lambda: reports_prover("producer-0"))
         wait_until("the archive reports the prover", lambda: reports_prover("producer-4"))
+
+    def test_archive_without_live_producers_reports_no_prover(self):
+        cluster = self.workspace.start_cluster(validators=4, archives=1)
+        for index in range(4):
+            cluster.kill_node(f"producer-{index}")
+
+        def is_archive_alone():
+            status = cluster.fetch_node_status("producer-4")
+            return status["live_holder_count"] == 1 and not status["starting"]
+
+        wait_until("the archive is the only live holder", is_archive_alone)
+        codes = list_codes(run_diagnosis(cluster))
+        self.assertIn("producers_down", codes)
+        self.assertNotIn("provers_down", codes)
 
     def test_loss_of_the_newest_final_blocks_is_named(self):
         cluster = self.workspace.start_cluster(validators=4)
@@ -78,22 +93,16 @@ class DiagnosisAccuracyTest(ClusterTestCase):
                    lambda: all(cluster.fetch_node_status(name)["certified_height"] >= height for name in names))
         wait_until("the loss is reported", lambda: "blocks_unavailable" in list_codes(run_diagnosis(cluster)))
 
-    def test_idle_interval_that_would_look_like_a_stall_is_refused(self):
-        cluster = self.workspace.add_cluster()
-        result = cluster.start_command("cluster", "up", validators=4, wallets=100,
-                                       set="producer.idle_block_interval_ms=5001").wait_for_result()
-        self.assertIn("producer.idle_block_interval_ms is 5001, expected at most 5000", result["error"]["message"])
-
-    def test_longest_idle_interval_is_not_a_stall(self):
-        cluster = self.workspace.start_cluster(validators=4, set="producer.idle_block_interval_ms=5000")
+    def test_long_idle_interval_is_not_a_stall(self):
+        cluster = self.workspace.start_cluster(validators=4, set="producer.idle_block_interval_ms=1800000")
+        self.assertEqual(cluster.fetch_node_status("producer-0")["idle_block_interval_ms"], 5000)
+        self.assertIn("producer.idle_block_interval_ms is 1800000, using the maximum of 5000",
+                      (cluster.directory / "logs/producer-0.log").read_text())
+        self.assert_payment_applies(cluster)
+        # The timeout exceeds the default of --stall-seconds.
+        self.assertFalse(poll_until(lambda: run_diagnosis(cluster)["state"] == "stalled", timeout_seconds=12))
         cluster.kill_node("validator-3")
-        cluster.start()
-
-        def is_healthy_while_idle():
-            is_idle = cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 4000
-            return is_idle and run_diagnosis(cluster)["state"] == "healthy"
-
-        wait_until("the ledger is healthy at the end of an idle interval", is_healthy_while_idle)
+        cluster.start(timeout=20)
 
     def test_too_few_holders_for_receipts_is_a_stall(self):
         cluster = self.workspace.start_cluster(validators=4, producers=8, provers=1)

@@ -142,6 +142,32 @@ TEST(LedgerTimesTest, ReturnOfMostClocksFromTheFutureMovesNoBlock) {
                        [&] { EXPECT_EQ(estimates[1], year); });
 }
 
+TEST(LedgerTimesTest, ClocksThatWereBehindKeepTheTrueTimeInRangeAfterTheirCorrection) {
+  for (const int64_t lag : {70, 100, 300, 3600}) {
+    for (const int64_t duration : {int64_t{10}, lag - 10, lag + 15, lag + 100, 3 * lag}) {
+      Seconds true_times;
+      Seconds timestamps;
+      for (int64_t now = 0; now < duration + 20; now += 2) {
+        true_times.push_back(now);
+        timestamps.push_back(now >= 10 && now < 10 + duration ? now - lag : now);
+      }
+      const Dates dates = compute_dates(timestamps, 1);
+      for (size_t index = 0; index < true_times.size(); ++index) {
+        ASSERT_LE(dates.earliest[index], true_times[index] + 60) << lag << " " << duration << " " << index;
+        ASSERT_GE(dates.latest[index], true_times[index] - 60) << lag << " " << duration << " " << index;
+      }
+    }
+  }
+}
+
+TEST(LedgerTimesTest, OutageMovesNoBlockAfterClocksHaveReturnedFromTheFuture) {
+  Seconds timestamps{0, 3602, 3610, 3620, 3630, 35, 40};
+  ASSERT_EQ(compute_dates(timestamps, 1).estimates[5], 35);
+  timestamps.push_back(7240);
+  const Seconds estimates = compute_dates(timestamps, 1).estimates;
+  expect_known_failure("an outage redates blocks that corrected clocks stamped", [&] { EXPECT_EQ(estimates[5], 35); });
+}
+
 TEST(LedgerTimesTest, TimeNeverDecreases) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {
     std::mt19937_64 random(seed);

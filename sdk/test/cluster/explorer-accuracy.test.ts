@@ -115,9 +115,11 @@ void describe("the explorer's answers", () => {
   test("a restarted producer reports no false cause", async () => {
     const { name, url } = cluster.listNodes("producer")[3] ?? assert.fail();
     const diagnoses: string[] = [];
-    const findFalseCause = () => diagnoses.find((text) => text.includes("_down"));
+    const findFalseCause = () => diagnoses.find((text) => /_down|stake_low|no_quorum/.test(text));
     // The false causes last only until the producer's links are up, so one restart may not show them.
-    for (let attempt = 0; attempt < 5 && findFalseCause() === undefined; attempt++) {
+    const deadlineMs = performance.now() + 25_000;
+    for (let attempt = 0; attempt < 30 && findFalseCause() === undefined; attempt++) {
+      if (attempt >= 5 && performance.now() > deadlineMs) break;
       const restart = { isComplete: false };
       const pollDiagnosis = async () => {
         while (!restart.isComplete) {

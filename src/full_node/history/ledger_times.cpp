@@ -45,6 +45,8 @@ struct Period {
   bool is_checked = false;
   /// Checked, but behind the trusted period before it: the holders' clocks were set back, possibly to the true time.
   bool is_set_back = false;
+  /// Checked, and behind an earlier period with which a later, trusted one agrees, so its clocks may have been slow.
+  bool may_be_slow = false;
   /// The start of the next trusted period.
   int64_t limit_ms = 0;
   /// Empty if the timestamps are known to be right.
@@ -116,6 +118,17 @@ void mark_checked_periods(std::span<Period> periods, Height checked_height) {
   }
 }
 
+void mark_slow_periods(std::span<Period> periods) {
+  while (!periods.back().is_trusted) periods = periods.first(periods.size() - 1);
+  int64_t origin_max_ms = INT64_MIN;
+  for (Period& period : periods) {
+    period.may_be_slow = period.is_checked && period.origin_ms < origin_max_ms;
+    if ((period.is_trusted || period.is_checked) && period.origin_ms <= periods.back().origin_ms) {
+      origin_max_ms = std::max(origin_max_ms, period.origin_ms);
+    }
+  }
+}
+
 std::vector<Period> classify_periods(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   std::vector<Period> periods;
   int64_t genesis_ms = limit_timestamp(evidence.genesis_ms);
@@ -133,6 +146,7 @@ std::vector<Period> classify_periods(const TimestampRuns& timestamps, const Cloc
   periods.back().weight += anchor_weight;
   mark_trusted_periods(periods);
   mark_checked_periods(periods, evidence.checked_height);
+  mark_slow_periods(periods);
   int64_t limit_ms = ledger_time_max_ms;
   for (size_t count = periods.size(); count > 0; --count) {
     Period& period = periods[count - 1];
@@ -156,7 +170,7 @@ void bound_periods(std::span<Period> periods, int64_t start_ms, int64_t end_ms) 
 
 /// A period is certain if the holders checked it, and neither other periods nor a clock at its end contradict it. The
 /// others are bounded by the certain ones around them. Clocks that were set back count once they have passed the last
-/// certain period.
+/// certain period, unless a later period agrees with the earlier clocks again.
 void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evidence) {
   if (periods.front().runs.empty()) periods = periods.subspan(1);
   // At most one of the two clocks is wrong.
@@ -172,6 +186,7 @@ void mark_uncertain_periods(std::span<Period> periods, const ClockEvidence& evid
       start_ms = std::clamp<int64_t>(period->first_ms - (first_uncertain->highest_ms - first_uncertain->first_ms), 0,
                                      start_ms);
     }
+    if (period->may_be_slow) continue;
     bound_periods({first_uncertain, period}, std::min(start_ms, period->first_ms), period->first_ms);
     first_uncertain = period + 1;
     start_ms = period->highest_ms;
@@ -239,7 +254,7 @@ LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& e
                             (period.first_ms < time_ms || period.first_ms > period.limit_ms);
     const int64_t offset_ms = is_shifted ? time_ms - period.first_ms : 0;
     const int64_t maximum_ms = is_fixed ? int64_t{ledger_time_max_ms} : std::max(time_ms, period.limit_ms);
-    const bool may_be_exact = period.is_set_back || !period.uncertainty;
+    const bool may_be_exact = period.is_set_back || period.may_be_slow || !period.uncertainty;
     const bool follows_fall = period.first_ms < std::exchange(previous_highest_ms, period.highest_ms);
     if (may_be_exact && period.first_ms < time_ms) {
       // If the fall corrected all earlier clocks, it may hide an outage of any length, so no lower bound remains.
@@ -255,7 +270,9 @@ LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& e
       if (!period.uncertainty) continue;
       const auto [start_ms, end_ms, has_valid_duration] = *period.uncertainty;
       const int64_t duration_ms = has_valid_duration ? period.highest_ms - period.first_ms : 0;
-      if (std::max(end_ms - duration_ms, period.first_ms + offset_ms) - start_ms <= step_max_ms) continue;
+      const int64_t first_ms = period.first_ms + offset_ms;
+      const int64_t first_min_ms = period.may_be_slow ? std::min(start_ms, first_ms) : start_ms;
+      if (std::max(end_ms - duration_ms, first_ms) - first_min_ms <= step_max_ms) continue;
       has_uncertain_times_ = true;
       if (!may_be_exact) {
         runs_.back().earliest = {start_ms - period.first_ms, start_ms, has_valid_duration ? end_ms : start_ms};

@@ -7,13 +7,18 @@
 namespace proofledger {
 namespace {
 
-Status validate_settings(const ProducerSettings& settings) {
-  // Only new blocks show that an idle ledger works, and 10 s without one count as a stall.
-  constexpr Duration idle_block_interval_max = 5s;
-  if (settings.idle_block_interval > idle_block_interval_max) {
-    return make_error("config_invalid", "producer.idle_block_interval_ms is {}, expected at most {}",
-                      settings.idle_block_interval / 1ms, idle_block_interval_max / 1ms);
+/// Only new blocks show that an idle ledger works, and 10 s without one count as a stall.
+ProducerOptions limit_idle_block_interval(const Runtime& runtime, ProducerOptions options) {
+  constexpr Duration interval_max = 5s;
+  if (Duration& interval = options.producer.idle_block_interval; interval > interval_max) {
+    runtime.logger.warn("producer.idle_block_interval_ms is {}, using the maximum of {}", interval / 1ms,
+                        interval_max / 1ms);
+    interval = interval_max;
   }
+  return options;
+}
+
+Status validate_settings(const ProducerSettings& settings) {
   if (settings.merge_arity == 1 || settings.merge_arity > merge_child_count_max) {
     return make_error("config_invalid", "producer.merge_arity is {}, expected 0 or 2 to {}", settings.merge_arity,
                       merge_child_count_max);
@@ -86,7 +91,7 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,
                       (*header_store)->get_last_header().height);
-  return std::make_unique<ProducerNode>(runtime, chain, options,
+  return std::make_unique<ProducerNode>(runtime, chain, limit_idle_block_interval(runtime, options),
                                         RecoveredState{std::move(epochs), std::move(*header_store),
                                                        std::move(*block_store), std::move(*state), outcome_index});
 }

@@ -48,6 +48,8 @@ NodeStatus ProducerNode::get_status() const {
 
 bool ProducerNode::has_all_links() const {
   NodeStatus status;
+  // Lists the validators without a counted vote as absent.
+  consensus_->add_status(status);
   add_holder_status(status);
   return status.absent_members.empty() && proving_.list_absent_provers().empty();
 }

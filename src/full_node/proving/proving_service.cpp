@@ -182,13 +182,15 @@ std::vector<uint32_t> ProvingService::list_absent_provers() const {
   const Membership& membership = holder.chain->membership;
   const auto is_absent = [&](uint32_t prover_index) {
     if (!membership.producers[holder.self_index].is_archive) return !provers_.is_connected(prover_index);
-    int absent_majority = 0;
+    size_t live_count = 0;
+    size_t report_count = 0;
     for (const uint32_t index : holder.chain->leader_candidates) {
       if (!holder.peers.is_live(index)) continue;
       const std::vector<uint32_t>& indexes = holder.peers.get_status(index).absent_prover_indexes;
-      absent_majority += std::ranges::binary_search(indexes, prover_index) ? 1 : -1;
+      ++live_count;
+      if (std::ranges::binary_search(indexes, prover_index)) ++report_count;
     }
-    return absent_majority >= 0;
+    return report_count > 0 && 2 * report_count >= live_count;
   };
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < membership.provers.size(); ++index) {

@@ -1,5 +1,7 @@
 #include "node/node_runner.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hex.hpp"
 #include "membership/admission_node.hpp"
 #include "net/host.hpp"
@@ -48,6 +50,8 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   PROOFLEDGER_RETURN_IF_ERROR(host);
   const Runtime native = (*host)->get_runtime();
   native.logger.set_level(spdlog::level::from_str(config.log_level));
+  // Code without a Runtime, such as the outcome index, writes to the default logger.
+  spdlog::set_default_logger(native.logger.clone(native.logger.name()));
   const std::unique_ptr<Transport> decorated_transport =
       definition.decorate_transport ? definition.decorate_transport(native, chain, config.self, key_seed) : nullptr;
   const Runtime runtime{native.scheduler,   decorated_transport ? *decorated_transport : native.transport,

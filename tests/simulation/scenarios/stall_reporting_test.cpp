@@ -2,6 +2,7 @@
 
 #include "diagnosis/diagnosis.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,6 +24,30 @@ TEST_F(StallReportingTest, FinalityAgeGrowsWithoutAReleaseQuorum) {
   cluster.run_for(2 * default_stall_duration);
   ASSERT_EQ(producer.get_number("finalized_height"), height);
   EXPECT_GE(producer.get_number("finalized_height_age_ms"), stall_ms);
+}
+
+TEST_F(StallReportingTest, RestartWithoutAReleaseQuorumKeepsTheFinalityAge) {
+  cluster.stop_load();
+  for (const View offset : {2, 3, 4}) get_successor(offset).host.crash();
+  cluster.run_for(2 * default_stall_duration);
+  ASSERT_GE(producer.get_number("finalized_height_age_ms"), stall_ms);
+  producer.restart();
+  cluster.run_for(3s);
+  const uint64_t age_ms = producer.get_number("finalized_height_age_ms");
+  expect_known_failure("a restart hides a stall without a release quorum", [&] { EXPECT_GE(age_ms, stall_ms); });
+}
+
+TEST_F(StallReportingTest, ProducerIsStartingUntilItHasCountedTheVotes) {
+  cluster.finish();
+  for (uint32_t index = 0; index < 8; ++index) cluster.get_member(make_producer_id(index)).host.crash();
+  get_validator(0).host.crash();
+  for (uint32_t index = 0; index < 8; ++index) cluster.get_member(make_producer_id(index)).start_if_stopped();
+  cluster.run_for(4s);
+  EXPECT_EQ(producer.get_number("starting"), 1);
+  get_validator(0).start_if_stopped();
+  cluster.run_for(5s);
+  ASSERT_EQ(producer.get_number("starting"), 0);
+  EXPECT_EQ(producer.get_number("stake_online"), producer.get_number("stake_total"));
 }
 
 TEST_F(StallReportingTest, FinalityAgeGrowsAfterARestartWithASlowClock) {
