@@ -45,6 +45,23 @@ void describe("a wallet whose receipts are pruned or lost", { concurrency: true 
     });
   }
 
+  test("does not query an unreachable producer for each pruned receipt of its own store", async (context) => {
+    const store = new MemoryStore();
+    const requests = Array.from({ length: 70 }, (_, index) => ({ ...request, idempotencyKey: `old-${index}` }));
+    await (await cluster.createWallet(12, undefined, { store })).payBatch(requests);
+    const queriedNonces = new Set<string | undefined>();
+    const unreachableUrl = await startMockProducer(context, ({ path, body }) => {
+      if (path === "/v1/transactions/status")
+        queriedNonces.add((JSON.parse(body) as { transactions: { nonce: string }[] }).transactions[0]?.nonce);
+      assert.fail("down");
+    });
+    const client = cluster.createClient({ urls: [...(await startProducers(context, "pruned")), unreachableUrl] });
+    const wallet = await cluster.createWallet(12, client, { store: new MemoryStore(store.tables) });
+    await wallet.pay({ ...request, idempotencyKey: "new" });
+    assert.ok(queriedNonces.size < 10, `the unreachable producer got queries for ${queriedNonces.size} pages`);
+    await assertPaidTotal(wallet, 71n);
+  });
+
   test("does not repeat a pruned transfer that used a nonce which its store had abandoned", async (context) => {
     const store = new MemoryStore();
     const signer = await createHookedSigner(cluster, 20, () => assert.fail("crash"));

@@ -8,7 +8,7 @@ import { open } from "lmdb";
 import { FileStore, type LedgerError, type UnsignedTransaction } from "../../src/index.js";
 import { Cluster, packageDirectory } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
-import { startIncompleteProducer } from "../support/mock-producer.js";
+import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import {
   chainIdPlaceholder,
   createFixtureRequests,
@@ -50,15 +50,13 @@ void describe("a store of an older version", { concurrency: true }, () => {
     return { wallet, store, deliverTransactions: () => sendTransactions(fixture.delayedTransactions) };
   }
 
-  async function createPrunedClient(context: TestContext) {
+  async function startPrunedProducer(context: TestContext) {
     const prunedHeight = (await cluster.createClient().getAccount(0)).height;
-    const url = await startIncompleteProducer(
-      context,
-      cluster.listUrls()[0],
-      "pruned",
-      (height) => height <= prunedHeight,
-    );
-    return cluster.createClient({ urls: [url] });
+    return startIncompleteProducer(context, cluster.listUrls()[0], "pruned", (height) => height <= prunedHeight);
+  }
+
+  async function createPrunedClient(context: TestContext) {
+    return cluster.createClient({ urls: [await startPrunedProducer(context)] });
   }
 
   for (const [version, firstAccount] of [
@@ -113,6 +111,40 @@ void describe("a store of an older version", { concurrency: true }, () => {
     const [row] = await wallet.payBatch([delayedRequest]);
     expectKnownFailure("an upgraded store skips its pruned history", () => {
       assert.equal(row?.status, "unresolved");
+    });
+  });
+
+  const newRequest = { idempotencyKey: "new", recipient: 2, minorUnits: 7n };
+
+  test("0.2.0: pays while a producer is down, if its wallet has a pruned payout", async (context) => {
+    const { store } = await loadFixture("0.2.0", 36);
+    await cluster.sendTransactions(36, [{ nonce: 2n ** 63n, operation: createTransferOperation("payout") }]);
+    await cluster.waitForProducers();
+    const prunedUrl = await startPrunedProducer(context);
+    const urls = [prunedUrl, await startMockProducer(context, () => assert.fail("down"))];
+    const wallet = await cluster.createWallet(36, cluster.createClient({ urls, timeoutMs: 5000 }), { store });
+    const [row] = await wallet.payBatch([newRequest]);
+    expectKnownFailure("an upgraded store skips a receipt only if every producer has pruned it", () => {
+      assert.equal(row?.status, "final");
+    });
+    await (await cluster.createWallet(36, cluster.createClient({ urls: [prunedUrl] }), { store })).pay(newRequest);
+  });
+
+  test("0.2.0: does not query each nonce of a pruned cancellation", async (context) => {
+    const { store } = await loadFixture("0.2.0", 37);
+    const [nonce, nonceCount] = [2n ** 63n, 100];
+    const operation = { kind: "cancel_nonces" as const, last_nonce: String(nonce + BigInt(nonceCount - 1)) };
+    await cluster.sendTransactions(37, [{ nonce, operation }]);
+    await cluster.waitForProducers();
+    const prunedUrl = await startPrunedProducer(context);
+    let queryCount = 0;
+    const url = await startMockProducer(context, ({ path, forward }) => {
+      if (path === "/v1/transactions/status") queryCount++;
+      return forward(prunedUrl);
+    });
+    await (await cluster.createWallet(37, cluster.createClient({ urls: [url] }), { store })).pay(newRequest);
+    expectKnownFailure("a refusal of a page does not say which of its receipts are pruned", () => {
+      assert.ok(queryCount < nonceCount);
     });
   });
 
