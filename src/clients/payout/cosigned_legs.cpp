@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "wallet/page_size.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -25,11 +27,15 @@ void scan_outcomes_at_two_producers(Wallet& wallet, Height first_height, Height 
   query.account_id = wallet.get_id();
   query.first_position = {std::max<Height>(first_height, 1), 0};
   query.last_height = last_height;
-  query.entry_count_max = page_entry_count_max;
+  query.entry_count_max = initial_page_size;
   while (query.first_position.height <= last_height) {
     const std::vector<Answer> answers = wallet.get_client().collect_answers(
         query, [](std::span<const Answer> received) { return find_common_end(received).has_value(); });
-    for (const Answer& answer : answers) std::ranges::for_each(std::get<OutcomesAnswer>(answer).entries, visit);
+    for (const Answer& answer : answers) {
+      const auto& entries = std::get<OutcomesAnswer>(answer).entries;
+      std::ranges::for_each(entries, visit);
+      query.entry_count_max = choose_next_page_size(query.entry_count_max, entries.size());
+    }
     const std::optional<OutcomePosition> end = find_common_end(answers);
     if (!end || *end == query.first_position) return;
     query.first_position = *end;
@@ -46,7 +52,7 @@ CosignedLegs::CosignedLegs(Wallet& wallet, AnchorSource& anchors, const std::fil
 Result<std::vector<PaidTransfer>> CosignedLegs::fetch_legs(Height first_height) {
   Result<CosignedLegRange> range = range_.end_height == 0 ? cache_.load_value(anchors_.get_verifier()) : range_;
   PROOFLEDGER_RETURN_IF_ERROR(range);
-  if (range->end_height == 0 || first_height < range->first_height)
+  if (range->end_height == 0 || first_height < range->first_height || first_height > range->end_height)
     range = CosignedLegRange{first_height, first_height};
   if (const Height last_height = wallet_.get_observed_height(); last_height != 0 && range->end_height <= last_height) {
     std::set<Bytes> encoded_legs;

@@ -7,6 +7,7 @@
 #include "base/hex.hpp"
 #include "client/payment.hpp"
 #include "ledger/nonce_growth.hpp"
+#include "wallet/page_size.hpp"
 #include "wallet/statement_check.hpp"
 
 namespace proofledger {
@@ -218,7 +219,7 @@ Status Wallet::scan_statement(Height first_height, Height last_height,
   StatementQuery query{.account_id = account_id_,
                        .from = RangeBound{.value = first_height},
                        .to = RangeBound{.value = last_height},
-                       .entry_count_max = page_entry_count_max};
+                       .entry_count_max = initial_page_size};
   StatementCheck check(account_id_);
   do {
     Result<StatementAnswer> page;
@@ -230,6 +231,7 @@ Status Wallet::scan_statement(Height first_height, Height last_height,
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
     for (const StatementEntry& entry : page->entries) visit(entry.entry);
     query.cursor = page->next_cursor;
+    query.entry_count_max = choose_next_page_size(query.entry_count_max, page->entries.size());
   } while (query.cursor);
   return {};
 }
