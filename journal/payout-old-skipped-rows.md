@@ -1,5 +1,7 @@
 # An amendment paid the row that 0.2.0 had skipped
 
+> `--skip-paid` now [counts no payment of another payout](payout-old-skip-counts-earlier-period.md) here either.
+
 **Found by.** A model tester of the fixes to `payout` and the SDK.
 
 **Symptom.** A named payout of 0.2.0 had skipped another payout's row. The unchanged command failed with `payout_similar`, and

@@ -1,5 +1,7 @@
 # `--skip-paid` counted February's salary for January's failed row
 
+> `--skip-paid` now [counts no payment of another payout](payout-skip-paid-counts-earlier-retry.md).
+
 **Found by.** A model tester of the fixes to `payout` and the SDK. Version 0.2.0 has the bug too.
 
 **Symptom.** `--retry-failed --skip-paid` of January's unnamed file reported `is_already_paid`, and a payee got one salary of two.

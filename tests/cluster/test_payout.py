@@ -147,10 +147,12 @@ class PayoutTest(PayoutTestCase):
         # Appends an entry without rows.
         self.run_payout(self.write_rows(rows[:1]), amend=True)
         for row in (2, 250, "INV-2b"), (3, 200, "INV-2b"):
-            self.assert_error(self.run_payout(self.write_rows([rows[0], row]), 1, skip_paid=True), "payout_similar",
+            file = self.write_rows([rows[0], row])
+            self.assert_error(self.run_payout(file, 1, skip_paid=True), "payout_similar", "1.00 to wallet 1")
+            self.assert_error(self.run_payout(file, 1, skip_paid=True, amend=True), "payout_row_changed",
                               "2.00 to wallet 2")
         rows.append((2, 250, "INV-2b"))
-        self.run_payout(self.write_rows(rows), skip_paid=True)
+        self.run_payout(self.write_rows(rows), skip_paid=True, amend=True)
         self.assert_paid_exactly(rows)
 
     def test_no_other_name_pays_a_file_again(self):
@@ -192,9 +194,11 @@ class PayoutTest(PayoutTestCase):
         merged = self.write_rows(rows)
         self.assert_error(self.run_payout(merged, 1, amend=True), "payout_ambiguous", "--payout-nonce")
         self.assert_error(self.run_payout(merged, 1, amend=True, name="second"), "payout_similar", "Other payouts")
-        self.assertEqual(self.run_payout(merged, skip_paid=True)["paid_row_count"], 5)
-        self.assertTrue(self.run_payout(merged, skip_paid=True)["is_already_paid"])
-        self.assertTrue(self.run_payout(merged, retry_failed=True)["is_already_paid"])
+        for options in {}, {"allow_repeats": True}:
+            self.assert_error(self.run_payout(merged, 1, skip_paid=True, **options), "payout_similar",
+                              "4 possibly repeated rows")
+        self.assert_paid_exactly(rows[:4])
+        self.run_payout(self.write_rows(rows[4:]))
         self.assert_paid_exactly(rows)
 
     def test_amendment_that_replaces_a_paid_row_needs_confirmation(self):

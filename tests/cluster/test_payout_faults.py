@@ -157,7 +157,8 @@ class PayoutFaultTest(PayoutTestCase):
         refusal = self.run_payout(file, 1, retry_failed=True)
         self.assert_error(refusal, "payout_similar")
         self.assertEqual(re.findall(r"line (\d+): may repeat", refusal["error"]["message"]), ["2", "3"])
-        self.run_payout(file, retry_failed=True, skip_paid=True)
+        self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True), "payout_similar", "line 3")
+        self.run_payout(self.write_rows(rows[::2]), amend=True, payout_nonce=ROW_FIRST_NONCE, skip_paid=True)
         self.assert_paid_exactly(rows)
 
     def test_cancelled_rows_stay_unpaid(self):

@@ -20,6 +20,64 @@ class PayoutPeriodTest(PayoutTestCase):
             url, "submitBatch", {"transactions": [transaction]}, wait="final")[1]["results"][0]["status"] == "final")
         wait_for_final_status(self.cluster, self.sender, transaction["nonce"])
 
+    def fetch_name_key(self, name):
+        """Returns the log's hash of `name`, and switches to a new sender."""
+        self.run_payout(self.write_rows([(9, 1, "")]), name=name)
+        entry = wait_for_final_status(self.cluster, self.sender, LOG_FIRST_NONCE)["receipt"]["transaction"]
+        self.setUp()
+        return bytes.fromhex(entry["operation"]["reference"])[:8]
+
+    def submit_batch_of_version_020(self, name_key):
+        """Sends the second batch as version 0.2.0 did for INVOICES[:2] after it had skipped the first row."""
+        self.submit_transaction(self.sign_transfer(LOG_FIRST_NONCE + 1, 2**32 - 1, 2 << 24 | 1, name_key + b"random"))
+        self.submit_transaction(self.sign_transfer(ROW_FIRST_NONCE + 1, 5, 500, b"INV-2"))
+
+    def test_retry_counts_no_retry_of_an_earlier_period(self):
+        january, february = self.write_rows(SALARIES[:1]), self.write_rows(SALARIES[:1] + INVOICES[:1], "february")
+        self.register_file(january)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE)
+        self.register_file(february, after_nonce=ROW_FIRST_NONCE)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE + 1, last=ROW_FIRST_NONCE + 2)
+        self.run_payout(january, retry_failed=True)
+        options = {"after_nonce": ROW_FIRST_NONCE, "retry_failed": True}
+        self.assert_error(self.run_payout(february, 1, skip_paid=True, **options), "payout_similar",
+                          f"nonce {ROW_FIRST_NONCE + 3}")
+        self.run_payout(february, allow_repeats=True, **options)
+        self.assert_paid_exactly(2 * SALARIES[:1] + INVOICES[:1])
+
+    def test_retry_counts_no_later_period_that_has_only_its_failed_rows(self):
+        file = self.write_rows(SALARIES)
+        self.register_file(file)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE)
+        self.assert_error(self.run_payout(file, 1), "rows_failed")
+        self.run_payout(self.write_rows(SALARIES[:1], "february"), after_nonce=ROW_FIRST_NONCE)
+        self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True), "payout_similar",
+                          f"nonce {ROW_FIRST_NONCE + 3}")
+        self.assert_paid_exactly(SALARIES)
+
+    def test_predecessor_does_not_hide_a_transfer_that_version_020_skipped(self):
+        name_key = self.fetch_name_key("february")
+        self.cluster.transfer(self.sender, 4, "4.00", reference="INV-1")
+        self.run_payout(self.write_rows(SALARIES[:1]), name="january")
+        self.submit_batch_of_version_020(name_key)
+        options = {"name": "february", "after": "january", "amend": True}
+        for flags in {}, {"skip_paid": True}, {"skip_paid": True, "allow_repeats": True}:
+            self.assert_error(self.run_payout(self.write_rows(INVOICES), 1, **options, **flags), "payout_similar",
+                              "INV-1")
+        self.run_payout(self.write_rows(INVOICES[1:]), **options)
+        self.assert_paid_exactly(SALARIES[:1] + INVOICES)
+
+    def test_batch_of_version_020_counts_no_salary_of_an_earlier_period(self):
+        name_key = self.fetch_name_key("february")
+        self.run_payout(self.write_rows(SALARIES[:1]), name="january")
+        self.cluster.transfer(self.sender, 4, "4.00", reference="INV-1")
+        self.submit_batch_of_version_020(name_key)
+        file = self.write_rows(INVOICES[:2] + SALARIES[:1])
+        self.assert_error(self.run_payout(file, 1, name="february", amend=True, skip_paid=True), "payout_similar",
+                          f"nonce {ROW_FIRST_NONCE}")
+        self.run_payout(self.write_rows(SALARIES[:1]), name="february-salary", after="february")
+        self.assert_paid_exactly(2 * SALARIES[:1] + INVOICES[:2])
+
     def test_retry_counts_no_payment_of_a_later_period(self):
         file = self.write_rows(SALARIES)
         self.register_file(file)
@@ -28,7 +86,7 @@ class PayoutPeriodTest(PayoutTestCase):
         self.run_payout(self.write_rows(SALARIES[1:], "february"), after_nonce=ROW_FIRST_NONCE)
         for options in {}, {"allow_repeats": True}:
             self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True, **options),
-                              "payout_similar", "Later payouts")
+                              "payout_similar", "Other payouts")
         self.run_payout(file, retry_failed=True, allow_repeats=True)
         self.assert_paid_exactly(SALARIES + SALARIES[1:])
 
@@ -38,7 +96,7 @@ class PayoutPeriodTest(PayoutTestCase):
         self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 2)
         self.run_payout(file, name="february")
         self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True), "payout_similar",
-                          "Later payouts")
+                          "Other payouts")
 
     def test_predecessor_does_not_hide_a_later_amendment_of_an_older_payout(self):
         self.run_payout(self.write_rows(INVOICES[:1]), name="suppliers")
@@ -62,21 +120,15 @@ class PayoutPeriodTest(PayoutTestCase):
         self.assert_paid_exactly(2 * SALARIES)
 
     def test_batch_of_version_020_keeps_the_row_that_another_payout_paid(self):
-        self.run_payout(self.write_rows([(9, 1, "")]), name="january")
-        entry = wait_for_final_status(self.cluster, self.sender, LOG_FIRST_NONCE)["receipt"]["transaction"]
-        name_key = bytes.fromhex(entry["operation"]["reference"])[:8]
-        self.setUp()
+        name_key = self.fetch_name_key("january")
         self.run_payout(self.write_rows(INVOICES[:1]))
-        # The entry with a random digest, and the row, that version 0.2.0 sent after it had skipped the first row.
-        self.submit_transaction(self.sign_transfer(LOG_FIRST_NONCE + 1, 2**32 - 1, 2 << 24 | 1, name_key + b"random"))
-        self.submit_transaction(self.sign_transfer(ROW_FIRST_NONCE + 1, 5, 500, b"INV-2"))
+        self.submit_batch_of_version_020(name_key)
 
         amended_file = self.write_rows(INVOICES, "amended")
         options = {"name": "january", "amend": True, "allow_repeats": True}
         self.assert_error(self.run_payout(amended_file, 1, **options), "payout_similar", "Version 0.2.0")
-        report = self.run_payout(self.write_rows(INVOICES[:2]), name="january", skip_paid=True)
-        self.assertTrue(report["is_already_paid"])
-        self.run_payout(amended_file, **options)
+        self.assert_error(self.run_payout(amended_file, 1, skip_paid=True, **options), "payout_similar", "INV-1")
+        self.run_payout(self.write_rows(INVOICES[1:]), **options)
         self.assert_paid_exactly(INVOICES)
 
     def test_name_with_another_case_of_a_non_ascii_letter_is_already_paid(self):

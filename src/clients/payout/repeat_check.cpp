@@ -37,7 +37,7 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
     });
     set.late_payments = collect_payments(late_batches, open_nonces_) - collect_payments(selection_.payout);
   }
-  if (has_new_rows && (options_.allows_repeats || options_.skips_paid_rows)) {
+  if (has_new_rows && (options_.allows_repeats || options_.skips_paid_rows || selection_.predecessor)) {
     PROOFLEDGER_RETURN_IF_ERROR(detect_unrecorded_skips(!surplus_transfers.empty()).map([&](bool has_skips) {
       set.has_unrecorded_skips = has_skips;
     }));
@@ -72,8 +72,7 @@ Result<std::optional<RowHashes>> RepeatCheck::fetch_row_hashes(const PayoutBatch
 // rows.
 Result<bool> RepeatCheck::detect_unrecorded_skips(bool has_surplus_transfers) const {
   const Payout& payout = selection_.payout;
-  const auto has_skip_entries = [](const PayoutBatch& batch) { return !batch.skipped_ranges.empty(); };
-  if (payout.empty() || std::ranges::any_of(payout, has_skip_entries)) return false;
+  if (payout.empty() || !payout.front().skipped_ranges.empty()) return false;
   // An entry has accepted this file, but not all its rows.
   if (options_.name.empty() && payout.back().file.key == selection_.key) return true;
   // A surplus transfer may be another sender's with a row's nonce, which changes the hashes too.
@@ -83,29 +82,8 @@ Result<bool> RepeatCheck::detect_unrecorded_skips(bool has_surplus_transfers) co
   });
 }
 
-// The log does not record --after. A later payout is a part of this one only if its key is that of a file without a
-// name and extra columns, and all its rows are unpaid rows of this file.
-Result<PaymentSet> RepeatCheck::find_later_period_payments(const PaymentSet& payments) const {
-  PaymentSet later_payments;
-  if (selection_.payout.empty()) return later_payments;
-  const NonceSet nonces = payments.collect_nonces();
-  for (const PayoutBatch& batch : log_.batches) {
-    if (batch.payout_nonce <= selection_.payout.front().payout_nonce) continue;
-    const PaymentSet batch_payments = collect_payments({&batch, 1});
-    if (!intersects(nonces, batch_payments.collect_nonces())) continue;
-    if (contains(nonces, batch_payments.collect_nonces())) {
-      const Result<std::optional<RowHashes>> result = fetch_row_hashes(batch);
-      PROOFLEDGER_RETURN_IF_ERROR(result);
-      const std::optional<RowHashes>& hashes = *result;
-      if (hashes && compute_content_key(hashes->content_hash, 0) == batch.file.key) continue;
-    }
-    later_payments = later_payments + (payments - (payments - batch_payments));
-  }
-  return later_payments;
-}
-
 Status RepeatCheck::check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const {
-  if (selection_.payout.empty() || selection_.predecessor || !set.has_new_rows || set.has_unrecorded_skips) return {};
+  if (selection_.payout.empty() || selection_.predecessor || !set.has_new_rows) return {};
   std::vector<PayoutBatch> earlier_batches;
   Height last_height = 0;
   for (const PayoutBatch& batch : log_.batches) {
@@ -142,27 +120,14 @@ Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) 
     return set.selects_row(row) && !std::ranges::binary_search(skipped_lines, row.line_number);
   };
   // A row that equals a payment is skipped or refused, so that --allow-repeats does not pay it.
-  std::vector<AdvisedSearch> refusals{make_cosigned_search(set, MatchRule::equal),
-                                      make_late_search(set, MatchRule::equal)};
+  std::vector<AdvisedSearch> refusals{
+      make_cosigned_search(set, MatchRule::equal),
+      make_late_search(set, MatchRule::equal),
+      {{.payments = set.payout_payments, .rule = MatchRule::equal},
+       "Other payouts made these payments, and --skip-paid does not count them, since they may be those of another "
+       "period. For each row that is paid, by them or by a transfer, " +
+           format_removal_advice() + " without --skip-paid"}};
   for (AdvisedSearch& refusal : refusals) refusal.search.selects_row = selects_remaining_row;
-  const HistorySearch search{set.payout_payments, 0, MatchRule::equal, selects_remaining_row};
-  if (is_identified_by_rows(file_, options_) || set.has_unrecorded_skips) {
-    PaymentSet equal_payments;
-    PROOFLEDGER_RETURN_IF_ERROR(history_.search_rows(
-        file_.rows, search, [&](uint64_t, const PaidTransfer& paid) { equal_payments.add_payment(paid); }));
-    const Result<PaymentSet> later_payments = find_later_period_payments(equal_payments);
-    PROOFLEDGER_RETURN_IF_ERROR(later_payments);
-    refusals.push_back({{*later_payments, 0, MatchRule::equal, selects_remaining_row},
-                        "Later payouts made these payments, and --skip-paid does not count them, since they may be "
-                        "those of another period. For each row that is paid, by them or by a transfer, " +
-                            format_removal_advice() + " without --skip-paid"});
-    skipped_payments = skipped_payments + equal_payments;
-  } else {
-    refusals.push_back({search,
-                        "Other payouts made these payments, and --skip-paid does not count them for a file with a name "
-                        "or extra columns, which may be that of another period. For each row that is paid, " +
-                            format_removal_advice() + " without --skip-paid"});
-  }
   PROOFLEDGER_RETURN_IF_ERROR(check_omitted_predecessor(set, skipped_payments));
   return refuse_matches("payout_similar", refusals).map([&] { return skipped_payments; });
 }
@@ -193,11 +158,14 @@ Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
 
 Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const {
   PROOFLEDGER_RETURN_IF_ERROR(check_new_name(set));
-  if (set.has_unrecorded_skips && !options_.skips_paid_rows) {
+  if (set.has_unrecorded_skips) {
+    // Version 0.2.0 counted payments of the whole history, so the predecessor excludes none.
+    const PaymentSet payments = collect_payments(log_.batches, open_nonces_) + set.separate_payments - counted_payments;
     PROOFLEDGER_RETURN_IF_ERROR(refuse_matches(
-        "payout_similar", {{{set.payout_payments + set.separate_payments, set.first_height, MatchRule::equal},
-                            "Version 0.2.0 ran this payout with --skip-paid, and did not record the skipped rows. Run "
-                            "its file once with that option"}}));
+        "payout_similar", {{{.payments = payments, .rule = MatchRule::equal},
+                            "Version 0.2.0 may have counted these payments for this payout, since its --skip-paid "
+                            "recorded none. Move each row that is still due to a new payout. For each listed row, " +
+                                format_removal_advice()}}));
   }
   if (options_.allows_repeats) return {};
   const std::string removal_advice = format_removal_advice();

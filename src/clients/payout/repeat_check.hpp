@@ -48,6 +48,7 @@ class RepeatCheck {
   /// batch. `surplus_transfers` have nonces of the payout, and count for no row.
   Result<ComparisonSet> prove_comparison_set(bool has_new_rows, std::span<const PaidTransfer> surplus_transfers);
   /// Returns what --skip-paid counts: one equal payment for as many rows as possible. Empty without that option.
+  /// A payment counts for at most one payout, so a row that equals another payout's fails with "payout_similar".
   Result<PaymentSet> find_skipped_payments(const ComparisonSet& set) const;
   /// Fails with "payout_repeated" if a new name repeats rows of another payout. Otherwise fails with one
   /// "payout_similar" for all the rows that --allow-repeats would admit. `counted_payments` are those of the payout.
@@ -74,8 +75,6 @@ class RepeatCheck {
   Result<std::optional<RowHashes>> fetch_row_hashes(const PayoutBatch& batch) const;
   /// See ComparisonSet::has_unrecorded_skips. The file must have new rows.
   Result<bool> detect_unrecorded_skips(bool has_surplus_transfers) const;
-  /// Returns those of `payments`, which equal rows, that belong to a later payout that may be another period's.
-  Result<PaymentSet> find_later_period_payments(const PaymentSet& payments) const;
   /// Fails if a row equals one of `payments` that the payout's first run may have excluded with --after.
   Status check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const;
   AdvisedSearch make_late_search(const ComparisonSet& set, MatchRule rule) const;

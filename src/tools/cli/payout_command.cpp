@@ -188,7 +188,7 @@ void add_payout_command(CommandLine& command_line) {
   command.add_flag("--amend", options->payout.is_amendment,
                    "The file is an edited version of an earlier payout's: pay only the rows that are still unpaid");
   command.add_flag("--skip-paid", options->payout.skips_paid_rows,
-                   "Count a row as paid if an earlier transfer of the wallet has its recipient, amount and reference");
+                   "Count a row as paid if a transfer that no payout counts has its recipient, amount and reference");
   command.add_flag("--allow-repeats", options->payout.allows_repeats,
                    "The unpaid rows that resemble earlier transfers are further payments");
   command.add_flag("--allow-changed-rows", options->payout.allows_changed_rows,
