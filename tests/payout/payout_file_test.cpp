@@ -169,6 +169,13 @@ TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
                                "New Taiwan Dollar",
                                "CAD dollars",
                                "Fijian dollars",
+                               "SA Rand",
+                               "Rwanda Franc",
+                               "Guinean Franc",
+                               "Gibraltar Pound",
+                               "Sri Lanka Rupee",
+                               "Cayman Islands Dollar",
+                               "Great Britain Pound",
                                "cents",
                                "US cents"}) {
     for (const char* pattern :
@@ -178,6 +185,13 @@ TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
       expect_refusals("currency_mismatch", {fmt::format(fmt::runtime(pattern), currency).c_str()});
     }
   }
+}
+
+TEST(PayoutFile, RefusesAnIntroducedNameOfAnUnknownCountry) {
+  expect_refusals(
+      "currency_mismatch",
+      {"Amounts in Jersey Pound\nrecipient,amount\n2,1", "Currency: Saint Helena Pound\nrecipient,amount\n2,1",
+       "recipient,amount,Paid in\n2,1,Jersey Pound", "recipient,amount,paid_in\n2,1,Cook Islands Dollar"});
 }
 
 TEST(PayoutFile, QualifierSelectsOneCurrencyOfAName) {
@@ -223,6 +237,10 @@ TEST(PayoutFile, ReadsOrdinaryFiles) {
       {"USD", "Payments,1,Total,USD 56.00\nrecipient,amount\n2,56"},
       {"USD", "Amounts in dollars\nrecipient,amount,currency\n2,56,USD dollars"},
       {"GBP", "Amounts in pounds sterling\nrecipient,amount,currency\n2,56,British pound"},
+      {"USD", "Amounts in whole dollars\nrecipient,amount\n2,56"},
+      {"USD", "Payroll (net dollars)\nrecipient,amount\n2,56"},
+      {"USD", "recipient,amount,note\n2,56.00,\"\nThanks, Ana\n\""},
+      {"ZAR", "Amounts in SA Rand\nrecipient,amount\n2,56"},
       {"USD", "recipient,Amount (US$)\n2,56"},
       {"EUR", "recipient;amount;Ausführungsdatum\n2;56,00;05.01.2027"},
       {"EUR", "recipient,Amount (€),currency\n2,56,€"},

@@ -30,6 +30,12 @@ bool is_scaled_unit(std::string_view field) {
   return std::ranges::any_of(units, [&](std::string_view unit) { return equals_ignoring_case(name, unit); });
 }
 
+/// Returns true for a column name such as "Paid in".
+bool introduces_currency(std::string_view name) {
+  const std::string_view suffix = name.substr(name.size() - std::min<size_t>(name.size(), 3));
+  return equals_ignoring_case(suffix, " in") || equals_ignoring_case(suffix, "_in");
+}
+
 }  // namespace
 
 bool is_currency_column_name(std::string_view name) {
@@ -46,8 +52,8 @@ bool refers_to_currency(std::string_view field, std::string_view currency_code) 
 
 Status CurrencyColumnCheck::add_field(std::string_view field, size_t line_number) {
   if (is_placeholder(field) || (is_declared_ && refers_to_currency(field, currency_code_))) return {};
-  const std::optional<CurrencyMention> mention =
-      is_scaled_unit(field) ? CurrencyMention() : parse_currency_mention(field);
+  std::optional<CurrencyMention> mention = is_scaled_unit(field) ? CurrencyMention() : parse_currency_mention(field);
+  if (!mention && introduces_currency(name_)) mention = parse_introduced_name(split_words(field));
   const bool is_expected = mention && mention->includes_currency(currency_code_);
   if (is_declared_) return is_expected ? Status() : tl::unexpected(describe_mismatch(field));
   if (!mention) {

@@ -66,6 +66,11 @@ const CodeTable& get_names() {
                                {"HONGKONGDOLLAR", "HKD"},
                                {"NEWZEALANDDOLLAR", "NZD"},
                                {"SINGAPOREDOLLAR", "SGD"},
+                               {"CAYMANISLANDSDOLLAR", "KYD"},
+                               {"SOLOMONISLANDSDOLLAR", "SBD"},
+                               {"FALKLANDISLANDSPOUND", "FKP"},
+                               {"SARAND", "ZAR"},
+                               {"SOUTHAFRICARAND", "ZAR"},
                                {"EURO", "EUR"},
                                {"POUND", "GBP EGP"},
                                {"STERLING", "GBP"},
@@ -98,26 +103,30 @@ const CodeTable& get_names() {
 /// Maps the word before a currency's name to the currencies of that country.
 const CodeTable& get_qualifiers() {
   static const CodeTable qualifiers{
-      {"AFRICAN", "ZAR"},   {"ALGERIAN", "DZD"},   {"AMERICAN", "USD"},   {"ARGENTINE", "ARS"},
-      {"AU", "AUD"},        {"AUSTRALIAN", "AUD"}, {"BAHRAINI", "BHD"},   {"BANGLADESHI", "BDT"},
-      {"BRAZILIAN", "BRL"}, {"BRITISH", "GBP"},    {"CA", "CAD"},         {"CANADIAN", "CAD"},
-      {"CARIBBEAN", "XCD"}, {"CFA", "XAF XOF"},    {"CFP", "XPF"},        {"CHILEAN", "CLP"},
-      {"CHINA", "CNY"},     {"CHINESE", "CNY"},    {"COLOMBIAN", "COP"},  {"CONGOLESE", "CDF"},
-      {"DOMINICAN", "DOP"}, {"EGYPTIAN", "EGP"},   {"GB", "GBP"},         {"HK", "HKD"},
-      {"INDIAN", "INR"},    {"INDONESIAN", "IDR"}, {"IRAQI", "IQD"},      {"JAMAICAN", "JMD"},
-      {"JAPAN", "JPY"},     {"JAPANESE", "JPY"},   {"JORDANIAN", "JOD"},  {"KENYAN", "KES"},
-      {"KONG", "HKD"},      {"KOREA", "KRW"},      {"KOREAN", "KRW"},     {"KUWAITI", "KWD"},
-      {"LANKAN", "LKR"},    {"LEBANESE", "LBP"},   {"MALAYSIAN", "MYR"},  {"MAURITIAN", "MUR"},
-      {"MEXICAN", "MXN"},   {"MOROCCAN", "MAD"},   {"NEPALESE", "NPR"},   {"NIGERIAN", "NGN"},
-      {"NT", "TWD"},        {"NZ", "NZD"},         {"PAKISTANI", "PKR"},  {"PHILIPPINE", "PHP"},
-      {"POLISH", "PLN"},    {"POUND", "GBP"},      {"POUNDS", "GBP"},     {"QATARI", "QAR"},
-      {"RENMINBI", "CNY"},  {"RUSSIAN", "RUB"},    {"RWANDAN", "RWF"},    {"SAUDI", "SAR"},
-      {"SERBIAN", "RSD"},   {"SG", "SGD"},         {"SINGAPORE", "SGD"},  {"SUDANESE", "SDG SSP"},
-      {"SWISS", "CHF"},     {"SYRIAN", "SYP"},     {"TAIWAN", "TWD"},     {"TANZANIAN", "TZS"},
-      {"THAI", "THB"},      {"TOBAGO", "TTD"},     {"TUNISIAN", "TND"},   {"TURKISH", "TRY"},
-      {"UAE", "AED"},       {"UGANDAN", "UGX"},    {"UK", "GBP"},         {"URUGUAYAN", "UYU"},
-      {"US", "USD"},        {"VIETNAM", "VND"},    {"VIETNAMESE", "VND"}, {"YUAN", "CNY"},
-      {"ZEALAND", "NZD"}};
+      {"AFRICAN", "ZAR"},     {"ALGERIAN", "DZD"},   {"AMERICAN", "USD"},     {"ARGENTINE", "ARS"},
+      {"AU", "AUD"},          {"AUSTRALIAN", "AUD"}, {"BAHRAINI", "BHD"},     {"BANGLADESH", "BDT"},
+      {"BANGLADESHI", "BDT"}, {"BRAZILIAN", "BRL"},  {"BRITAIN", "GBP"},      {"BRITISH", "GBP"},
+      {"BURUNDI", "BIF"},     {"BURUNDIAN", "BIF"},  {"CA", "CAD"},           {"CANADIAN", "CAD"},
+      {"CARIBBEAN", "XCD"},   {"CFA", "XAF XOF"},    {"CFP", "XPF"},          {"CHILEAN", "CLP"},
+      {"CHINA", "CNY"},       {"CHINESE", "CNY"},    {"COLOMBIAN", "COP"},    {"COMORIAN", "KMF"},
+      {"CONGOLESE", "CDF"},   {"DJIBOUTI", "DJF"},   {"DJIBOUTIAN", "DJF"},   {"DOMINICAN", "DOP"},
+      {"EGYPT", "EGP"},       {"EGYPTIAN", "EGP"},   {"GB", "GBP"},           {"GIBRALTAR", "GIP"},
+      {"GUINEA", "GNF"},      {"GUINEAN", "GNF"},    {"HK", "HKD"},           {"INDIAN", "INR"},
+      {"INDONESIAN", "IDR"},  {"IRAQI", "IQD"},      {"JAMAICAN", "JMD"},     {"JAPAN", "JPY"},
+      {"JAPANESE", "JPY"},    {"JORDANIAN", "JOD"},  {"KENYAN", "KES"},       {"KINGDOM", "GBP"},
+      {"KONG", "HKD"},        {"KOREA", "KRW"},      {"KOREAN", "KRW"},       {"KUWAITI", "KWD"},
+      {"LANKA", "LKR"},       {"LANKAN", "LKR"},     {"LEBANESE", "LBP"},     {"LEBANON", "LBP"},
+      {"MALAYSIAN", "MYR"},   {"MAURITIAN", "MUR"},  {"MEXICAN", "MXN"},      {"MOROCCAN", "MAD"},
+      {"NEPALESE", "NPR"},    {"NIGERIAN", "NGN"},   {"NT", "TWD"},           {"NZ", "NZD"},
+      {"PAKISTANI", "PKR"},   {"PHILIPPINE", "PHP"}, {"POLISH", "PLN"},       {"POUND", "GBP"},
+      {"POUNDS", "GBP"},      {"QATARI", "QAR"},     {"RENMINBI", "CNY"},     {"RUSSIAN", "RUB"},
+      {"RWANDA", "RWF"},      {"RWANDAN", "RWF"},    {"SAUDI", "SAR"},        {"SERBIAN", "RSD"},
+      {"SG", "SGD"},          {"SINGAPORE", "SGD"},  {"SUDANESE", "SDG SSP"}, {"SWISS", "CHF"},
+      {"SWITZERLAND", "CHF"}, {"SYRIA", "SYP"},      {"SYRIAN", "SYP"},       {"TAIWAN", "TWD"},
+      {"TANZANIAN", "TZS"},   {"THAI", "THB"},       {"TOBAGO", "TTD"},       {"TUNISIAN", "TND"},
+      {"TURKEY", "TRY"},      {"TURKISH", "TRY"},    {"UAE", "AED"},          {"UGANDAN", "UGX"},
+      {"UK", "GBP"},          {"URUGUAYAN", "UYU"},  {"US", "USD"},           {"VIETNAM", "VND"},
+      {"VIETNAMESE", "VND"},  {"YUAN", "CNY"},       {"ZEALAND", "NZD"}};
   return qualifiers;
 }
 
@@ -180,6 +189,14 @@ std::optional<CurrencyMention> look_up_qualified_name(const std::string& qualifi
                          true};
 }
 
+/// Returns true if the upper-case `word` before a currency's name does not select a country.
+bool is_neutral_qualifier(const std::string& word) {
+  static const std::vector<std::string> neutral_words = split_words(
+      "ACTUAL ALL AMOUNT AMOUNTS BONUS CURRENT DECIMAL EXACT FULL GROSS IN NEAREST NET NOMINAL OF ROUNDED TAX TOTAL "
+      "WHOLE");
+  return std::isdigit(static_cast<uint8_t>(word.front())) != 0 || std::ranges::count(neutral_words, word) != 0;
+}
+
 /// A name with an unknown qualifier matches no currency, because it may be that of any country.
 std::optional<CurrencyMention> parse_qualified_name(std::string_view upper_case_text) {
   constexpr std::array<std::string_view, 10> surnames{"DONG",     "FRANC", "LIRA", "POUND", "RAND",
@@ -190,7 +207,7 @@ std::optional<CurrencyMention> parse_qualified_name(std::string_view upper_case_
   if (auto mention = look_up_qualified_name(qualifier, words.back())) return mention;
   std::optional<CurrencyMention> mention = look_up_name(words.back());
   if (!mention || words.size() > 2) return std::nullopt;
-  if (qualifier == "IN" || std::isdigit(static_cast<uint8_t>(qualifier.front())) != 0) return mention;
+  if (is_neutral_qualifier(qualifier)) return mention;
   if (std::ranges::count(surnames, words.back()) != 0) return std::nullopt;
   return CurrencyMention{"", true};
 }
@@ -237,6 +254,14 @@ std::optional<CurrencyMention> parse_currency_mention(std::string_view text) {
   return text.find(' ') == std::string_view::npos ? std::nullopt : parse_qualified_name(upper_case_text);
 }
 
+std::optional<CurrencyMention> parse_introduced_name(std::span<const std::string> words) {
+  for (size_t index = 1; index < std::min<size_t>(words.size(), 3); ++index) {
+    if (const auto mention = look_up_name(convert_to_upper_case(words[index])))
+      return is_neutral_qualifier(convert_to_upper_case(words[index - 1])) ? *mention : CurrencyMention{"", true};
+  }
+  return std::nullopt;
+}
+
 std::vector<CurrencyMention> list_currency_symbols(std::string_view text) {
   std::vector<CurrencyMention> symbols;
   extract_symbols(text, symbols);
@@ -254,13 +279,17 @@ std::vector<CurrencyMention> list_title_currencies(std::string_view title) {
   const std::vector<std::string> words = split_words(extract_symbols(title, mentions));
   for (size_t index = 0; index < words.size(); ++index) {
     const std::string& word = words[index];
-    if (words.size() == 1 ||
-        (index > 0 && std::ranges::count(introductions, convert_to_upper_case(words[index - 1])) != 0)) {
-      if (const auto mention = parse_leading_mention(std::span(words).subspan(index))) mentions.push_back(*mention);
+    const std::string previous_word = index > 0 ? convert_to_upper_case(words[index - 1]) : "";
+    if (words.size() == 1 || std::ranges::count(introductions, previous_word) != 0) {
+      const auto remaining_words = std::span(words).subspan(index);
+      std::optional<CurrencyMention> mention = parse_leading_mention(remaining_words);
+      if (!mention && (previous_word == "IN" || previous_word == "CURRENCY" || previous_word == "CCY"))
+        mention = parse_introduced_name(remaining_words);
+      if (mention) mentions.push_back(*mention);
     }
     if (is_currency_code(word) && word != "ALL" && word != "BOB" && word != "TOP") mentions.push_back({word});
     if (index == 0) continue;
-    if (auto mention = look_up_qualified_name(convert_to_upper_case(words[index - 1]), convert_to_upper_case(word)))
+    if (auto mention = look_up_qualified_name(previous_word, convert_to_upper_case(word)))
       mentions.push_back(std::move(*mention));
   }
   if (const size_t offset = title.rfind('('); offset != std::string_view::npos) {

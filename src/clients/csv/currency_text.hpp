@@ -3,6 +3,7 @@
 // Recognizes the currencies that a spreadsheet names.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ bool is_currency_code(std::string_view text);
 bool is_code_or_symbol(std::string_view text, std::string_view code);
 /// Returns nothing unless all of `text` names a currency.
 std::optional<CurrencyMention> parse_currency_mention(std::string_view text);
+/// Reads a currency's name after one or two unknown words. `words` follow a word such as "in", so it is no surname.
+std::optional<CurrencyMention> parse_introduced_name(std::span<const std::string> words);
 
 /// Returns the symbols in `text`, such as € and HK$.
 std::vector<CurrencyMention> list_currency_symbols(std::string_view text);

@@ -33,8 +33,12 @@ bool hides_row(const std::string& field, size_t field_index, size_t field_count,
   std::vector<std::string> parts;
   boost::split(parts, field, [&](char byte) { return byte == delimiter || byte == '\n'; });
   const bool starts_with_ditto = trim_white_space(parts.front()).empty();
+  // A note may start and end with a line break. A ditto mark has a delimiter on its line.
+  const bool has_outer_delimiter =
+      field.find(delimiter) < field.find('\n') || field.rfind(delimiter) > field.rfind('\n');
+  const bool ends_with_ditto = has_outer_delimiter && trim_white_space(parts.back()).empty();
   // The hidden row may have fewer fields than this one.
-  if (starts_with_ditto && (trim_white_space(parts.back()).empty() || resembles_data_row(parts))) return true;
+  if (starts_with_ditto && (ends_with_ditto || resembles_data_row(parts))) return true;
   return delimiter_count + 1 >= field_count && may_contain_row(field, field_index, delimiter) &&
          (starts_with_ditto || resembles_data_row(parts));
 }
