@@ -81,6 +81,15 @@ class BackupContentTest(ClusterTestCase):
             self.assertGreater(report["missing_headers"], 0)
             (self.directory / "removed").rename(path)
 
+    def test_truncated_header_file_is_counted(self):
+        final_height = self.create_backup()["final_height"]
+        path = max(self.source.rglob("*.headers"))
+        for size in (list_record_offsets(path)[-1], 0):
+            path.write_bytes(path.read_bytes()[:size])
+            report = self.create_backup(f"size-{size}")
+            self.assertEqual((report["complete"], report["final_height"]), (False, final_height))
+            self.assertGreater(report["missing_headers"], 0)
+
     def test_corruption_is_reported_in_every_kind_of_file(self):
         for pattern in ("*.blocks", "*.offsets", "*.headers", "*.certificates", "*.snapshot", "handovers", "*.sst"):
             path = max(self.source.rglob(pattern))

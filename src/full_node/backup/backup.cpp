@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <set>
+#include <thread>
 
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
@@ -54,6 +55,17 @@ Height read_last_header_height(const fs::path& data_directory) {
   return scan_stored_finality(get_native_file_system(), data_directory / "headers").header_height;
 }
 
+/// A running node writes a header soon after its certificate. If none follows within timestamp_margin_seconds, both
+/// files get a source version, and the inventory counts the header as missing.
+void wait_for_certified_headers(const fs::path& data_directory) {
+  const Height height = scan_stored_finality(get_native_file_system(), data_directory / "headers").height;
+  constexpr Duration poll_interval = 100ms;
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::seconds(timestamp_margin_seconds) + poll_interval;
+  while (read_last_header_height(data_directory) < height && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(poll_interval);
+}
+
 /// Repeats passes over the data directory until the node has removed nothing that one of them needs. A pass copies only
 /// what changed since the previous one, so passes get shorter.
 class BackupWriter {
@@ -63,6 +75,7 @@ class BackupWriter {
 
   Result<BackupReport> write_backup() && {
     DataDirectoryMonitor monitor(options_.data_directory);
+    wait_for_certified_headers(options_.data_directory);
     const Height source_height = read_last_header_height(options_.data_directory);
     for (unsigned pass_count = 1;; ++pass_count) {
       const bool is_consistent = run_pass();
@@ -162,15 +175,23 @@ class BackupWriter {
   }
 
   void copy_segments(const fs::path& directory, std::string_view first_extension, std::string_view second_extension) {
-    for (fs::path path : list_files(directory)) {
+    for (const fs::path& path : list_files(directory)) {
       if (path.extension() == second_extension &&
           !fs::exists((options_.data_directory / path).replace_extension(first_extension))) {
         copy_file(path);
       }
       if (path.extension() != first_extension) continue;
-      copy_file(path);
-      copy_file(path.replace_extension(second_extension));
+      const bool is_copied = copy_file(path);
+      copy_file(fs::path(path).replace_extension(second_extension));
+      if (is_copied) clear_outdated_version(path);
     }
+  }
+
+  /// Records that the source of `path` has changed since its copy, so files that were copied later can be ahead of it.
+  void clear_outdated_version(const fs::path& path) {
+    const auto status = find_file_status(options_.data_directory / path);
+    Hash& version = report_.manifest[get_backup_path(path)].source_version;
+    if (status && compute_source_version(*status) != version) version = {};
   }
 
   // A restored voting record would be out of date, and an operator may keep a key here. So only known content is

@@ -42,7 +42,7 @@ class InventoryReader {
     const StoredFinality finality = scan_stored_finality(file_system_, data_directory_ / "headers");
     // Certificates are copied after the headers of their segment, so those of a running node can be ahead.
     inventory_.final_height =
-        std::max(inventory_.final_height, lacks_newest_header_file() ? finality.height : finality.header_height);
+        std::max(inventory_.final_height, requires_certified_headers() ? finality.height : finality.header_height);
     inventory_.missing_handover_count = finality.epoch - std::min(finality.epoch, inventory_.epoch);
     inventory_.pruned_height = read_stored_pruned_height(data_directory_ / "headers");
     for (const Height height : list_snapshots(file_system_, data_directory_ / "snapshots")) {
@@ -80,9 +80,18 @@ class InventoryReader {
     });
   }
 
-  bool lacks_newest_header_file() const {
-    auto paths = list_segment_files(file_system_, data_directory_ / "headers", certificate_file_kind.extension);
-    return !paths.empty() && !fs::exists(paths.rbegin()->second.replace_extension(header_file_kind.extension));
+  bool was_source_stable(const fs::path& path) const {
+    const auto entry = unread_files_.find(backup_data_name / path.lexically_relative(data_directory_));
+    return entry != unread_files_.end() && entry->second.source_version != Hash{};
+  }
+
+  /// Returns false if the node may have appended a certificate after the newest header file was copied.
+  bool requires_certified_headers() const {
+    const auto paths = list_segment_files(file_system_, data_directory_ / "headers", certificate_file_kind.extension);
+    if (paths.empty()) return false;
+    const fs::path& certificate_path = paths.rbegin()->second;
+    const fs::path header_path = fs::path(certificate_path).replace_extension(header_file_kind.extension);
+    return !fs::exists(header_path) || (was_source_stable(header_path) && was_source_stable(certificate_path));
   }
 
   /// Omits a header whose certificate is lost, because a replay stops there.
