@@ -40,3 +40,24 @@ class PayoutLostHistoryTest(ClusterTestCase):
         self.assert_error(cluster.run_command(*arguments, expected_exit_code=1), "payout_similar", "INV-1")
         report = cluster.run_command(*arguments, skip_paid=True)
         self.assertEqual((report["previously_paid_row_count"], report["paid_row_count"]), (1, 2))
+        self.assert_deal_is_drafted_once(cluster)
+        self.assert_sole_issuer_drafts_a_redemption(cluster)
+
+    def assert_deal_is_drafted_once(self, cluster):
+        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(31, 30, "5"), (30, 31, "4")])
+        deal = "transfer", "--legs", legs, "--reference", "deal-1"
+        review = cluster.run_command(*deal, draft=self.get_path("deal-1.json"))
+        cluster.run_command(*deal, "--from", 31, nonce=review["nonce"])
+        output = cluster.run_command(*deal, draft=self.get_path("deal-2.json"), expected_exit_code=1)
+        self.assert_error(output, "possible_duplicate", "wallet 31")
+
+    def assert_sole_issuer_drafts_a_redemption(self, cluster):
+        redeem = "supply", "redeem", "--wallet", 26, "--amount", 1, "--reference", "redemption-1", "--issuer", 24
+        cluster.run_command("registry", "apply", add_issuer="USD:24")
+        cluster.run_command(*redeem, draft=self.get_path("redemption-1.json"))
+        cluster.run_command("registry", "apply", add_issuer="USD:25")
+        cluster.run_command(*redeem, nonce=7, draft=self.get_path("redemption-2.json"))
+        path = self.get_path("redemption-3.json")
+        self.assert_error(cluster.run_command(*redeem, draft=path, expected_exit_code=1), "unavailable", "--nonce")
+        with expect_known_failure("nothing shows that a lost block has no redemption by another issuer"):
+            self.assertTrue(path.exists())

@@ -175,6 +175,33 @@ class DraftTest(CurrencyCase):
                                       expected_exit_code=1)
         self.assert_error(output, "possible_duplicate", "wallet 34")
 
+    def test_default_draft_does_not_repeat_a_deal_of_another_sender(self):
+        deal = ["--legs", self.write_legs([[61, 60, "500"], [60, 61, "4"]]), "--reference", "deal-1"]
+        second, _ = self.create_draft(*deal, signers=[61, 60])
+        first, review = self.create_draft(*deal, "--from", 61)
+        for wallet in (60, 61):
+            self.run_command("transaction", "sign", first, wallet=wallet, nonce=review["nonce"])
+        self.run_command("transaction", "submit", first)
+        for command in (["transfer", *deal, "--draft", self.get_path("repeated-deal.json")],
+                        ["transaction", "sign", second, "--wallet", 61], ["transaction", "submit", second]):
+            self.assert_error(self.run_command(*command, expected_exit_code=1), "possible_duplicate", "wallet 61")
+        self.assertEqual(self.get_balance(60), "1000496.00")
+        self.post_draft(second)
+        with expect_known_failure("signed deals of two senders both execute if no command checks the second"):
+            self.assertEqual(self.get_balance(60), "1000496.00")
+
+    def test_scoped_cosigner_drafts_a_deal_once(self):
+        legs, token_file = self.write_legs([[63, 62, "5"], [62, 63, "4"]]), self.get_path("63.token")
+        self.run_command("token", "issue", name="wallet-63", accounts=63, output=token_file)
+        path, _ = self.create_draft(legs=legs, reference="drafted", token_file=token_file)
+        self.run_command("transaction", "sign", path, wallet=63, token_file=token_file)
+        self.sign_draft(path, [62])
+        self.run_command("transaction", "submit", path)
+        self.run_command("transfer", legs=legs, reference="direct")
+        for reference in ("drafted", "direct"):
+            _, output = self.create_draft(legs=legs, reference=reference, token_file=token_file, expected_exit_code=1)
+            self.assert_error(output, "possible_duplicate")
+
     def test_reordered_drafts_with_one_nonce_execute_once(self):
         rows, signers = [[36, 38, "1"], [37, 38, "2"]], [37, 36]
         paths = [self.create_draft(legs=self.write_legs(rows[::step]), nonce=7, signers=signers[::step])[0]

@@ -1,5 +1,7 @@
 #include "wallet/draft_planning.hpp"
 
+#include <set>
+
 #include "ledger/effects.hpp"
 #include "net/host.hpp"
 
@@ -61,11 +63,72 @@ Result<Nonce> choose_draft_nonce(Wallet& sender, const Transaction& transaction)
                             ? derive_deal_nonce(transaction.operation, attempt)
                             : first_draft_nonce + (get_native_random_source().draw_uint64() % draft_nonce_count);
     const Result<NonceSet> used = sender.prove_used_nonces({nonce, nonce});
+    // A cosigner's token need not cover the sender. If the nonce is used, the draft cannot execute.
+    if (!used && used.error().code == "forbidden" && is_deal(transaction)) return nonce;
     PROOFLEDGER_RETURN_IF_ERROR(used);
     if (used->empty()) return nonce;
     if (is_deal(transaction)) PROOFLEDGER_RETURN_IF_ERROR(check_deal_unapplied(sender, transaction.operation, nonce));
   }
   return make_error("nonces_exhausted", "wallet {} has used most nonces for drafts; give --nonce", sender.get_id());
+}
+
+/// Fails with "possible_duplicate" if the deal was applied, unless `may_be_retry` and transaction.nonce is used.
+Status check_statement_for_deal(Wallet& wallet, const Transaction& transaction, bool may_be_retry) {
+  const Operation deal = normalize_deal(transaction.operation);
+  const bool is_redemption = find_kind<Redeem>(deal) != nullptr;
+  Status status;
+  bool is_nonce_used = false;
+  const auto check_entry = [&](const OutcomeEntry& entry) {
+    if (entry.record.sender == transaction.sender) {
+      is_nonce_used |= entry.record.first_nonce == transaction.nonce;
+      // A redemption without a cosigner is no deal, and signers confirm another nonce of the same issuer.
+      if (is_redemption) return;
+    }
+    if (entry.record.outcome == Outcome::applied && is_same_operation(normalize_deal(entry.operation), deal))
+      status = make_applied_deal_error(entry.position.height, entry.record.sender, entry.record.first_nonce);
+  };
+  PROOFLEDGER_RETURN_IF_ERROR(scan_whole_statement(wallet, check_entry));
+  return may_be_retry && is_nonce_used ? Status() : status;
+}
+
+/// Finds an applied draft whose sender is a cosigner of `transaction`. Needs no statement.
+Status check_cosigner_nonces(Client& client, const Transaction& transaction, Duration timeout) {
+  for (const AccountId account_id : list_cosigners(transaction.sender, transaction.operation)) {
+    Wallet wallet(client, account_id, std::nullopt, timeout);
+    const Result<NonceSet> used = wallet.prove_used_nonces({transaction.nonce, transaction.nonce});
+    if (used ? used->empty() : used.error().code == "forbidden") continue;
+    PROOFLEDGER_RETURN_IF_ERROR(used);
+    PROOFLEDGER_RETURN_IF_ERROR(check_deal_unapplied(wallet, transaction.operation, transaction.nonce));
+  }
+  return {};
+}
+
+/// The genesis has no issuer, so a registry with at most one change lists every issuer that the chain has had.
+bool was_always_sole_issuer(Client& client, AccountId issuer, Height height_min) {
+  const Result<RegistryAnswer> answer = client.prove_registry();
+  if (!answer || answer->finality.headers.front().height < height_min) return false;
+  const Registry& registry = answer->proof.registry;
+  return registry.sequence <= 1 && std::ranges::none_of(registry.roles, [&](const RoleAssignment& assignment) {
+           return assignment.role == Role::issuer && assignment.account_id != issuer;
+         });
+}
+
+Status check_other_issuers(Client& client, const Transaction& transaction, Duration timeout) {
+  if (find_kind<Redeem>(transaction.operation) == nullptr || !has_caller_reference(transaction.operation)) return {};
+  if (transaction.nonce < first_draft_nonce) return {};
+  const std::vector<AccountId> cosigners = list_cosigners(transaction.sender, transaction.operation);
+  Wallet wallet(client, cosigners.empty() ? transaction.sender : cosigners.front(), std::nullopt, timeout);
+  Status status = check_statement_for_deal(wallet, transaction, /*may_be_retry=*/true);
+  if (status || status.error().code == "possible_duplicate") return status;
+  // The redeemed wallet signs too, and its token may read the statement.
+  if (status.error().code == "forbidden") return {};
+  if (wallet.get_observed_height() != 0 &&
+      was_always_sole_issuer(client, transaction.sender, wallet.get_observed_height()))
+    return {};
+  return make_error(status.error().code,
+                    "cannot check the statement of wallet {} for this redemption, so this command sent nothing: {}; if "
+                    "no issuer has applied it, draft and sign it with an unused --nonce below {}",
+                    wallet.get_id(), status.error().message, first_draft_nonce);
 }
 
 /// Reads no account, so that any token suffices.
@@ -133,26 +196,20 @@ Status scan_whole_statement(Wallet& wallet, const std::function<void(const Outco
       [&] { return wallet.scan_statement(1, wallet.get_observed_height(), visit); });
 }
 
-Status check_other_issuers(Client& client, const Transaction& transaction, Duration timeout) {
-  if (find_kind<Redeem>(transaction.operation) == nullptr || !has_caller_reference(transaction.operation)) return {};
-  if (transaction.nonce < first_draft_nonce) return {};
-  const std::vector<AccountId> cosigners = list_cosigners(transaction.sender, transaction.operation);
-  Wallet wallet(client, cosigners.empty() ? transaction.sender : cosigners.front(), std::nullopt, timeout);
-  Status status;
-  bool is_nonce_used = false;
-  const Status scan_status = scan_whole_statement(wallet, [&](const OutcomeEntry& entry) {
-    if (entry.record.sender == transaction.sender) {
-      is_nonce_used |= entry.record.first_nonce == transaction.nonce;
-    } else if (entry.record.outcome == Outcome::applied && is_same_operation(entry.operation, transaction.operation)) {
-      status = make_applied_deal_error(entry.position.height, entry.record.sender, entry.record.first_nonce);
-    }
-  });
-  if (scan_status) return is_nonce_used ? Status() : status;
-  // The redeemed wallet signs too, and its token may read the statement.
-  if (scan_status.error().code == "forbidden") return {};
-  return make_error(scan_status.error().code,
-                    "cannot check the statement of wallet {} for this redemption, so this command sent nothing: {}",
-                    wallet.get_id(), scan_status.error().message);
+Status check_earlier_deals(Client& client, const Transaction& transaction, Duration timeout, bool may_be_retry) {
+  const auto* transfer = find_kind<AtomicTransfer>(transaction.operation);
+  if (transfer == nullptr) return check_other_issuers(client, transaction, timeout);
+  // The signers confirm any other sender or nonce.
+  if (!is_deal(transaction) || may_repeat_deal(transaction)) return {};
+  std::set<AccountId> parties;
+  for (const Leg& leg : transfer->legs) parties.insert({leg.sender, leg.recipient});
+  for (const AccountId account_id : parties) {
+    Wallet wallet(client, account_id, std::nullopt, timeout);
+    Status status = check_statement_for_deal(wallet, transaction, may_be_retry);
+    if (status || status.error().code == "possible_duplicate" || status.error().code == "timeout") return status;
+    if (status.error().code != "forbidden") return check_cosigner_nonces(client, transaction, timeout);
+  }
+  return {};
 }
 
 }  // namespace proofledger

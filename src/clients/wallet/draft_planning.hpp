@@ -18,9 +18,10 @@ bool may_repeat_deal(const Transaction& transaction);
 /// Returns the sender of the first leg. A deal's own nonce instead belongs to its lowest sender, in any order of legs.
 AccountId choose_default_sender(const AtomicTransfer& transfer, std::optional<Nonce> nonce, bool is_draft);
 
-/// Each issuer has its own nonces. Fails with "possible_duplicate" if `transaction` is a redemption with a reference
-/// and a nonce that plan_draft() chose, and another issuer has applied it.
-Status check_other_issuers(Client& client, const Transaction& transaction, Duration timeout);
+/// Each sender has its own nonces. Fails with "possible_duplicate" if `transaction` is a redemption with a reference
+/// and a nonce that plan_draft() chose, and another issuer has applied it. The same holds for an atomic transfer with
+/// its default sender and nonce that was applied with others. With `may_be_retry`, a used nonce passes.
+Status check_earlier_deals(Client& client, const Transaction& transaction, Duration timeout, bool may_be_retry = true);
 
 /// Waits for the pending transactions of `wallet`, and calls `visit` for each entry of its statement.
 Status scan_whole_statement(Wallet& wallet, const std::function<void(const OutcomeEntry&)>& visit);

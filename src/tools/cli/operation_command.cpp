@@ -29,7 +29,8 @@ Result<CommandOutput> write_draft(const OperationOptions& options, const WalletC
   request.validity = options.validity_seconds * 1s;
   const Result<Transaction> transaction = plan_draft(wallet, request);
   PROOFLEDGER_RETURN_IF_ERROR(transaction);
-  PROOFLEDGER_RETURN_IF_ERROR(check_other_issuers(*connection.client, *transaction, connection.timeout));
+  PROOFLEDGER_RETURN_IF_ERROR(
+      check_earlier_deals(*connection.client, *transaction, connection.timeout, request.nonce.has_value()));
   const TransactionDraft draft{connection.client->get_chain().chain_id, *transaction};
   Result<CommandOutput> review = review_transaction(draft, &connection);
   if (review)

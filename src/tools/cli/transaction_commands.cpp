@@ -101,7 +101,7 @@ Result<CommandOutput> run_sign(const DraftOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(draft);
   PROOFLEDGER_RETURN_IF_ERROR(check_draft_nonce(draft->transaction, options.expected_nonce));
   if (const WalletConnection* online = connection->get())
-    PROOFLEDGER_RETURN_IF_ERROR(check_other_issuers(*online->client, draft->transaction, online->timeout));
+    PROOFLEDGER_RETURN_IF_ERROR(check_earlier_deals(*online->client, draft->transaction, online->timeout));
   PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(options.signer.account_id, SigningKey(*seed)));
   Result<CommandOutput> review = review_transaction(*draft, connection->get());
   if (review) replace_text_file(path, format_draft_file(*draft), Durability::synced);
@@ -149,7 +149,7 @@ Result<CommandOutput> run_submit(const DraftOptions& options) {
   const Result<WalletConnection> connection = connect_wallets(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   PROOFLEDGER_RETURN_IF_ERROR(check_cosigner_keys(*draft, *connection));
-  PROOFLEDGER_RETURN_IF_ERROR(check_other_issuers(*connection->client, draft->transaction, connection->timeout));
+  PROOFLEDGER_RETURN_IF_ERROR(check_earlier_deals(*connection->client, draft->transaction, connection->timeout));
   const Result<SubmissionResult> result = submit_draft(*connection->client, draft->transaction);
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->proof)
