@@ -1,4 +1,4 @@
-# A silent producer blocked a store whose last batch was pruned
+# A silent producer blocked a store whose last batch was pruned (open)
 
 **Found by.** A model tester of the second round of payment fixes.
 
@@ -6,10 +6,7 @@
 
 **Cause.** `fetchAvailableOutcomes` waited for that producer's timeout for every 64 nonces.
 
-**Fix.** It remembers an unreachable producer for one page of 1,024 nonces, unless the other answers are inconclusive. Returning
-after two denials was rejected, since that would skip a reachable archive.
-The first call then paid after 18 s, in one run.
+**Failed attempt.** Remembering an unreachable producer for one page of 1,024 nonces made the first call pay after 18 s. It also caused a
+[double payment](sdk-connection-reset-skips-import.md), so it was undone. Returning after two denials would skip a reachable archive too.
 
-**Test.** `missing-receipts.test.ts`: "does not query an unreachable producer for each pruned receipt of its own store".
-
-**Cost.** Each page still waits for one attempt timeout. A producer that returns during a page is queried only for the next one.
+**Test.** An expected failure in `missing-receipts.test.ts`: "does not query an unreachable producer for each pruned receipt of its own store".

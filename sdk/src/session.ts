@@ -182,31 +182,18 @@ export class Session {
 
   /**
    * The same, without each nonce whose errors, one from each producer, satisfy `canOmit`. One missing receipt fails a
-   * whole page, and heights need not ascend with nonces, so each remaining nonce is then queried alone. An unreachable
-   * producer is queried again only if `canOmit` needs its answer, so that its timeout elapses once for all nonces.
+   * whole page, and heights need not ascend with nonces, so each remaining nonce is then queried alone.
    */
   async fetchAvailableOutcomes(
     sender: number,
     nonces: readonly bigint[],
     canOmit: (errors: Error[]) => boolean,
   ): Promise<FinalOutcome[]> {
-    const unreachableErrors = new Map<Producer, LedgerError>();
     const fetchPage = (page: readonly bigint[]) =>
       this.pool.runOptionalQuery(
         this.timeouts.timeoutMs,
-        async (producer) => {
-          const previousError = unreachableErrors.get(producer);
-          if (previousError !== undefined) throw previousError;
-          return this.#queryOutcomePage(producer, sender, page).catch((error: unknown) => {
-            if (error instanceof LedgerError && error.code === "unreachable") unreachableErrors.set(producer, error);
-            throw error;
-          });
-        },
-        (errors) => {
-          const isConclusive = canOmit(errors);
-          if (!isConclusive) unreachableErrors.clear();
-          return isConclusive;
-        },
+        (producer) => this.#queryOutcomePage(producer, sender, page),
+        canOmit,
       );
     const outcomes: FinalOutcome[] = [];
     while (outcomes.length < nonces.length) {
