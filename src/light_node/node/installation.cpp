@@ -153,16 +153,21 @@ fs::path get_default_start_id_file(const fs::path& key_file) {
 }
 
 /// Copies `source`, if it exists, so that a moved data directory keeps its voting record. An existing `destination`
-/// is kept: the installed validator changes it at each start, which outdates `source`.
+/// is kept if `source` is as the last installation found it: only the installed validator has started since.
 void install_start_id(const fs::path& source, const fs::path& destination, const Permissions& user) {
   const fs::path directory = destination.parent_path();
   create_shared_directory(directory.parent_path());
   get_native_file_system().create_directories(directory);
-  if (fs::exists(source) && !fs::exists(destination)) {
+  const fs::path previous_source = directory.string() + ".source";
+  if (fs::exists(source) && (!fs::exists(destination) ||
+                             read_text_file(source).value_or("") != read_text_file(previous_source).value_or(""))) {
     // The copy is made outside `directory`, in which `user` can create symbolic links.
     const fs::path temporary_file = directory.string() + temporary_extension;
     install_file(source, temporary_file, {user.user_id, user.group_id, 0600});
     fs::rename(temporary_file, destination);
+    get_native_file_system().sync_directory(directory);
+    install_file(source, previous_source, {::geteuid(), ::getegid(), 0600});
+    get_native_file_system().sync_directory(directory.parent_path());
   }
   set_permissions(directory, {user.user_id, user.group_id, 0700});
   get_native_file_system().sync_directory(directory);
