@@ -153,11 +153,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [corrected-clocks-wrong-bounds](corrected-clocks-wrong-bounds.md): Bounds excluded the true time after clocks were set back
 - [corrupt-handover-served-as-empty](corrupt-handover-served-as-empty.md): A corrupt hand-over was served as an empty list
 - [cosigner-statement-omits-failures](cosigner-statement-omits-failures.md): Open: a cosigner's statement omits two failures
+- [country-before-currency-name](country-before-currency-name.md): "SA Rand" was paid in dollars, and "whole dollars" was refused
 - [damaged-header-recovery-fork](damaged-header-recovery-fork.md): One damaged header on the surviving disk made a recovery fork
 - [data-directory-of-another-chain](data-directory-of-another-chain.md): A prover of another chain made a directory unstartable
 - [data-directory-of-another-role](data-directory-of-another-role.md): A producer deleted its blocks after a validator had run on its directory
 - [dead-holder-not-replaceable](dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
 - [deal-drafted-twice](deal-drafted-twice.md): A deal that was drafted again executed twice
+- [deal-repeated-by-default-sender](deal-repeated-by-default-sender.md): A default draft repeated a deal of another sender (partly open)
 - [deal-rows-reordered](deal-rows-reordered.md): A deal executed twice if its rows were reordered
 - [default-cluster-copies](default-cluster-copies.md): The default cluster has two copies if one holder lies
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
@@ -213,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [new-voting-record-fork](new-voting-record-fork.md): A newly created voting record forked the chain
 - [nonce-of-another-sender](nonce-of-another-sender.md): A repeated nonce applied to another sender
 - [nonce-without-reference](nonce-without-reference.md): Two callers got `applied` for one payment
+- [note-between-line-breaks-refused](note-between-line-breaks-refused.md): A quoted note between two line breaks was refused
 - [old-producer-on-upgraded-data](old-producer-on-upgraded-data.md): A producer of 0.1.0 opened an upgraded directory
 - [opening-currency-blocks-stream](opening-currency-blocks-stream.md): One opening with a currency that is not ASCII stopped the outcome stream
 - [ordinary-files-refused](ordinary-files-refused.md): Ordinary spreadsheet files were refused
@@ -235,6 +238,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [recovery-apply-false-success](recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
+- [redemption-draft-needs-history](redemption-draft-needs-history.md): A lost block stopped drafts of redemptions (partly open)
+- [reinstallation-keeps-outdated-start-id](reinstallation-keeps-outdated-start-id.md): A second installation kept an outdated start id
 - [removal-guard-counted-unverified-copies](removal-guard-counted-unverified-copies.md): The removal guard counted copies that were not verified
 - [removal-guard-lapse](removal-guard-lapse.md): The guard against removing the last copies lapsed
 - [repeat-after-key-rotation](repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
@@ -253,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [rolled-back-disk-images](rolled-back-disk-images.md): A rolled-back site forked the chain
 - [rolling-upgrade-procedure](rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
 - [salt-tail-memory](salt-tail-memory.md): The tail took more memory than its limit assumed
+- [scoped-cosigner-cannot-draft](scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](scoped-draft-refused.md): A scoped token could not draft with `--nonce`
 - [secret-key-as-other-input](secret-key-as-other-input.md): A secret key was printed, or taken as a public key
 - [sharded-backup-lacked-replayed-blocks](sharded-backup-lacked-replayed-blocks.md): A sharding producer's backup lacked the blocks above its snapshot
@@ -274,6 +280,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [survey-blocked-by-fast-clock](survey-blocked-by-fast-clock.md): One draft from a fast clock blocked all later drafts
 - [token-registry-not-retried](token-registry-not-retried.md): A revoked token stayed valid after a transient read error
 - [transfer-writes-payout-log](transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
+- [truncated-headers-backup-complete](truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 - [two-candidate-columns](two-candidate-columns.md): The wrong of two columns was paid
 - [unconfirmed-negative-answer](unconfirmed-negative-answer.md): One producer's negative answer was accepted
 - [unknown-during-snapshot-load](unknown-during-snapshot-load.md): A producer called a paid transfer unknown while it loaded a snapshot
@@ -293,7 +300,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-amend-selects-wrong-payout](payout-amend-selects-wrong-payout.md): An unnamed `--amend` selected an unrelated payout
 - [payout-amended-pending-row-paid-twice](payout-amended-pending-row-paid-twice.md): Correcting a pending row paid both versions
+- [payout-amendment-after-conflict](payout-amendment-after-conflict.md): An amendment is refused after a failed transfer took a row's nonce (open)
 - [payout-cache-after-restore](payout-cache-after-restore.md): After a restore, an old cache paid a file twice
+- [payout-cache-exceeds-query-quota](payout-cache-exceeds-query-quota.md): A wallet's second payout fails under a very small query quota (open)
 - [payout-cache-overrides-cosigned-height](payout-cache-overrides-cosigned-height.md): `--cosigned-from-height` had no effect with a cache
 - [payout-cancelled-row-paid-after-sorting](payout-cancelled-row-paid-after-sorting.md): A cancelled row was paid if the file was continued in another order
 - [payout-cancelled-row-verifies-as-applied](payout-cancelled-row-verifies-as-applied.md): A cancelled row verified as `applied`
@@ -324,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 ### SDK
 
 - [sdk-account-stream-blocked](sdk-account-stream-blocked.md): An exchange ended an account's verified stream
+- [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
 - [sdk-copied-store-pays-twice](sdk-copied-store-pays-twice.md): A copied store paid a key twice
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
@@ -347,7 +357,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments
-- [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
+- [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned (open)
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners

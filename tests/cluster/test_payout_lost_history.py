@@ -4,7 +4,7 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import ClusterTestCase, flip_bit, write_csv
+from harness import ClusterTestCase, flip_bit, wait_until, write_csv
 from known_failure import expect_known_failure
 
 
@@ -13,6 +13,10 @@ class PayoutLostHistoryTest(ClusterTestCase):
         load_file = write_csv(self.get_path("load.csv"), ["recipient", "amount"], 5000 * [(3, "0.01")])
         for sender in 1, 2:
             cluster.run_command("payout", load_file, "--from", sender)
+        # Without a snapshot, the state would be lost with the block.
+        for node in cluster.list_nodes("producer"):
+            wait_until(f"{node['name']} has a snapshot",
+                       lambda: cluster.fetch_node_status(node["name"])["snapshot_height"] > 0)
         cluster.stop()
         for node in cluster.list_nodes("producer"):
             flip_bit(min(Path(node["data_directory"]).glob("blocks/*/*.blocks")), 200)

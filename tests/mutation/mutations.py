@@ -293,7 +293,7 @@ MUTATIONS = [
              "key.height <= accepted_height_ && tree_.is_on_chain(key)", "tree_.is_on_chain(key)",
              [make_scenario("ForgedTimeTest.RestartedHolderAttestsNoBackdatedBlock")]),
     Mutation("locked-timestamp-evidence", "src/full_node/producer/block_clock.cpp",
-             "if (is_out_of_range && ", "if (locked_height == 0 && ",
+             "if ((is_out_of_range || ", "if ((locked_height == 0 || ",
              [make_scenario("ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture")]),
     Mutation("quorum-continuity", "src/full_node/availability/quorum_continuity.cpp",
              "retained_count >= required_count", "retained_count != 0",

@@ -21,7 +21,7 @@ TEST(TailLimitTest, FastProofsAndFewProversGetTheMinimum) {
 
 TEST(TailLimitTest, SlowProofsGetTheProvingRateTimesTheTimeToFinality) {
   // 1,040 threads prove 80,000 transfers a second, and 64 merged children take 320 s.
-  EXPECT_NEAR(static_cast<double>(compute_limit("stark", 65)), 80'000 * 320, 1040);
+  EXPECT_NEAR(static_cast<double>(compute_limit("stark", 65, {.tail_memory_max_mib = 22'000})), 80'000 * 320, 1040);
 }
 
 TEST(TailLimitTest, MemoryBudgetCapsTheDerivedLimit) {
