@@ -6,7 +6,7 @@ commit, alternately. Every run finalized all 4.2 million transfers without a ref
 | Commit | p50, ms | p99, ms | Producer CPU for each transfer, µs |
 |---|---|---|---|
 | `e7bac0a` | 265, 265, 261 | 398, 375, 367 | 46.4, 46.5, 45.8 |
-| `1ccb07f` | 287, 266, 278 | 426, 377, 397 | 47.9, 46.7, 47.3 |
+| `b6f5e7e` | 287, 266, 278 | 426, 377, 397 | 47.9, 46.7, 47.3 |
 
 On loopback, the hop that a receipt now waits for costs almost nothing. Between sites it adds their round trip, which was not measured with
 real processes. Neither was the ceiling. Each bug's entry has its cost in availability, format or protocol.
