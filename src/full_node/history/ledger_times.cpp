@@ -265,7 +265,7 @@ LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& e
       const Correction estimate{offset_ms, time_ms, maximum_ms};
       runs_.push_back({run.first_height, estimate, estimate, estimate});
       time_ms = estimate.apply_to(run.last_ms);
-      if (may_be_exact) runs_.back().earliest = {0, highest_ms, maximum_ms};
+      if (may_be_exact) runs_.back().earliest = {0, std::min(highest_ms, maximum_ms), maximum_ms};
       highest_ms = std::max(highest_ms, limit_timestamp(run.last_ms));
       if (!period.uncertainty) continue;
       const auto [start_ms, end_ms, has_valid_duration] = *period.uncertainty;
