@@ -165,6 +165,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
 - [diagnosis-misses-lost-final-blocks](diagnosis-misses-lost-final-blocks.md): `diagnose` missed the loss of the newest final blocks
 - [draft-expires-early](draft-expires-early.md): A draft expires before `--valid-for` (partly open)
+- [draft-repeats-deal-after-failure](draft-repeats-deal-after-failure.md): A deal executes twice after a failed draft (open)
+- [draft-repeats-direct-redemption](draft-repeats-direct-redemption.md): A draft repeats the same issuer's direct redemption (open)
 - [drafts-share-a-nonce](drafts-share-a-nonce.md): Two drafts with one nonce both reported `applied`
 - [earlier-rules-version](earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [empty-option-value-pays](empty-option-value-pays.md): An empty option value paid
@@ -176,6 +178,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [explorer-pruned-statement](explorer-pruned-statement.md): A pruning producer showed no statement
 - [explorer-scroll-and-restart](explorer-scroll-and-restart.md): The explorer misled on phones and after a restart
 - [export-balances-stale](export-balances-stale.md): `export balances` omitted a payment that had a receipt
+- [failed-draft-loses-outcome](failed-draft-loses-outcome.md): A failed draft is reported as a duplicate (open)
 - [failed-open-discarded-index](failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
 - [failed-write-zeroed-attested-block](failed-write-zeroed-attested-block.md): A holder overwrote a new block with zeros, and attested it
@@ -326,6 +329,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
 - [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
+- [payout-title-misread](payout-title-misread.md): A title selects the wrong currency or scale (open)
 - [payout-token-quota](payout-token-quota.md): Under a quota, a payout failed on every repetition
 - [payout-two-edited-fields](payout-two-edited-fields.md): An unnamed file with two edited fields in every row is paid again
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case

@@ -9,3 +9,5 @@
 **Fix.** That attempt is undone, and its delay is a known issue again.
 
 **Test.** `transient-archive-failure.test.ts`, which failed with the attempt.
+
+**Open.** A page of one nonce is queried once, so one reset still counts as an unreachable archive there.

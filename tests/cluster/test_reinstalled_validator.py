@@ -6,6 +6,7 @@ import subprocess
 
 from daemon_case import DaemonTestCase
 from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from known_failure import expect_known_failure
 
 NAME = "validator-0"
 
@@ -30,6 +31,7 @@ class ReinstalledValidatorTest(DaemonTestCase):
         process.wait(TIMEOUT_SECONDS)
 
         [start_id_file] = self.start_id_directory.iterdir()
+        self.outdated_start_id = start_id_file.read_bytes()
         shutil.copy(start_id_file, self.cluster.directory / f"keys/{NAME}.key.start-id")
         shutil.rmtree(self.config_file.parent)
         self.cluster.restart_node(NAME)
@@ -61,3 +63,14 @@ class ReinstalledValidatorTest(DaemonTestCase):
         self.data_directory.rename(self.installed_data_directory)
         status = self.reinstall_and_fetch_status()
         self.assertEqual(status["has_voting_record"], 1)
+
+    def test_installed_node_that_ran_last_keeps_its_record(self):
+        shutil.rmtree(self.installed_data_directory)
+        self.data_directory.rename(self.installed_data_directory)
+        self.install_validator()
+        shutil.rmtree(self.config_file.parent)
+        # A run of the original configuration before that of the installed node leaves a changed, older id.
+        (self.cluster.directory / f"keys/{NAME}.key.start-id").write_bytes(self.outdated_start_id)
+        status = self.reinstall_and_fetch_status()
+        with expect_known_failure("--install takes any changed start id for the newer one"):
+            self.assertEqual(status["has_voting_record"], 1)

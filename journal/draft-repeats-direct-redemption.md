@@ -1,0 +1,9 @@
+# A draft repeats the same issuer's direct redemption (open)
+
+**Found by** a model tester of the fourth round of fixes.
+
+**How it shows.** `supply redeem --reference R`, and then a draft with that reference, debit the wallet twice, as in 0.2.0.
+
+**Cause.** `check_statement_for_deal` returns early for a redemption, and the direct one did not use the derived nonce.
+
+**State.** No fix was tried. `test_draft_does_not_repeat_a_direct_redemption` is an expected failure.
