@@ -1,6 +1,7 @@
 #include "net/host.hpp"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <list>
@@ -9,6 +10,7 @@
 #include "net/log_format.hpp"
 #include "net/log_sink.hpp"
 #include "net/native_cpu_burner.hpp"
+#include "net/nonblocking_sink.hpp"
 #include "net/thread_job_queue.hpp"
 #include "net/tls_transport.hpp"
 
@@ -30,7 +32,9 @@ size_t fit_to_descriptor_limit(size_t connection_count) {
 class NativeHost final : public Host, private Scheduler {
  public:
   explicit NativeHost(const HostOptions& options)
-      : logger_(format_node_id(options.self), create_log_sink(options.log_file)),
+      : logger_(format_node_id(options.self), options.log_file.empty() && options.self.role != NodeRole::client
+                                                  ? create_nonblocking_sink(STDERR_FILENO)
+                                                  : create_log_sink(options.log_file)),
         network_loops_(options.network_thread_count) {
     if (options.self.role == NodeRole::client) {
       logger_.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
