@@ -29,10 +29,18 @@ std::string add_default_port(std::string_view authority, uint16_t port) {
 bool is_loopback_address(std::string_view address) {
   const auto parsed = parse_host_and_port(address);
   if (!parsed) return false;
-  if (parsed->host == "localhost") return true;
+  return parsed->host == "localhost" || is_loopback_ip_address(parsed->host);
+}
+
+bool is_loopback_ip_address(const std::string& text) {
   boost::system::error_code error;
-  const auto ip_address = boost::asio::ip::make_address(parsed->host, error);
-  return !error && ip_address.is_loopback();
+  const auto ip_address = boost::asio::ip::make_address(text, error);
+  if (error) return false;
+  // A dual-stack listener sees its IPv4 clients in this form.
+  if (ip_address.is_v6() && ip_address.to_v6().is_v4_mapped()) {
+    return boost::asio::ip::make_address_v4(boost::asio::ip::v4_mapped, ip_address.to_v6()).is_loopback();
+  }
+  return ip_address.is_loopback();
 }
 
 }  // namespace proofledger

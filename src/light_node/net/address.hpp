@@ -23,4 +23,7 @@ std::string add_default_port(std::string_view authority, uint16_t port);
 /// Returns true if the host of "host:port" is "localhost" or a loopback IP address. It resolves no name.
 bool is_loopback_address(std::string_view address);
 
+/// Returns true for 127.0.0.0/8, also in its IPv4-mapped form, and for ::1.
+bool is_loopback_ip_address(const std::string& text);
+
 }  // namespace proofledger

@@ -9,6 +9,7 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
 
+#include "net/address.hpp"
 #include "net/http_target.hpp"
 
 namespace proofledger {
@@ -39,7 +40,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
 
   void start() override {
     SystemErrorCode endpoint_error;
-    is_loopback_ = socket_.remote_endpoint(endpoint_error).address().is_loopback();
+    is_loopback_ = is_loopback_ip_address(socket_.remote_endpoint(endpoint_error).address().to_string());
     if (!context_.security.https_context) return read_header();
     set_timeout(context_.limits.io_timeout, [this] { close(); });
     socket_.async_receive(asio::buffer(&first_byte_, 1), TcpSocket::message_peek,

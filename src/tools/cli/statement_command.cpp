@@ -53,8 +53,12 @@ Result<std::optional<RangeBound>> parse_bound(std::string_view option_name, cons
 
 std::string format_time(uint64_t time_ms) {
   constexpr uint64_t year_9999_end = 253'402'300'799;
-  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
-                     fmt::gmtime(static_cast<time_t>(std::min(time_ms / 1000, year_9999_end))));
+  // gmtime() would apply the leap seconds of the zone in TZ.
+  const std::chrono::sys_seconds time(std::chrono::seconds(std::min(time_ms / 1000, year_9999_end)));
+  const auto day = std::chrono::floor<std::chrono::days>(time);
+  const std::chrono::year_month_day date(day);
+  return fmt::format("{}-{:02}-{:02}T{:%H:%M:%S}Z", static_cast<int>(date.year()), static_cast<unsigned>(date.month()),
+                     static_cast<unsigned>(date.day()), time - day);
 }
 
 /// Returns the other wallets of the postings of `account_id`, separated by spaces.
