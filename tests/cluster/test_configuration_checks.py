@@ -3,8 +3,7 @@
 import subprocess
 
 from daemon_case import DaemonTestCase
-from harness import TIMEOUT_SECONDS
-from known_failure import expect_known_failure
+from harness import TIMEOUT_SECONDS, wait_until
 
 
 class ConfigurationCheckTest(DaemonTestCase):
@@ -30,12 +29,21 @@ class ConfigurationCheckTest(DaemonTestCase):
                 edit_config(*arguments)
                 self.assertEqual(self.run_daemon(), 1)
                 exit_code = self.run_daemon("--check")
-                with expect_known_failure("--check accepts a configuration that cannot start"):
-                    self.assertEqual(exit_code, 1)
+                self.assertEqual(exit_code, 1)
+
+    def test_check_accepts_a_running_node_and_a_new_log_directory(self):
+        self.prepare_node("producer-3")
+        self.set_config_value("log_file", self.get_path("logs") / "producer.log")
+        self.assertEqual(self.run_daemon("--check"), 0)
+        self.assertFalse(self.get_path("logs").exists())
+        self.start_daemon()
+        wait_until("the node answers", self.try_fetch_status)
+        self.assertEqual(self.run_daemon("--check"), 0)
 
     def test_lowest_limits_are_refused_or_work(self):
         for setting in ("consensus.leader_timeout_ms=0", "consensus.progress_timeout_ms=0",
-                        "ingress.subscription_count_max=0", "ingress.subscription_count_max=1"):
+                        "ingress.subscription_count_max=0", "ingress.subscription_count_max=1",
+                        "producer.block_interval_ms=86400000", "consensus.proposal_interval_min_ms=86400000"):
             with self.subTest(setting):
                 cluster = self.workspace.add_cluster(setting)
                 start = cluster.start_command("cluster", "up", validators=4, provers=1, wallets=10, no_wait=True,
@@ -45,5 +53,4 @@ class ConfigurationCheckTest(DaemonTestCase):
                 is_refused_or_working = not start["ok"] or cluster.start_command(
                     "transfer", **{"from": 1}, to=2, amount=1, timeout=5).wait_for_result()["ok"]
                 self.workspace.stop_clusters()
-                with expect_known_failure("an accepted setting stops all payments"):
-                    self.assertTrue(is_refused_or_working)
+                self.assertTrue(is_refused_or_working)

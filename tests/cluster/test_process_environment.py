@@ -12,8 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 from daemon_case import DaemonTestCase
-from harness import TIMEOUT_SECONDS, poll_until, wait_until
-from known_failure import expect_known_failure
+from harness import TIMEOUT_SECONDS, wait_until
 
 
 class ProcessEnvironmentTest(DaemonTestCase):
@@ -28,13 +27,10 @@ class ProcessEnvironmentTest(DaemonTestCase):
         self.addCleanup(os.close, write_descriptor)
         pipe_size = fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)
         os.write(write_descriptor, bytes(pipe_size))
-        self.start_daemon(stderr=write_descriptor)
-        status = poll_until(self.try_fetch_status, timeout_seconds=5)
-
-        os.read(read_descriptor, pipe_size)
-        wait_until("the node answers after the pipe was read", self.try_fetch_status)
-        with expect_known_failure("a node hangs while nobody reads its standard error"):
-            self.assertIn("node", status)
+        process = self.start_daemon(stderr=write_descriptor)
+        wait_until("the node answers", self.try_fetch_status)
+        process.terminate()
+        self.assertEqual(process.wait(TIMEOUT_SECONDS), 0)
 
     def test_data_directory_stays_locked_with_closed_standard_output(self):
         self.prepare_node("validator-3")
@@ -59,8 +55,7 @@ class ProcessEnvironmentTest(DaemonTestCase):
             wait_until("the producer listens", is_listening, poll_interval_seconds=0.001)
             process.terminate()
             exit_codes.add(process.wait(TIMEOUT_SECONDS))
-        with expect_known_failure("SIGTERM during the start ends a producer by the signal"):
-            self.assertEqual(exit_codes, {0})
+        self.assertEqual(exit_codes, {0})
 
     def test_ipv6_listener_accepts_a_token_from_an_ipv4_loopback_client(self):
         self.prepare_node("producer-3")
@@ -75,8 +70,7 @@ class ProcessEnvironmentTest(DaemonTestCase):
             connection.request("GET", "/v1/accounts/1",
                                headers={"Authorization": f"Bearer {token_file.read_text().strip()}"})
             body = connection.getresponse().read().decode()
-        with expect_known_failure("a dual-stack listener takes a local proxy for a remote client"):
-            self.assertNotIn("tls_required", body)
+        self.assertIn("balance", body)
 
     def test_statement_times_do_not_depend_on_the_time_zone(self):
         self.assertTrue(Path("/usr/share/zoneinfo/right/UTC").exists(), "tzdata is missing")
@@ -91,5 +85,4 @@ class ProcessEnvironmentTest(DaemonTestCase):
 
         actual_row, expected_row = read_statement("right/UTC"), read_statement("UTC")
         self.assertEqual(actual_row[1:], expected_row[1:])
-        with expect_known_failure("a time zone with leap seconds shifts the UTC times of a statement"):
-            self.assertEqual(actual_row[0], expected_row[0])
+        self.assertEqual(actual_row[0], expected_row[0])

@@ -7,6 +7,7 @@
 #include "explorer/explorer.hpp"
 #include "http_api/http_api.hpp"
 #include "http_api/http_handovers.hpp"
+#include "net/host.hpp"
 #include "node/abort_handler.hpp"
 #include "node/daemon.hpp"
 #include "producer/producer.hpp"
@@ -14,13 +15,23 @@
 namespace proofledger {
 namespace {
 
+void complete_options(const NodeEnvironment& environment, ProducerOptions& options) {
+  options.producer_index = environment.config.self.index;
+  options.key_seed = environment.key_seed;
+  options.data_directory = environment.config.data_directory;
+  options.genesis_accounts_path = environment.config.genesis_accounts_file;
+}
+
+Status check_producer_inputs(const NodeEnvironment& environment, ProducerOptions& options) {
+  complete_options(environment, options);
+  PROOFLEDGER_RETURN_IF_ERROR(load_token_registry(environment.config.token_registry_file));
+  return Producer::check_options(get_native_file_system(), environment.chain, options);
+}
+
 Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnvironment& environment,
                                         ProducerOptions& options, std::optional<AccessPolicy>& access_policy) {
   const auto& [config, chain, key_seed] = environment;
-  options.producer_index = config.self.index;
-  options.key_seed = key_seed;
-  options.data_directory = config.data_directory;
-  options.genesis_accounts_path = config.genesis_accounts_file;
+  complete_options(environment, options);
   auto policy_source =
       watch_token_registry(runtime, config.token_registry_file, config.allows_anonymous_clients, access_policy);
   PROOFLEDGER_RETURN_IF_ERROR(policy_source);
@@ -64,12 +75,16 @@ int run_producer_daemon(int argc, const char* const* argv, const TransportDecora
     if (reserve_heap != nullptr) std::exchange(reserve_heap, nullptr)(environment.chain.genesis.account_count);
     return create_producer_node(runtime, environment, options, access_policy);
   };
+  const auto check_inputs = [&](const NodeEnvironment& environment) {
+    return check_producer_inputs(environment, options);
+  };
   return run_daemon(argc, argv,
                     {.role = NodeRole::producer,
                      .settings_tables = {{"producer", options.producer},
                                          {"ingress", options.ingress},
                                          {"consensus", options.consensus}},
                      .create_node = create_node,
+                     .check_inputs = check_inputs,
                      .decorate_transport = decorate_transport});
 }
 

@@ -64,6 +64,12 @@ Status limit_pruned_height(FileSystem& file_system, const std::filesystem::path&
 
 }  // namespace
 
+Status Producer::check_options(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options) {
+  return validate_settings(options.producer).and_then([&] {
+    return check_genesis_accounts(file_system, chain, options);
+  });
+}
+
 Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const ChainContext& chain,
                                                    const ProducerOptions& options, OutcomeIndex& outcome_index) {
   PROOFLEDGER_RETURN_IF_ERROR(validate_settings(options.producer));

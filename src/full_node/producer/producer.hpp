@@ -21,6 +21,8 @@ struct ProducerOptions {
 /// A producer or an archive.
 class Producer : public Node {
  public:
+  /// Returns the error that create() would find in the settings or the genesis accounts. It changes no file.
+  static Status check_options(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options);
   /// `chain` and `outcome_index` must outlive the producer.
   static Result<std::unique_ptr<Producer>> create(const Runtime& runtime, const ChainContext& chain,
                                                   const ProducerOptions& options, OutcomeIndex& outcome_index);

@@ -68,7 +68,7 @@ struct ProducerSettings {
     visit("tail_memory_max_mib", tail_memory_max_mib, 1, UINT32_MAX);
     visit("queue_delay_max_ms", queue_delay_max);
     visit("batch_interval_ms", batch_interval);
-    visit("block_interval_ms", block_interval);
+    visit("block_interval_ms", block_interval, 0ms, 5000ms);
     visit("idle_block_interval_ms", idle_block_interval);
     visit("segment_size", segment_size);
     visit("merge_arity", merge_arity);

@@ -25,7 +25,20 @@ Result<LedgerState> load_snapshot(FileSystem& file_system, const ChainContext& c
   return state;
 }
 
+/// A file that is no snapshot at all is a mistake in the configuration instead.
+bool has_corrupt_accounts(FileSystem& file_system, const std::filesystem::path& path, const Error& load_error) {
+  return load_error.code == "corrupt" && SnapshotReader::open(file_system, path);
+}
+
 }  // namespace
+
+Status check_genesis_accounts(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options) {
+  const std::filesystem::path directory = get_snapshot_directory(options);
+  if (file_system.exists(directory) && !list_snapshots(file_system, directory).empty()) return {};
+  const auto state = load_snapshot(file_system, chain, options.genesis_accounts_path, chain.genesis_header);
+  if (state || has_corrupt_accounts(file_system, options.genesis_accounts_path, state.error())) return {};
+  return tl::unexpected(state.error());
+}
 
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
                                          const ProducerOptions& options, const BlockHeader& header) {
@@ -52,10 +65,7 @@ Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource&
   }
   const std::shared_ptr<const ChainContext> chain = epochs.find_chain(0);
   auto state = load_snapshot(runtime.file_system, *chain, options.genesis_accounts_path, chain->genesis_header);
-  // A file that is no snapshot at all is a mistake in the configuration.
-  if (state || state.error().code != "corrupt" ||
-      !SnapshotReader::open(runtime.file_system, options.genesis_accounts_path))
-    return state;
+  if (state || !has_corrupt_accounts(runtime.file_system, options.genesis_accounts_path, state.error())) return state;
   runtime.logger.warn("fetching the genesis accounts from another holder: {}", state.error().message);
   return LedgerState{chain->genesis_header, Executor::create(*chain, 0), Committer::create()};
 }

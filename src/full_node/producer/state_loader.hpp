@@ -16,6 +16,10 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
 Result<LedgerState> load_ledger_state(const Runtime& runtime, const EpochSource& epochs, const ProducerOptions& options,
                                       const HeaderStore& header_store);
 
+/// Fails if load_ledger_state() would need the genesis accounts, and could neither load nor fetch them. `chain` is the
+/// context of epoch 0. Blocking.
+Status check_genesis_accounts(FileSystem& file_system, const ChainContext& chain, const ProducerOptions& options);
+
 inline std::filesystem::path get_snapshot_directory(const ProducerOptions& options) {
   return options.data_directory / "snapshots";
 }

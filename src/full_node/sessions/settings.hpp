@@ -26,7 +26,7 @@ struct IngressSettings {
     visit("verifier_thread_count", verifier_thread_count, 1, 1024);
     visit("verifier_batch_size", verifier_batch_size, 8, 4096);
     visit("reader_thread_count", reader_thread_count, 1, 1024);
-    visit("subscription_count_max", subscription_count_max);
+    visit("subscription_count_max", subscription_count_max, 2);
     visit("subscription_timeout_ms", subscription_timeout);
     visit("nonce_leaf_budget", nonce_leaf_budget);
   }

@@ -50,14 +50,14 @@ struct ConsensusSettings {
 
   template <typename Visitor>
   void visit_settings(Visitor&& visit) {
-    visit("leader_timeout_ms", leader_timeout);
-    visit("progress_timeout_ms", progress_timeout);
-    visit("proposal_interval_min_ms", proposal_interval_min);
+    visit("leader_timeout_ms", leader_timeout, 100ms);
+    visit("progress_timeout_ms", progress_timeout, 100ms);
+    visit("proposal_interval_min_ms", proposal_interval_min, 0ms, 2000ms);
     visit("mass_restart_timeout_ms", mass_restart_timeout);
     visit("vote_flush_interval_ms", vote_flush_interval);
     visit("provisional_vote_interval_ms", provisional_vote_interval);
     visit("certificate_hold_ms", certificate_hold);
-    visit("relay_uplink_kbit_s", relay_uplink_kbit_s);
+    visit("relay_uplink_kbit_s", relay_uplink_kbit_s, 100);
     visit("redundant_push", redundant_push);
     visit("direct_fan_out", direct_fan_out);
     visit("direct_validator_count_max", direct_validator_count_max);

@@ -39,13 +39,32 @@ Status check_new_chain(const ChainContext& chain, const KeySeed& key_seed) {
   });
 }
 
+/// Returns true if a file can be created in `directory`, once its missing parents have been created.
+bool is_writable_directory(std::filesystem::path directory) {
+  directory = std::filesystem::absolute(directory);
+  while (!std::filesystem::exists(directory)) directory = directory.parent_path();
+  return std::filesystem::is_directory(directory) && ::access(directory.c_str(), W_OK) == 0;
+}
+
+Status check_output_paths(const NodeConfig& config) {
+  if (!is_writable_directory(config.data_directory)) {
+    return make_error("config_invalid", "data_directory {} is not a writable directory",
+                      config.data_directory.string());
+  }
+  const std::filesystem::path& file = config.log_file;
+  if (file.empty()) return {};
+  const bool is_writable = std::filesystem::exists(file)
+                               ? !std::filesystem::is_directory(file) && ::access(file.c_str(), W_OK) == 0
+                               : is_writable_directory(std::filesystem::absolute(file).parent_path());
+  if (is_writable) return {};
+  return make_error("config_invalid", "log_file {} is not a writable file", file.string());
+}
+
 /// The file is first written before a signature, which can be long after the start.
 Status check_start_id_file(const NodeConfig& config) {
   if (config.self.role != NodeRole::validator) return {};
   const std::filesystem::path file = get_start_id_file(config);
-  std::filesystem::path directory = file.parent_path();
-  while (!std::filesystem::exists(directory)) directory = directory.parent_path();
-  if (std::filesystem::is_directory(directory) && ::access(directory.c_str(), W_OK) == 0) return {};
+  if (is_writable_directory(std::filesystem::absolute(file).parent_path())) return {};
   return make_error("config_invalid",
                     "cannot write {}: set start_id_file to a writable, persistent path outside data_directory",
                     file.string());
@@ -70,7 +89,10 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
     return check_directory_identity(file_system, config->data_directory, (*chain)->chain_id, definition.role)
         .and_then([&] { return check_start_id_file(*config); });
   };
-  if (is_checking) return check_paths();
+  if ((is_checking || installation) && definition.check_inputs) {
+    PROOFLEDGER_RETURN_IF_ERROR(definition.check_inputs(environment));
+  }
+  if (is_checking) return check_output_paths(*config).and_then(check_paths);
   if (is_initializing && !is_development) PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
   if (installation) {
     return install_node(config_path, *config, *installation).map([](const InstalledNode& node) {
@@ -108,7 +130,8 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
   app.add_option("--prefix", target.prefix, "Install under this directory instead of /")
       ->needs(install)
       ->type_name("DIR");
-  app.add_flag("--check", is_checking, "Check the configuration, the key and the genesis, and exit")->excludes(install);
+  app.add_flag("--check", is_checking, "Check the configuration and the files that it names, and exit")
+      ->excludes(install);
   if (definition.initialize) {
     app.add_flag("--initialize", is_initializing,
                  "Create the first voting record of a validator of the genesis, and exit")
@@ -124,6 +147,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
 
   // A closed log pipe must not end the node.
   std::signal(SIGPIPE, SIG_IGN);
+  if (!is_checking && !is_initializing && !*install) exit_on_stop_signals();
   restrict_new_files_to_owner();
   Status status;
   try {

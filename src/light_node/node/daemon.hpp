@@ -34,9 +34,11 @@ struct DaemonNode {
 
 struct DaemonDefinition {
   NodeRole role = NodeRole::producer;
-  /// Assigned from the configuration file before either function is called.
+  /// Assigned from the configuration file before any function is called.
   std::vector<SettingsTable> settings_tables;
   std::function<Result<DaemonNode>(const Runtime&, const NodeEnvironment&)> create_node;
+  /// Optional. Returns the error that create_node would find in the settings or the input files, and changes no file.
+  std::function<Status(const NodeEnvironment&)> check_inputs;
   /// Optional. The flag --initialize runs it instead of the node.
   std::function<Status(const NodeEnvironment&)> initialize;
   /// Optional.

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+#include <cstdlib>
+
 #include "base/hex.hpp"
 #include "membership/admission_node.hpp"
 #include "net/host.hpp"
@@ -46,6 +49,8 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
                         const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
   const auto& [config, chain, key_seed] = environment;
   const HostOptions host_options = make_host_options(environment);
+  // The previous host has restored the default action.
+  exit_on_stop_signals();
   const auto host = Host::create(chain, host_options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
   const Runtime native = (*host)->get_runtime();
@@ -114,6 +119,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     } else {
       return;
     }
+    exit_on_stop_signals();
     (*host)->stop();
   });
   (*host)->run();
@@ -172,6 +178,10 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
 }
 
 }  // namespace
+
+void exit_on_stop_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { std::_Exit(0); });
+}
 
 Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environment, const ChainContext& chain) {
   const NodeRole role = environment.config.self.role;

@@ -6,6 +6,10 @@
 
 namespace proofledger {
 
+/// Makes SIGINT and SIGTERM end the process at once with exit code 0, until a node runs. A node that is starting has no
+/// work to hand over, and its files tolerate a crash at any point.
+void exit_on_stop_signals();
+
 /// Fails if the key belongs to a member with another role, which no waiting would cure.
 Result<std::optional<MemberSlot>> find_own_slot(const NodeEnvironment& environment, const ChainContext& chain);
 
