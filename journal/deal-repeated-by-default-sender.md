@@ -1,4 +1,4 @@
-# A default draft repeated a deal of another sender (partly open)
+# A default draft repeated a deal of another sender
 
 A model tester of the later fixes executed a deal with `--from`, and then again from a draft with the defaults.
 
@@ -14,3 +14,6 @@ statement is one producer's claim. Only a new rule of execution could exclude th
 `assert_deal_is_drafted_once`.
 
 **Cost.** Each of these commands reads a whole statement.
+
+**Second fix.** The commands [no longer sign a deal for another sender](deal-identity.md), which closes the open case without a new rule of
+execution. The test now expects that refusal, and `test_deal_of_an_earlier_version_is_not_repeated` covers the search.

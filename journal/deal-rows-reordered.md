@@ -17,3 +17,7 @@ up the other parties' nonces instead would miss concurrent drafts, offline signe
   has executed. With the lowest wallet there too, the unchanged retry of an attempt of 0.2.0 that is in flight would pay twice.
 - Without a reference, a second draft and a further equal deal are the same command.
 - Random draft nonces [can collide](drafts-share-a-nonce.md).
+
+**Second fix**, for the first two. `--nonce` needs `--from` if the rows debit several wallets; without it, the command only returns the outcome of an
+earlier one. That replaces the look-ups at each debited wallet. A cosigned draft needs a reference or a nonce, and signers confirm one without a reference.
+Accepting a first row that is the lowest was rejected: a reordered retry of a transfer of 0.2.0 would need the look-ups again.

@@ -1,4 +1,4 @@
-# A draft repeats the same issuer's direct redemption (open)
+# A draft repeats the same issuer's direct redemption
 
 **Found by** a model tester of the fourth round of fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `check_statement_for_deal` returns early for a redemption, and the direct one did not use the derived nonce.
 
-**State.** No fix was tried. `test_draft_does_not_repeat_a_direct_redemption` is an expected failure.
+**Fix.** [A direct redemption uses the deal's nonce too](deal-identity.md), and the search compares every issuer's.
+
+**Tests.** `test_draft_does_not_repeat_a_direct_redemption` and `test_deal_of_an_earlier_version_is_not_repeated`.

@@ -1,4 +1,4 @@
-# A failed draft is reported as a duplicate (open)
+# A failed draft is reported as a duplicate
 
 **Found by** a model tester of the fourth round of fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The search reads the statement of the lowest party, which lacks the failure if that party only receives.
 
-**State.** No fix was tried. `test_failed_draft_keeps_its_outcome_after_its_successor` is an expected failure.
+**Fix.** A nonce that a proof shows as used cannot execute, so it needs no search. The search itself prefers a debited wallet.
+
+**Test.** `test_failed_draft_keeps_its_outcome_after_its_successor`.

@@ -13,3 +13,10 @@ producer's claim. The transactions share no nonce, so only a new rule of executi
 
 **Cost.** Each of these commands reads the wallet's whole statement, and fails if no producer has it. A draft with a low `--nonce`
 skips the search, and its signers confirm that nonce.
+
+**Second fix.** Both transactions need the redeemed wallet's signature, so its signer durably records each issuer and nonce first, and refuses another
+issuer until a receipt shows that the recorded nonces did not apply the redemption. That also works offline and for concurrent commands.
+`test_redemption_executes_once_with_any_issuer_and_nonce` fails without it. The low `--nonce` is gone.
+
+**What remains.** Two machines with one key do not share the record: `test_two_machines_sign_a_redemption_for_one_issuer`. Each sees the input of a
+first signature, so no client can refuse. The options that would close it are in [the design](deal-identity.md).

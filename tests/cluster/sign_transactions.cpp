@@ -1,5 +1,5 @@
 // Usage: sign_transactions CHAIN_ID WALLET_SEED_FILE. Reads a batch request from standard input, and writes it with
-// each transaction signed by its sender's development key.
+// each transaction signed by its sender's development key. So is each of its cosignatures that is all zeros.
 
 #include <iostream>
 
@@ -16,6 +16,12 @@ int main(int argument_count, char** arguments) try {
   const std::string text(std::istreambuf_iterator<char>(std::cin), {});
   std::vector<Transaction> transactions = parse_batch_json(text).value();
   for (Transaction& transaction : transactions) {
+    const Operation unsigned_operation = transaction.operation;
+    for (const Cosignature& entry : get_cosignatures(unsigned_operation)) {
+      if (entry.signature != Signature()) continue;
+      cosign_transaction(transaction, chain_id, entry.account_id,
+                         SigningKey(derive_development_key(wallet_seed, entry.account_id)));
+    }
     sign_transaction(transaction, chain_id, SigningKey(derive_development_key(wallet_seed, transaction.sender)));
   }
   std::cout << format_batch_json(transactions);

@@ -59,7 +59,7 @@ class CurrencyTest(CurrencyCase):
     def test_parties_sign_copies_of_a_draft(self):
         draft, copy = self.get_path("draft.json"), self.get_path("copy.json")
         legs = self.write_legs([[30, 31, "1.00"], [31, 32, "2.00"], [32, 33, "4.00"]])
-        review = self.run_command("transfer", legs=legs, draft=draft)
+        review = self.run_command("transfer", legs=legs, reference="deal", draft=draft)
         self.assertEqual(review["missing_signers"], [31, 32, 30])
         self.assertEqual(review["postings"][1], "2.00 USD from wallet 31 to wallet 32")
         shutil.copy(draft, copy)

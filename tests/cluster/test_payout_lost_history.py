@@ -4,7 +4,9 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import ClusterTestCase, flip_bit, wait_until, write_csv
+from api_client import sign_transactions
+from deal_case import make_old_exchange, post_transaction
+from harness import ClusterTestCase, flip_bit, run_command, wait_until, write_csv
 from known_failure import expect_known_failure
 
 
@@ -48,20 +50,26 @@ class PayoutLostHistoryTest(ClusterTestCase):
         self.assert_sole_issuer_drafts_a_redemption(cluster)
 
     def assert_deal_is_drafted_once(self, cluster):
-        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(31, 30, "5"), (30, 31, "4")])
-        deal = "transfer", "--legs", legs, "--reference", "deal-1"
-        review = cluster.run_command(*deal, draft=self.get_path("deal-1.json"))
-        cluster.run_command(*deal, "--from", 31, nonce=review["nonce"])
-        output = cluster.run_command(*deal, draft=self.get_path("deal-2.json"), expected_exit_code=1)
+        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(31, 30, "1"), (30, 31, "5")])
+        deal = "transfer", "--legs", legs, "--reference", "old"
+        error = cluster.run_command(*deal, draft=self.get_path("deal-1.json"), expected_exit_code=1)["error"]
+        self.assertEqual(error["code"], "unavailable")
+        nonce = re.search(r"add --nonce (\d+)", error["message"])[1]
+        cluster.run_command(*deal, nonce=nonce, draft=self.get_path("deal-1.json"))
+        post_transaction(cluster, *sign_transactions(cluster, [(31, int(nonce), make_old_exchange(30, 31))]))
+        output = cluster.run_command(*deal, nonce=nonce, draft=self.get_path("deal-2.json"), expected_exit_code=1)
         self.assert_error(output, "possible_duplicate", "wallet 31")
 
     def assert_sole_issuer_drafts_a_redemption(self, cluster):
-        redeem = "supply", "redeem", "--wallet", 26, "--amount", 1, "--reference", "redemption-1", "--issuer", 24
+        redeem = "supply", "redeem", "--amount", 1, "--reference", "redemption-1", "--issuer", 24
         cluster.run_command("registry", "apply", add_issuer="USD:24")
-        cluster.run_command(*redeem, draft=self.get_path("redemption-1.json"))
+        cluster.run_command(*redeem, wallet=26, draft=self.get_path("redemption-1.json"))
         cluster.run_command("registry", "apply", add_issuer="USD:25")
-        cluster.run_command(*redeem, nonce=7, draft=self.get_path("redemption-2.json"))
+        key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
+        new_wallet = cluster.run_command("wallet", "open", registrar=0, public_key=key)["wallet"]
+        cluster.run_command(*redeem, wallet=new_wallet, draft=self.get_path("redemption-2.json"))
         path = self.get_path("redemption-3.json")
-        self.assert_error(cluster.run_command(*redeem, draft=path, expected_exit_code=1), "unavailable", "--nonce")
+        output = cluster.run_command(*redeem, wallet=26, draft=path, expected_exit_code=1)
+        self.assert_error(output, "unavailable", "--nonce")
         with expect_known_failure("nothing shows that a lost block has no redemption by another issuer"):
             self.assertTrue(path.exists())

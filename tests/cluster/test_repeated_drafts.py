@@ -1,58 +1,151 @@
-"""Drafts whose reference an earlier transaction has used."""
+"""A deal executes once, whichever commands, senders and versions attempt it."""
 
-import itertools
+import json
+import shutil
 
-from harness import SMALL_CLUSTER, ClusterTestCase, write_csv
+from api_client import sign_transactions
+from deal_case import DealCase, make_old_exchange, make_old_redemption, post_transaction
+from harness import SMALL_CLUSTER, run_command
 from known_failure import expect_known_failure
 
-FILE_INDEXES = itertools.count()
 
-
-class RepeatedDraftTest(ClusterTestCase):
+class RepeatedDraftTest(DealCase):
     shared_cluster_options = SMALL_CLUSTER
 
-    def try_command(self, *arguments, **options):
-        return self.cluster.start_command(*arguments, **options).wait_for_result()
-
-    def execute_draft(self, command, signers):
-        """Returns the draft's path and its outcome, which is None after a refusal."""
-        path = self.get_path(f"draft-{next(FILE_INDEXES)}.json")
-        review = self.try_command(*command, draft=path)
-        if not review["ok"]:
-            return path, None
-        for wallet in signers:
-            self.try_command("transaction", "sign", path, wallet=wallet, nonce=review["nonce"])
-        return path, self.try_command("transaction", "submit", path).get("outcome")
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.cluster.run_command("registry", "apply", add_issuer=["USD:24", "USD:25"])
 
     def execute_failing_deal(self, wallet, fee_wallet):
         """Returns the deal's command and the path of a draft that failed for lack of funds."""
-        legs = write_csv(self.get_path(f"legs-{wallet}.csv"), ["sender", "recipient", "amount"],
-                         [(wallet, wallet + 1, 500), (wallet + 1, fee_wallet, 1)])
+        legs = self.write_legs([(wallet, wallet + 1, 500), (wallet + 1, fee_wallet, 1)])
         deal = "transfer", "--legs", legs, "--reference", "deal"
         self.cluster.transfer(wallet, 70, 1_000_000)
-        path, outcome = self.execute_draft(deal, [wallet + 1, wallet])
-        self.assertEqual(outcome, "insufficient_funds")
+        path = self.try_signed_draft(deal)
+        self.assert_refused("insufficient_funds", "transaction", "submit", path)
         self.cluster.transfer(70, wallet, 1_000_000)
         return deal, path
 
+    def issue_token(self, wallet):
+        path = self.create_path("token")
+        self.run_command("token", "issue", accounts=wallet, output=path)
+        return path
+
+    def assert_all_attempts_apply_once(self, wallet, commands):
+        """Signs a draft of each command offline, and then races these with all commands, twice."""
+        drafts = [path for command in commands if (path := self.try_signed_draft(command, offline=True))]
+        self.assertTrue(drafts)
+        for _ in range(2):
+            processes = [self.cluster.start_command(*command) for command in commands]
+            for path in drafts:
+                self.post_draft(path)
+            for process in processes:
+                process.wait_for_result()
+        self.assertEqual(self.get_balance(wallet), "999996.00")
+
+    def test_exchange_executes_once_with_any_sender_nonce_and_row_order(self):
+        senders = [(), ("--from", 10), ("--from", 11), ("--from", 12)]
+        self.assert_all_attempts_apply_once(10, [(*self.make_exchange(10, step=step), *sender, *nonce)
+                                                 for step in (1, -1) for sender in senders
+                                                 for nonce in [(), ("--nonce", 7)]])
+
+    def test_redemption_executes_once_with_any_issuer_and_nonce(self):
+        for wallet in 14, 25:
+            self.assert_all_attempts_apply_once(wallet, [(*self.make_redemption(wallet, issuer=issuer), *nonce)
+                                                         for issuer in (24, 25) for nonce in [(), ("--nonce", 7)]])
+
+    def test_one_of_concurrent_commands_reports_the_deal(self):
+        processes = [self.cluster.start_command(*self.make_exchange(16, step=step)) for step in (1, -1, 1, -1)]
+        codes = [process.wait_for_result().get("error", {}).get("code", "applied") for process in processes]
+        self.assertEqual(sorted(codes), ["applied"] + 3 * ["possible_duplicate"])
+
+    def test_retry_with_the_printed_nonce_returns_the_outcome(self):
+        for command in self.make_exchange(18), self.make_redemption(18):
+            outcome = self.run_command(*command)
+            self.assertEqual(self.run_command(*command, nonce=outcome["nonce"]), outcome)
+
+    def test_deal_of_an_earlier_version_is_not_repeated(self):
+        cases = [(30, 31, self.make_exchange(30, "old", -1), make_old_exchange(30, 31)),
+                 (32, 39, self.make_exchange(32, "old"), make_old_exchange(32, 39)),
+                 (34, 24, self.make_redemption(34, "old"), make_old_redemption(34)),
+                 (35, 25, self.make_redemption(35, "old"), make_old_redemption(35))]
+        for wallet, sender, command, operation in cases:
+            with self.subTest(wallet=wallet):
+                path = self.try_signed_draft(command)
+                nonce = json.loads(path.read_text())["transaction"]["nonce"]
+                post_transaction(self.cluster, *sign_transactions(self.cluster, [(sender, 900, operation)]))
+                for arguments in (command, (*command, "--draft", self.create_path("json")),
+                                  ("transaction", "sign", path, "--wallet", wallet), ("transaction", "submit", path)):
+                    for options in {}, {"nonce": nonce}:
+                        self.assertIn(f"nonce 900 of wallet {sender}",
+                                      self.assert_refused("possible_duplicate", *arguments, **options))
+                self.assertEqual(self.get_balance(wallet), "999996.00")
+        for command in self.make_exchange(30, "old"), self.make_redemption(34, "old"):
+            self.assertEqual(self.run_command(*command, nonce=900)["outcome"], "applied")
+
+    def test_draft_with_another_sender_or_nonce_cannot_be_signed(self):
+        for field, value in ("sender", 37), ("nonce", "7"):
+            path = self.create_path("json")
+            self.run_command(*self.make_exchange(36), draft=path)
+            content = json.loads(path.read_text())
+            content["transaction"][field] = value
+            path.write_text(json.dumps(content))
+            self.assert_refused("possible_duplicate", "transaction", "sign", path, offline=True,
+                                wallet=36 if field == "sender" else 37, nonce=content["transaction"]["nonce"])
+
     def test_draft_does_not_repeat_a_direct_redemption(self):
-        self.cluster.run_command("registry", "apply", add_issuer="USD:24")
-        redeem = "supply", "redeem", "--wallet", 26, "--amount", 100, "--reference", "redemption", "--issuer", 24
-        self.cluster.run_command(*redeem)
-        _, outcome = self.execute_draft(redeem, [26, 24])
-        with expect_known_failure("a draft is not compared with the same issuer's direct redemptions"):
-            self.assertNotEqual(outcome, "applied")
+        self.run_command(*self.make_redemption(26))
+        self.assert_refused("possible_duplicate", *self.make_redemption(26), draft=self.create_path("json"))
 
     def test_draft_does_not_repeat_a_direct_deal_after_a_failure(self):
         deal, _ = self.execute_failing_deal(40, 40)
-        self.cluster.run_command(*deal)
-        _, outcome = self.execute_draft(deal, [41, 40])
-        with expect_known_failure("a second attempt at a deal skips the search of the statement"):
-            self.assertNotEqual(outcome, "applied")
+        self.run_command(*deal)
+        self.assert_refused("possible_duplicate", *deal, draft=self.create_path("json"))
 
     def test_failed_draft_keeps_its_outcome_after_its_successor(self):
         deal, failed_path = self.execute_failing_deal(60, 5)
-        self.assertEqual(self.execute_draft(deal, [61, 60])[1], "applied")
-        result = self.try_command("transaction", "submit", failed_path)
-        with expect_known_failure("the statement of a party that only receives lacks the failure"):
-            self.assertEqual(result.get("outcome"), "insufficient_funds")
+        self.run_command("transaction", "submit", self.try_signed_draft(deal))
+        self.assertEqual(self.try_command("transaction", "submit", failed_path).get("outcome"), "insufficient_funds")
+
+    def test_scoped_cosigner_redrafts_a_failed_deal(self):
+        deal, _ = self.execute_failing_deal(42, 5)
+        path, token_file = self.create_path("json"), self.issue_token(43)
+        nonce = self.run_command(*deal, draft=path, token_file=token_file)["nonce"]
+        self.assert_refused("possible_duplicate", "transaction", "sign", path, wallet=43, token_file=token_file)
+        self.run_command("transaction", "sign", path, wallet=43, nonce=nonce, token_file=token_file)
+        self.run_command("transaction", "sign", path, wallet=42, nonce=nonce)
+        self.assertEqual(self.run_command("transaction", "submit", path)["outcome"], "applied")
+
+    def test_later_nonce_is_refused_while_an_earlier_one_is_unused(self):
+        # The nonces of a deal are the same for each issuer.
+        redeem = self.make_redemption(44, issuer=25)
+        first_nonce = self.run_command(*redeem, draft=self.create_path("json"))["nonce"]
+        self.run_command("wallet", "cancel-nonces", wallet=25, first=first_nonce, last=first_nonce)
+        second_nonce = self.run_command(*redeem, draft=self.create_path("json"))["nonce"]
+        self.assertIn(first_nonce,
+                      self.assert_refused("possible_duplicate", *self.make_redemption(44), nonce=second_nonce))
+
+    def test_failure_of_one_issuer_admits_another(self):
+        failing_command = self.make_redemption(45, issuer=23)
+        failure = self.run_command(*failing_command, expected_exit_code=1)
+        self.assertEqual(self.run_command(*self.make_redemption(45))["outcome"], "applied")
+        self.assertEqual(self.run_command(*failing_command, nonce=failure["nonce"], expected_exit_code=1), failure)
+
+    def test_two_machines_sign_a_redemption_for_one_issuer(self):
+        first = self.try_signed_draft(self.make_redemption(50))
+        second = self.create_path("json")
+        self.run_command(*self.make_redemption(50, issuer=25), draft=second)
+        message = self.assert_refused("possible_duplicate", "transaction", "sign", second, wallet=50)
+        self.assertIn("signed-redemptions", message)
+        other_directory = self.create_path("cluster")
+        other_directory.mkdir()
+        for name in "genesis.json", "wallet-seed.key":
+            shutil.copy(self.cluster.directory / name, other_directory)
+        for wallet in 50, 25:
+            run_command("transaction", "sign", second, wallet=wallet, offline=True, cluster=other_directory)
+        for path in first, second:
+            self.post_draft(path)
+        balance = self.get_balance(50)
+        with expect_known_failure("two machines with one key do not share the record of signed redemptions"):
+            self.assertEqual(balance, "999996.00")

@@ -35,7 +35,8 @@ class RetryTest(CurrencyCase):
         self.run_command("registry", "apply", add_issuer="USD:13")
         transfer = ["transfer", "--from", 10, "--to", 19, "--amount", 1]
         for sender, arguments in [(10, transfer), (10, [*transfer, "--reference", "invoice-7"]),
-                                  (11, ["transfer", "--legs", self.write_legs([[11, 19, "1"], [12, 19, "1"]])]),
+                                  (11, ["transfer", "--legs", self.write_legs([[11, 19, "1"], [12, 19, "1"]]),
+                                        "--from", 11]),
                                   (13, ["supply", "issue", "--issuer", 13, "--wallet", 19, "--amount", 1])]:
             with self.subTest(arguments=arguments):
                 original, retry = wait_until("the retry is first",
@@ -76,15 +77,18 @@ class RetryTest(CurrencyCase):
 
     def test_nonce_is_not_applied_to_another_first_row(self):
         rows = [[22, 24, "1"], [23, 24, "2"]]
-        self.run_command("transfer", legs=self.write_legs(rows), nonce=7)
-        output = self.run_command("transfer", legs=self.write_legs(rows[::-1]), nonce=7, expected_exit_code=1)
-        self.assert_error(output, "possible_duplicate", "wallet 22")
+        outcome = self.run_command("transfer", "--from", 22, legs=self.write_legs(rows), nonce=7)
+        self.assertEqual(self.run_command("transfer", legs=self.write_legs(rows), nonce=7), outcome)
+        for _ in range(2):
+            output = self.run_command("transfer", legs=self.write_legs(rows[::-1]), nonce=7, expected_exit_code=2)
+            self.assert_error(output, "usage_invalid", "--from")
+            self.cluster.transfer(23, 25, "1", nonce=7)
         self.assertEqual(self.get_balance(24), "1000003.00")
 
     def test_repeat_returns_the_outcome_after_a_key_rotation(self):
         self.run_command("registry", "apply", add_issuer="USD:30", add_registrar=31)
         key = run_command("key", "create", self.get_path("owner.key"))["public_key"]
-        commands = [["transfer", "--legs", self.write_legs([[32, 31, "1"], [31, 33, "2"]])],
+        commands = [["transfer", "--legs", self.write_legs([[32, 31, "1"], [31, 33, "2"]]), "--from", 32],
                     ["supply", "redeem", "--issuer", 30, "--wallet", 31, "--amount", 5],
                     ["wallet", "open", "--registrar", 31, "--public-key", key]]
         outputs = [self.run_command(*command) for command in commands]
@@ -117,11 +121,9 @@ class DraftTest(CurrencyCase):
         self.assert_error(self.run_command("transaction", "submit", second, expected_exit_code=1), "possible_duplicate")
         self.assert_error(self.create_draft(*deal, expected_exit_code=1)[1], "possible_duplicate")
         for options in (["--nonce", 5], ["--from", 13]):
-            path, review = self.create_draft(*deal, *options)
-            sign = ["transaction", "sign", path, "--wallet", 11, "--offline"]
-            self.assert_error(self.run_command(*sign, expected_exit_code=1), "possible_duplicate")
-            self.assert_error(self.run_command(*sign, nonce=6, expected_exit_code=1), "draft_mismatch")
-            self.run_command(*sign, nonce=review["nonce"])
+            self.assert_error(self.create_draft(*deal, *options, expected_exit_code=2)[1], "usage_invalid", "omit")
+        output = self.run_command("transaction", "sign", second, wallet=11, offline=True, nonce=6, expected_exit_code=1)
+        self.assert_error(output, "draft_mismatch")
         self.assertEqual(self.get_balance(12), "1000500.00")
 
     def sign_draft(self, path, signers):
@@ -153,42 +155,31 @@ class DraftTest(CurrencyCase):
         first, second, third = (self.get_path(f"redemption-{index}.json") for index in range(3))
         for path, issuer in ((first, 24), (second, 25)):
             self.run_command(*redeem, issuer=issuer, draft=path)
-            self.sign_draft(path, [26, issuer])
+        self.sign_draft(first, [26, 24])
+        sign = ["transaction", "sign", second, "--wallet", 26]
+        for command in (sign, [*sign, "--offline"], [*redeem, "--issuer", 25]):
+            self.assert_error(self.run_command(*command, expected_exit_code=1), "possible_duplicate", "wallet 24")
         outcome = self.run_command("transaction", "submit", first)
-        for command in ([*redeem, "--issuer", 25, "--draft", third], ["transaction", "sign", second, "--wallet", 26],
-                        ["transaction", "submit", second]):
+        for command in ([*redeem, "--issuer", 25, "--draft", third], sign, [*sign, "--offline"]):
             self.assert_error(self.run_command(*command, expected_exit_code=1), "possible_duplicate", "wallet 24")
         self.assertEqual(self.run_command("transaction", "submit", first), outcome)
         self.assertEqual(self.get_balance(26), "999900.00")
-        self.post_draft(second)
-        with expect_known_failure("signed redemptions of two issuers both execute if no command checks the second"):
-            self.assertEqual(self.get_balance(26), "999900.00")
 
     def test_scoped_token_drafts_with_a_nonce(self):
         rows = [[34, 35, "5"], [35, 34, "4"]]
         token_file = self.get_path("35.token")
         self.run_command("token", "issue", name="wallet-35", accounts=35, output=token_file)
         self.create_draft("--from", 34, legs=self.write_legs(rows), nonce=77, token_file=token_file)
-        self.create_draft(legs=self.write_legs(rows[::-1]), nonce=77, token_file=token_file)
-        self.run_command("transfer", legs=self.write_legs(rows), nonce=77)
-        _, output = self.create_draft(legs=self.write_legs(rows[::-1]), nonce=77, token_file=token_file,
-                                      expected_exit_code=1)
-        self.assert_error(output, "possible_duplicate", "wallet 34")
 
     def test_default_draft_does_not_repeat_a_deal_of_another_sender(self):
         deal = ["--legs", self.write_legs([[61, 60, "500"], [60, 61, "4"]]), "--reference", "deal-1"]
-        second, _ = self.create_draft(*deal, signers=[61, 60])
-        first, review = self.create_draft(*deal, "--from", 61)
-        for wallet in (60, 61):
-            self.run_command("transaction", "sign", first, wallet=wallet, nonce=review["nonce"])
-        self.run_command("transaction", "submit", first)
-        for command in (["transfer", *deal, "--draft", self.get_path("repeated-deal.json")],
-                        ["transaction", "sign", second, "--wallet", 61], ["transaction", "submit", second]):
-            self.assert_error(self.run_command(*command, expected_exit_code=1), "possible_duplicate", "wallet 61")
+        path, review = self.create_draft(*deal, signers=[61, 60])
+        for options in ({}, {"nonce": review["nonce"]}):
+            self.assert_error(self.create_draft(*deal, "--from", 61, expected_exit_code=2, **options)[1],
+                              "usage_invalid", "wallet 60")
+            self.run_command("transfer", *deal, "--from", 61, expected_exit_code=2, **options)
+        self.post_draft(path)
         self.assertEqual(self.get_balance(60), "1000496.00")
-        self.post_draft(second)
-        with expect_known_failure("signed deals of two senders both execute if no command checks the second"):
-            self.assertEqual(self.get_balance(60), "1000496.00")
 
     def test_scoped_cosigner_drafts_a_deal_once(self):
         legs, token_file = self.write_legs([[63, 62, "5"], [62, 63, "4"]]), self.get_path("63.token")
@@ -203,20 +194,24 @@ class DraftTest(CurrencyCase):
             self.assert_error(output, "possible_duplicate")
 
     def test_reordered_drafts_with_one_nonce_execute_once(self):
-        rows, signers = [[36, 38, "1"], [37, 38, "2"]], [37, 36]
-        paths = [self.create_draft(legs=self.write_legs(rows[::step]), nonce=7, signers=signers[::step])[0]
-                 for step in (1, -1)]
-        for path in paths:
+        rows = [[36, 38, "1"], [37, 38, "2"]]
+        for step in (1, -1):
+            legs = self.write_legs(rows[::step])
+            self.assert_error(self.create_draft(legs=legs, nonce=7, expected_exit_code=2)[1], "usage_invalid", "--from")
+            path, _ = self.create_draft("--from", 36, legs=legs, nonce=7)
+            for wallet in (37, 36):
+                self.run_command("transaction", "sign", path, wallet=wallet, nonce=7)
             self.post_draft(path)
-        with expect_known_failure("without --from, the order of the rows selects the wallet of --nonce"):
-            self.assertEqual(self.get_balance(38), "1000003.00")
+        self.assertEqual(self.get_balance(38), "1000003.00")
 
     def test_deal_without_a_reference_executes_once(self):
-        for _ in range(2):
-            legs = self.write_legs([[27, 29, "1"], [28, 29, "2"]])
-            self.post_draft(self.create_draft(legs=legs, signers=[28, 27])[0])
-        with expect_known_failure("a second draft without a reference cannot be told from a further deal"):
-            self.assertEqual(self.get_balance(29), "1000003.00")
+        legs = self.write_legs([[27, 29, "1"], [28, 29, "2"]])
+        for options in ({}, {"reference": "00" * 16}):
+            _, output = self.create_draft(legs=legs, expected_exit_code=2, **options)
+            self.assert_error(output, "usage_invalid", "--reference")
+        path, _ = self.create_draft("--from", 27, legs=legs, nonce=7)
+        self.assert_error(self.run_command("transaction", "sign", path, wallet=28, expected_exit_code=1),
+                          "possible_duplicate", "--reference")
 
     def test_equal_drafts_that_draw_one_nonce_do_not_both_succeed(self):
         for options, code in (({}, "nonce_conflict"), ({"reference": "rent"}, "possible_duplicate")):
@@ -241,7 +236,7 @@ class DraftTest(CurrencyCase):
     def test_signature_by_a_foreign_key_does_not_count(self):
         key_file, valid, complete = (self.get_path(name) for name in ("foreign.key", "valid.json", "complete.json"))
         run_command("key", "create", key_file)
-        path, _ = self.create_draft(legs=self.write_legs([[30, 31, "1"], [31, 32, "2"]]))
+        path, _ = self.create_draft(legs=self.write_legs([[30, 31, "1"], [31, 32, "2"]]), reference="deal")
         shutil.copy(path, valid)
         self.run_command("transaction", "sign", valid, wallet=31)
         self.run_command("transaction", "sign", path, wallet=31, key_file=key_file, offline=True)

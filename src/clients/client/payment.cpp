@@ -10,9 +10,11 @@ constexpr unsigned conflict_count_max = 64;
 
 /// Calls `send` with unused nonces until the result is not a conflict.
 Result<SubmissionResult> retry_conflicts(Client& client, AccountId sender,
-                                         const std::function<Result<SubmissionResult>(Nonce)>& send) {
+                                         const std::function<Result<SubmissionResult>(Nonce)>& send,
+                                         const std::function<Result<Nonce>()>& choose_custom_nonce = {}) {
   for (unsigned conflict_count = 0; conflict_count < conflict_count_max; ++conflict_count) {
-    Result<SubmissionResult> result = choose_nonce(client, sender, conflict_count).and_then(send);
+    Result<SubmissionResult> result =
+        (choose_custom_nonce ? choose_custom_nonce() : choose_nonce(client, sender, conflict_count)).and_then(send);
     if (!result || result->status != SubmissionStatus::conflict) return result;
   }
   return make_error("nonce_contention",
@@ -88,24 +90,28 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
   Transaction transaction{.sender = request.sender, .operation = request.operation};
   const auto send = [&](Nonce nonce, NonceOrigin origin) {
-    return client.choose_expiry_height(request.validity).and_then([&](Height expiry_height) {
-      transaction.nonce = nonce;
-      transaction.expiry_height = encode_nonce_origin(expiry_height, origin);
-      if (request.add_cosignatures) request.add_cosignatures(transaction);
-      return sign_and_submit(client, key, transaction, [&](const Transaction& signed_transaction) {
-        transaction = signed_transaction;
-        if (request.on_signed) request.on_signed(transaction);
-      });
-    });
+    return client.choose_expiry_height(request.validity)
+        .and_then([&](Height expiry_height) -> Result<SubmissionResult> {
+          transaction.nonce = nonce;
+          transaction.expiry_height = encode_nonce_origin(expiry_height, origin);
+          if (request.add_cosignatures) PROOFLEDGER_RETURN_IF_ERROR(request.add_cosignatures(transaction));
+          return sign_and_submit(client, key, transaction, [&](const Transaction& signed_transaction) {
+            transaction = signed_transaction;
+            if (request.on_signed) request.on_signed(transaction);
+          });
+        });
   };
   if (request.nonce) {
     return send(*request.nonce, NonceOrigin::caller)
         .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
   }
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
-  return retry_conflicts(client, request.sender, [&](Nonce nonce) {
-    return send(nonce, NonceOrigin::client).and_then(std::bind_front(resolve_chosen_nonce, std::cref(transaction)));
-  });
+  return retry_conflicts(
+      client, request.sender,
+      [&](Nonce nonce) {
+        return send(nonce, NonceOrigin::client).and_then(std::bind_front(resolve_chosen_nonce, std::cref(transaction)));
+      },
+      request.choose_nonce);
 }
 
 Result<SubmissionResult> send_payment(Client& client, const SigningKey& key, const Payment& payment) {

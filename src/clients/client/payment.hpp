@@ -40,9 +40,11 @@ struct OperationRequest {
   /// Replaces the reference by a random one if there is no nonce.
   bool generates_reference = false;
   Duration validity = 10min;
-  /// Called before the sender signs each transaction.
-  std::function<void(Transaction&)> add_cosignatures;
+  /// Called before the sender signs each transaction, which is not sent after an error.
+  std::function<Status(Transaction&)> add_cosignatures;
   std::function<void(const Transaction&)> on_signed;
+  /// Without `nonce`, replaces the choice of the lowest unused one. It is called again after each conflict.
+  std::function<Result<Nonce>()> choose_nonce;
 };
 
 /// The form of send_payment() for any operation.

@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "cli/integer_option.hpp"
 #include "cli/membership_options.hpp"
+#include "cli/signed_redemptions.hpp"
 #include "cli/submission_report.hpp"
 #include "cli/transaction_review.hpp"
 #include "client/payment.hpp"
@@ -10,6 +11,7 @@
 #include "files/text_file.hpp"
 #include "ledger/amount.hpp"
 #include "ledger/effects.hpp"
+#include "wallet/deal_search.hpp"
 #include "wallet/draft_planning.hpp"
 #include "wallet/reference.hpp"
 
@@ -24,13 +26,10 @@ Result<Value> require_valid_option(std::string_view option_name, Result<Value> r
 
 Result<CommandOutput> write_draft(const OperationOptions& options, const WalletConnection& connection,
                                   OperationRequest request) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_new_draft_file(options.draft_file));
   Wallet wallet = connection.make_wallet(request.sender);
   request.validity = options.validity_seconds * 1s;
   const Result<Transaction> transaction = plan_draft(wallet, request);
   PROOFLEDGER_RETURN_IF_ERROR(transaction);
-  PROOFLEDGER_RETURN_IF_ERROR(
-      check_earlier_deals(*connection.client, *transaction, connection.timeout, request.nonce.has_value()));
   const TransactionDraft draft{connection.client->get_chain().chain_id, *transaction};
   Result<CommandOutput> review = review_transaction(draft, &connection);
   if (review)
@@ -59,23 +58,70 @@ Result<KeySeed> find_signer_key(const WalletConnection& connection, const Operat
 
 Result<SubmissionResult> sign_and_send(const OperationOptions& options, const WalletConnection& connection,
                                        OperationRequest request) {
+  const auto find_original = [&](const Error& refusal) {
+    Wallet sender = connection.make_wallet(request.sender);
+    return find_earlier_result(sender, {request.sender, request.nonce.value(), 0, request.operation}, refusal);
+  };
   std::vector<AccountId> signers = list_cosigners(request.sender, request.operation);
   signers.insert(signers.begin(), request.sender);
   std::map<AccountId, SigningKey> keys;
   for (const AccountId account_id : signers) {
     const Result<KeySeed> seed = find_signer_key(connection, options, account_id);
-    if (!seed && seed.error().code == "wrong_key" && request.nonce) {
-      Wallet sender = connection.make_wallet(request.sender);
-      return find_earlier_result(sender, {request.sender, *request.nonce, 0, request.operation}, seed.error());
-    }
+    if (!seed && seed.error().code == "wrong_key" && request.nonce) return find_original(seed.error());
     PROOFLEDGER_RETURN_IF_ERROR(seed);
     keys.emplace(account_id, *seed);
   }
   request.add_cosignatures = [&](Transaction& transaction) {
+    const Hash& chain_id = connection.client->get_chain().chain_id;
     for (const AccountId account_id : std::span(signers).subspan(1))
-      cosign_transaction(transaction, connection.client->get_chain().chain_id, account_id, keys.at(account_id));
+      cosign_transaction(transaction, chain_id, account_id, keys.at(account_id));
+    return record_signed_redemption(options.wallet.connection, &connection, chain_id, transaction);
   };
-  return send_operation_once(*connection.client, keys.at(request.sender), request);
+  Result<SubmissionResult> result = send_operation_once(*connection.client, keys.at(request.sender), request);
+  if (!result && result.error().code == "possible_duplicate" && request.nonce) return find_original(result.error());
+  return result;
+}
+
+/// Refuses options with which two commands for one operation would not share a sender and a nonce.
+Status check_operation_identity(const OperationOptions& options, const Transaction& transaction, bool is_sender_given) {
+  if (is_deal(transaction)) {
+    if (options.nonce ? find_deal_attempt(transaction).has_value() : transaction.sender == get_deal_sender(transaction))
+      return {};
+    if (find_kind<AtomicTransfer>(transaction.operation) != nullptr &&
+        list_cosigners(get_deal_sender(transaction), transaction.operation).empty()) {
+      return make_error(usage_error_code,
+                        "the rows debit only wallet {}, which must be the sender if they have a --reference; its "
+                        "--nonce is then the only idempotency key, so first check its statement for an earlier attempt",
+                        get_deal_sender(transaction));
+    }
+    return make_error(usage_error_code,
+                      "an operation with this --reference executes once only with the nonce that it determines, of "
+                      "wallet {}, so omit {}. If an earlier version has sent or signed it and it has not expired, "
+                      "first cancel that nonce with \"wallet cancel-nonces\"",
+                      get_deal_sender(transaction),
+                      find_kind<Redeem>(transaction.operation) != nullptr ? "--nonce" : "--from and --nonce");
+  }
+  if (list_cosigners(transaction.sender, transaction.operation).empty()) return {};
+  if (!options.nonce && !options.draft_file.empty()) {
+    return make_error(usage_error_code,
+                      "a draft with a cosigner needs a --reference of its own, or else each draft of it can execute");
+  }
+  if (options.nonce && !is_sender_given && find_kind<AtomicTransfer>(transaction.operation) != nullptr) {
+    return make_error(usage_error_code,
+                      "--nonce needs --from, the wallet that the nonce belongs to, because the rows debit several; a "
+                      "retry must name the sender of its first attempt, by default that of the first row at that time");
+  }
+  return {};
+}
+
+/// Returns the outcome of an earlier command with the same options, such as one of an earlier version, or `refusal`.
+Result<SubmissionResult> find_repeated_result(const WalletConnection& connection, const Transaction& transaction,
+                                              const Error& refusal) {
+  Wallet sender = connection.make_wallet(transaction.sender);
+  PROOFLEDGER_RETURN_IF_ERROR(sender.wait_for_executed_transactions());
+  Result<SubmissionResult> result = find_earlier_result(sender, transaction, refusal);
+  if (result && result->status == SubmissionStatus::conflict) return tl::unexpected(refusal);
+  return result;
 }
 
 }  // namespace
@@ -89,7 +135,8 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
       ->type_name("N");
   command
       .add_option("--reference", options.reference,
-                  "Shown on the statements: text, a UUID or 32 hexadecimal digits. It is not an idempotency key.")
+                  "Shown on the statements: text, a UUID or 32 hexadecimal digits. It is an idempotency key only for a "
+                  "redemption, and for --legs with a cosigner.")
       ->type_name("TEXT");
   command.add_option("--receipt", options.receipt_file, "Write the receipt to this file")->type_name("FILE");
   command.add_option("--draft", options.draft_file, "Send nothing, and write a file for \"transaction sign\"")
@@ -114,14 +161,26 @@ Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_coun
 
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
                                     AccountId sender, const Operation& operation, const std::string& sender_option) {
-  const OperationRequest request{.sender = sender,
-                                 .operation = operation,
-                                 .nonce = options.nonce,
-                                 .generates_reference = !options.reference,
-                                 .on_signed = std::bind_front(print_retry_options, sender_option)};
-  if (!options.draft_file.empty()) return write_draft(options, connection, request);
+  const bool is_draft = !options.draft_file.empty();
+  if (is_draft) PROOFLEDGER_RETURN_IF_ERROR(check_new_draft_file(options.draft_file));
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file));
-  const Result<SubmissionResult> result = sign_and_send(options, connection, request);
+  const Transaction transaction{.sender = sender, .nonce = options.nonce.value_or(0), .operation = operation};
+  const Status identity = check_operation_identity(options, transaction, sender_option.empty());
+  if (!identity && (is_draft || !options.nonce)) return tl::unexpected(identity.error());
+  OperationRequest request{.sender = sender,
+                           .operation = operation,
+                           .nonce = options.nonce,
+                           .generates_reference = !options.reference,
+                           .on_signed = std::bind_front(print_retry_options, sender_option)};
+  if (is_deal(transaction)) {
+    request.choose_nonce = [&] { return choose_deal_nonce(*connection.client, transaction, connection.timeout); };
+    if (options.nonce)
+      PROOFLEDGER_RETURN_IF_ERROR(
+          check_deal(*connection.client, transaction, connection.timeout, /*is_confirmed=*/true));
+  }
+  if (is_draft) return write_draft(options, connection, request);
+  const Result<SubmissionResult> result = identity ? sign_and_send(options, connection, request)
+                                                   : find_repeated_result(connection, transaction, identity.error());
   PROOFLEDGER_RETURN_IF_ERROR(result);
   return report_submission(
       {.nonce = options.nonce, .receipt_file = options.receipt_file, .sender_option = sender_option},

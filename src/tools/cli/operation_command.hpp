@@ -31,7 +31,7 @@ Result<CommandOutput> run_operation(const OperationOptions& options, const Walle
                                     AccountId sender, const Operation& operation,
                                     const std::string& sender_option = {});
 
-/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to that of the first row.
+/// Sends the rows of `legs_file` as one atomic transfer. `sender` defaults to choose_default_sender().
 Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const std::filesystem::path& legs_file,
                                           char decimal_separator, std::optional<AccountId> sender);
 

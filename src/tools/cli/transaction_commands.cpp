@@ -1,11 +1,14 @@
 #include "base/hex.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
+#include "cli/signed_redemptions.hpp"
 #include "cli/submission_report.hpp"
 #include "cli/transaction_review.hpp"
+#include "client/payment.hpp"
 #include "files/directory_lock.hpp"
 #include "governance/signed_file.hpp"
-#include "wallet/draft_planning.hpp"
+#include "ledger/effects.hpp"
+#include "wallet/deal_search.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -58,6 +61,8 @@ Result<TransactionDraft> load_draft(const DraftOptions& options, const WalletCon
   if (!options.expected_digest.empty() && options.expected_digest != digest) {
     return make_error("draft_mismatch", "the digest is {}, expected --digest {}", digest, options.expected_digest);
   }
+  if (const Nonce nonce = draft->transaction.nonce; options.expected_nonce.value_or(nonce) != nonce)
+    return make_error("draft_mismatch", "the nonce is {}, expected --nonce {}", nonce, *options.expected_nonce);
   return draft;
 }
 
@@ -77,16 +82,33 @@ Result<CommandOutput> run_review(const DraftOptions& options) {
   });
 }
 
-Status check_draft_nonce(const Transaction& transaction, std::optional<Nonce> expected_nonce) {
-  if (expected_nonce && *expected_nonce != transaction.nonce) {
-    return make_error("draft_mismatch", "the nonce is {}, expected --nonce {}", transaction.nonce, *expected_nonce);
+/// Needs no connection. Refuses a draft that could execute besides another draft of its operation.
+Status check_draft_nonce(const Transaction& transaction, bool is_confirmed) {
+  const bool has_deal = is_deal(transaction);
+  if (has_deal && !find_deal_attempt(transaction)) {
+    return make_error("possible_duplicate",
+                      "this operation and reference do not determine nonce {} of wallet {}, so another draft of them "
+                      "could execute too; draft them again with version 0.2.1 or later, after cancelling that nonce "
+                      "if a copy of this draft has all signatures",
+                      transaction.nonce, transaction.sender);
   }
-  if (expected_nonce || !may_repeat_deal(transaction)) return {};
-  return make_error("possible_duplicate",
-                    "nonce {} of wallet {} is not the default for this operation and reference, so another draft of "
-                    "them could execute too; confirm it with --nonce only if each other draft of this deal that you "
-                    "signed has this sender and nonce, has failed or has expired",
-                    transaction.nonce, transaction.sender);
+  if (is_confirmed || (has_deal ? find_deal_attempt(transaction) == 0U
+                                : list_cosigners(transaction.sender, transaction.operation).empty()))
+    return {};
+  return make_error(
+      "possible_duplicate",
+      "{}, so another draft could execute besides nonce {} of wallet {}; confirm it with --nonce only if "
+      "each other draft of this deal that you signed has this sender and nonce, has failed or has expired",
+      has_deal ? "this is not the first attempt of its operation and reference"
+               : "this draft has a cosigner and no --reference",
+      transaction.nonce, transaction.sender);
+}
+
+/// `connection` is null for an offline signer.
+Status check_drafted_deal(const DraftOptions& options, const WalletConnection* connection,
+                          const Transaction& transaction) {
+  if (connection == nullptr || !is_deal(transaction)) return {};
+  return check_deal(*connection->client, transaction, connection->timeout, options.expected_nonce.has_value());
 }
 
 Result<CommandOutput> run_sign(const DraftOptions& options) {
@@ -99,12 +121,16 @@ Result<CommandOutput> run_sign(const DraftOptions& options) {
   const DirectoryLock lock(path.parent_path());
   Result<TransactionDraft> draft = load_draft(options, connection->get());
   PROOFLEDGER_RETURN_IF_ERROR(draft);
-  PROOFLEDGER_RETURN_IF_ERROR(check_draft_nonce(draft->transaction, options.expected_nonce));
-  if (const WalletConnection* online = connection->get())
-    PROOFLEDGER_RETURN_IF_ERROR(check_earlier_deals(*online->client, draft->transaction, online->timeout));
+  PROOFLEDGER_RETURN_IF_ERROR(check_draft_nonce(draft->transaction, options.expected_nonce.has_value()));
+  PROOFLEDGER_RETURN_IF_ERROR(check_drafted_deal(options, connection->get(), draft->transaction));
   PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(options.signer.account_id, SigningKey(*seed)));
   Result<CommandOutput> review = review_transaction(*draft, connection->get());
-  if (review) replace_text_file(path, format_draft_file(*draft), Durability::synced);
+  PROOFLEDGER_RETURN_IF_ERROR(review);
+  if (const auto* redemption = find_kind<Redeem>(draft->transaction.operation);
+      redemption != nullptr && redemption->account_id == options.signer.account_id)
+    PROOFLEDGER_RETURN_IF_ERROR(
+        record_signed_redemption(options.signer.connection, connection->get(), draft->chain_id, draft->transaction));
+  replace_text_file(path, format_draft_file(*draft), Durability::synced);
   return review;
 }
 
@@ -149,7 +175,7 @@ Result<CommandOutput> run_submit(const DraftOptions& options) {
   const Result<WalletConnection> connection = connect_wallets(options.signer);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   PROOFLEDGER_RETURN_IF_ERROR(check_cosigner_keys(*draft, *connection));
-  PROOFLEDGER_RETURN_IF_ERROR(check_earlier_deals(*connection->client, draft->transaction, connection->timeout));
+  PROOFLEDGER_RETURN_IF_ERROR(check_drafted_deal(options, &*connection, draft->transaction));
   const Result<SubmissionResult> result = submit_draft(*connection->client, draft->transaction);
   PROOFLEDGER_RETURN_IF_ERROR(result);
   if (result->proof)
@@ -182,9 +208,6 @@ void add_transaction_commands(CommandLine& command_line) {
   CLI::App& sign = add_command("sign", "Add one wallet's signature; the sender signs last", run_sign);
   add_wallet_options(sign, options->signer);
   add_signing_options(sign, options->signer);
-  sign.add_option("--nonce", options->expected_nonce, "Sign only this nonce, even if it is not the deal's default")
-      ->transform(make_decimal_range(0, nonce_max))
-      ->type_name("N");
   sign.add_flag("--offline", options->is_offline, offline_description);
 
   CLI::App& submit =
@@ -192,6 +215,12 @@ void add_transaction_commands(CommandLine& command_line) {
   submit.get_option("FILE")->description("The draft")->expected(1);
   add_connection_options(submit, options->signer.connection);
   add_timeout_option(submit, options->signer);
+  for (CLI::App* command : {&sign, &submit}) {
+    command
+        ->add_option("--nonce", options->expected_nonce, "Accept only this nonce, and confirm it if an error asks to")
+        ->transform(make_decimal_range(0, nonce_max))
+        ->type_name("N");
+  }
   submit.add_option("--receipt", options->receipt_file, "Write the receipt to this file")->type_name("FILE");
 }
 

@@ -91,7 +91,7 @@ void add_transfer_command(CommandLine& command_line) {
   command
       .add_option("--from", options->sender,
                   "Sender's id or address; with --legs, the wallet whose nonce is used (default: the first row's, "
-                  "or the lowest for a --draft with --reference)")
+                  "or the lowest debited one with --reference)")
       ->transform(make_address_parser())
       ->type_name("ID");
   command.add_option("--to", options->recipient, "Recipient's id or address")

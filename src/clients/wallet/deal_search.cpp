@@ -1,0 +1,156 @@
+#include "wallet/deal_search.hpp"
+
+#include <regex>
+#include <set>
+
+#include "ledger/effects.hpp"
+
+namespace proofledger {
+namespace {
+
+struct DealSearch {
+  /// The error for an applied transaction of the deal.
+  std::optional<Error> duplicate;
+  /// Why a part of the history was not searched.
+  std::optional<Error> failure;
+  /// The nonces of the deal's sender that the statement shows.
+  std::set<Nonce> used_nonces;
+};
+
+/// Every party's statement has an applied deal. The debited wallets come first, because theirs have the failures too.
+std::vector<AccountId> list_parties(const Transaction& transaction) {
+  std::set<AccountId> debited_ids;
+  std::set<AccountId> credited_ids;
+  visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
+    if (posting.debited_account) debited_ids.insert(*posting.debited_account);
+    if (posting.credited_account) credited_ids.insert(*posting.credited_account);
+  });
+  std::vector<AccountId> account_ids(debited_ids.begin(), debited_ids.end());
+  std::ranges::set_difference(credited_ids, debited_ids, std::back_inserter(account_ids));
+  return account_ids;
+}
+
+/// Returns the last height that a producer has lost or pruned. Only the text of its error has that height.
+std::optional<Height> parse_last_missing_height(const Error& error) {
+  static const std::regex pattern(R"((?:height \d+|heights up) to (\d{1,18}))");
+  std::smatch match;
+  if ((error.code != "unavailable" && error.code != "pruned") || !std::regex_search(error.message, match, pattern))
+    return std::nullopt;
+  return std::stoull(match[1]);
+}
+
+/// Searches the receipts of all issuers that the chain has had. The genesis has none, so a registry with at most one
+/// change lists them. Returns false if that is not possible.
+bool search_issuer_receipts(Client& client, const Operation& deal, Height height_min, Duration timeout,
+                            DealSearch& search) {
+  const Result<RegistryAnswer> answer = client.prove_registry();
+  if (!answer || answer->finality.headers.front().height < height_min || answer->proof.registry.sequence > 1)
+    return false;
+  return std::ranges::all_of(answer->proof.registry.roles, [&](const RoleAssignment& assignment) {
+    if (assignment.role != Role::issuer) return true;
+    Wallet issuer(client, assignment.account_id, std::nullopt, timeout);
+    issuer.observe_final_height(height_min);
+    const Result<NonceSet> used = issuer.prove_used_nonces({0, nonce_max});
+    if (!used || cardinality(*used) > scan_window_size) return false;
+    const Status status = issuer.scan_transactions(*used, [&](const FinalTransaction& consumer) {
+      if (consumer.outcome == Outcome::applied && is_same_deal(consumer.transaction.operation, deal))
+        search.duplicate = make_applied_deal_error(consumer.height, {issuer.get_id(), consumer.transaction.nonce});
+    });
+    return status.has_value();
+  });
+}
+
+DealSearch search_statement(Wallet& party, const Transaction& transaction, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  DealSearch search;
+  bool has_opening = false;
+  const auto visit_entry = [&](const OutcomeEntry& entry) {
+    const OutcomeRecord& record = entry.record;
+    if (record.sender == transaction.sender &&
+        (record.first_nonce >= first_draft_nonce || record.first_nonce == transaction.nonce))
+      search.used_nonces.insert(record.first_nonce);
+    if (record.outcome != Outcome::applied) return;
+    has_opening |= find_kind<OpenAccount>(entry.operation) != nullptr && record.sender != party.get_id();
+    if (is_same_deal(entry.operation, transaction.operation))
+      search.duplicate = make_applied_deal_error(entry.position.height, {record.sender, record.first_nonce});
+  };
+  const auto scan_from = [&](Height first_height) {
+    return party.scan_statement(first_height, party.get_observed_height(), visit_entry, deadline);
+  };
+  const Status status = party.wait_for_executed_transactions().and_then([&] { return scan_from(1); });
+  if (status) return search;
+  const Height height = party.get_observed_height();
+  const std::optional<Height> missing_height = parse_last_missing_height(status.error());
+  // No block before its opening has a deal of the party.
+  if (missing_height && *missing_height < height && scan_from(*missing_height + 1) && has_opening) return search;
+  if (missing_height && find_kind<Redeem>(transaction.operation) != nullptr &&
+      search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
+    return search;
+  search.failure = {status.error().code,
+                    fmt::format("cannot search the statement of wallet {} for this operation and reference: {}",
+                                party.get_id(), status.error().message)};
+  return search;
+}
+
+/// Finds nothing if the token may read no party. Each debited wallet signs too, and its token may read its statement.
+DealSearch search_deal(Client& client, const Transaction& transaction, Duration timeout) {
+  for (const AccountId account_id : list_parties(transaction)) {
+    Wallet party(client, account_id, std::nullopt, timeout);
+    DealSearch search = search_statement(party, transaction, timeout);
+    if (!search.failure || search.failure->code != "forbidden") return search;
+  }
+  return {};
+}
+
+Status check_search(const DealSearch& search, Nonce nonce, bool is_confirmed) {
+  if (search.duplicate) return tl::unexpected(*search.duplicate);
+  if (!search.failure || is_confirmed) return {};
+  return make_error(search.failure->code,
+                    "{}; this command had no effect. Repeat it later or with a longer --timeout. Only if no earlier "
+                    "version, other program or other issuer has applied this deal, add --nonce {}",
+                    search.failure->message, nonce);
+}
+
+Result<Nonce> prove_next_deal_nonce(Wallet& sender, const Operation& deal) {
+  return find_next_deal_nonce(deal, [&](Nonce nonce) { return prove_attempt_used(sender, deal, nonce); });
+}
+
+}  // namespace
+
+Result<Nonce> choose_deal_nonce(Client& client, const Transaction& transaction, Duration timeout) {
+  Wallet sender(client, transaction.sender, std::nullopt, timeout);
+  Result<Nonce> nonce = prove_next_deal_nonce(sender, transaction.operation);
+  if (!nonce && nonce.error().code != "forbidden") return nonce;
+  const DealSearch search = search_deal(client, transaction, timeout);
+  // A cosigner's token need not cover the sender, whose signature then checks the nonce.
+  if (!nonce)
+    nonce = find_next_deal_nonce(transaction.operation, [&](Nonce next) { return search.used_nonces.contains(next); });
+  if (nonce) PROOFLEDGER_RETURN_IF_ERROR(check_search(search, *nonce, /*is_confirmed=*/false));
+  return nonce;
+}
+
+Status check_deal(Client& client, const Transaction& transaction, Duration timeout, bool is_confirmed) {
+  Wallet sender(client, transaction.sender, std::nullopt, timeout);
+  const Result<NonceSet> used = sender.prove_used_nonces({transaction.nonce, transaction.nonce});
+  if (used && !used->empty()) return {};
+  if (!used && used.error().code != "forbidden") return tl::unexpected(used.error());
+  if (used && find_deal_attempt(transaction).value_or(0) != 0) {
+    const auto is_used_predecessor = [&](Nonce nonce) {
+      return nonce == transaction.nonce ? false : prove_attempt_used(sender, transaction.operation, nonce);
+    };
+    const Result<Nonce> next_nonce = find_next_deal_nonce(transaction.operation, is_used_predecessor);
+    PROOFLEDGER_RETURN_IF_ERROR(next_nonce);
+    if (*next_nonce != transaction.nonce) {
+      return make_error("possible_duplicate",
+                        "this operation and reference can still execute with nonce {} of wallet {}, which precedes "
+                        "nonce {}; draft or send them without --nonce",
+                        *next_nonce, transaction.sender, transaction.nonce);
+    }
+  }
+  const DealSearch search = search_deal(client, transaction, timeout);
+  // The nonce may have been pending, or outside the token's scope.
+  if (search.used_nonces.contains(transaction.nonce)) return {};
+  return check_search(search, transaction.nonce, is_confirmed);
+}
+
+}  // namespace proofledger
