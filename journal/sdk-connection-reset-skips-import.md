@@ -6,8 +6,12 @@
 
 **Cause.** An [attempt to wait less for a silent producer](sdk-silent-producer-blocks-import.md) remembered the first failure for a whole page.
 
-**Fix.** That attempt is undone, and its delay is a known issue again.
+Without that attempt, a page of one nonce was still queried once, and so was a claim. After one reset, a fence then cancelled every lower
+window, including those that no store owned and other programs may use.
 
-**Test.** `transient-archive-failure.test.ts`, which failed with the attempt.
+**Fix.** The import [omits no receipt](sdk-pruned-receipt-hides-others.md), so it retries until the timeout. A claim counts as unknown only if every
+producer denies its receipt, or after three rounds of attempts. An unknown claim only widens a fence, which pays nothing.
 
-**Open.** A page of one nonce is queried once, so one reset still counts as an unreachable archive there.
+**Test.** `transient-archive-failure.test.ts`. Its two single nonces and its claim failed before the fix.
+
+**Cost.** With a silent producer and no archive, another store's pruned claim delays a takeover by three attempt timeouts instead of one.

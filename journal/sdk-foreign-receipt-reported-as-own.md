@@ -14,7 +14,11 @@ fix. A transaction that is byte-identical to the store's is the same transaction
 signed: if a deterministic signer uses the nonce of an interrupted payment of 0.1.0 for an equal transfer, the store and the
 ledger are exactly as if the SDK had sent it. An interrupted payment of 0.2.0 keeps its 16-bit check.
 
-**Test.** `sdk/test/cluster/restored-stores.test.ts`: "another program's equal transfer". `old-stores.test.ts` has both cases of
-0.1.0, the second as an expected failure.
+An expiry height that is higher than the SDK could have chosen exposes another program too. What remains is a transaction with the very bytes
+that the old SDK could have signed. Refusing it would refuse every finished payment of an old store with a caller's reference, since
+those stores record a sent and an unsent reservation alike. That case is open.
+
+**Test.** `sdk/test/cluster/restored-stores.test.ts`: "another program's equal transfer". `old-stores.test.ts` has the cases of
+0.1.0, the last as an expected failure.
 
 **Cost.** One more commit for a batch with custom references.

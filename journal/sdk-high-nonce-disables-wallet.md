@@ -7,11 +7,13 @@
 **Cause.** The SDK paid above the highest used nonce, and checked a claim's range only after sending it.
 
 **Fix.** It claims the next window above the claimed ones that has room, and ignores used nonces elsewhere. A claim that would
-leave fewer than 2^32 windows is refused before it is signed. A cancellation is final, so a wallet on which 0.2.0 has already done
-this stays unusable for the SDK.
+leave fewer than 2^32 windows is refused before it is signed.
 
-**Test.** `sdk/test/cluster/other-senders.test.ts`: "after another sender has used the last nonce", and "a store whose next nonce
-is too high". "has cancelled all its claim nonces" is an expected failure: a second range of claim nonces would not fence the
-workers of 0.2.0, which know only the first.
+A cancellation is final, so a wallet on which 0.2.0 had done this first stayed unusable. A second range of claim nonces for the same windows
+was rejected, because it would not order them after the claims of 0.2.0. Instead, the sequence now continues for 2^32 windows above nonce 2^62.
+They are above every window of 0.2.0, so the usual fence covers those, and above the next nonce that 0.2.0 left in the store.
+
+**Test.** `sdk/test/cluster/other-senders.test.ts`: "after another sender has used the last nonce", "a store whose next nonce
+is too high", and "has cancelled all its claim nonces".
 
 **Cost.** None.

@@ -8,11 +8,10 @@ was pruned while one producer was stopped.
 **Cause.** A process reads the receipts of its predecessor's last batch. They were optional, but only `pruned` from every producer
 skipped them in time.
 
-**Fix.** A receipt of a nonce that the store has reserved, or of a claim, is skipped after one attempt at each producer, if two
-call it too old or `unavailable`, or one does and no other answers. A nonce that the store lacks still blocks the wallet. Saving
-the progress after each batch was rejected: it costs a commit, and a killed worker would still be blocked.
+**Failed attempt.** Skipping the missing receipt of a nonce that the store had reserved [paid twice](sdk-pruned-receipt-hides-others.md).
+
+**Fix.** The store saves its import progress before a call returns an outcome, so the next process needs no receipt of a finished payment.
 
 **Test.** `missing-receipts.test.ts`: "pays with its own store after a restart".
 
-**Cost.** [The open case](sdk-pruned-receipt-hides-others.md) of another program's transfer with an abandoned nonce now includes a
-receipt that is lost, or that only unreachable producers have.
+**Cost.** One commit for each group of outcomes. A payment that was in flight when its worker died still needs its receipt.

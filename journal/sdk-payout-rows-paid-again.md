@@ -11,5 +11,5 @@
 
 **Test.** `sdk/test/cluster/restored-stores.test.ts`: "a row of the payout command is a possible duplicate".
 
-**Cost.** Each store reads each payout of its wallet once. If those receipts are pruned, a store that 0.2.1 created needs
-`firstNonce`.
+**Cost.** Each store reads each payout of its wallet once. If those receipts are pruned, it needs an archive or
+`skippedNonces`.

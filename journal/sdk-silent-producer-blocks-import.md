@@ -1,4 +1,4 @@
-# A silent producer blocked a store whose last batch was pruned (open)
+# A silent producer blocked a store whose last batch was pruned
 
 **Found by.** A model tester of the second round of payment fixes.
 
@@ -9,4 +9,9 @@
 **Failed attempt.** Remembering an unreachable producer for one page of 1,024 nonces made the first call pay after 18 s. It also caused a
 [double payment](sdk-connection-reset-skips-import.md), so it was undone. Returning after two denials would skip a reachable archive too.
 
-**Test.** An expected failure in `missing-receipts.test.ts`: "does not query an unreachable producer for each pruned receipt of its own store".
+**Fix.** The store [saves its progress](sdk-own-missing-receipt-blocks-wallet.md), so it does not query those receipts. Nor does a fence query a
+claim that the store has recorded.
+
+**Test.** `missing-receipts.test.ts`: "does not query an unreachable producer for each pruned receipt of its own store".
+
+**Cost.** That of saving the progress.

@@ -1,4 +1,4 @@
-# A pruned fence delays a store's upgrade (open)
+# A pruned fence delays a store's upgrade
 
 **Found by.** A model tester of the second round of payment fixes.
 
@@ -7,7 +7,9 @@ in all.
 
 **Cause.** Each of the cancellation's 65,535 nonces is queried alone at each producer.
 
-**State.** Open; no change was tried. Without the receipt, nothing shows that one transaction used these nonces, and sampling them
-could miss a payment that is not pruned. A fix needs a bulk look-up that reports `pruned` for each row.
+**Fix.** The upgrade [no longer omits pruned receipts](sdk-pruned-receipt-hides-others.md), so that search is deleted. An archive returns the
+cancellation in one page, and without one the call fails at once with `pruned`.
 
-**Test.** An expected failure in `old-stores.test.ts`: "does not query each nonce of a pruned cancellation".
+**Test.** `old-stores.test.ts`: "does not query each nonce of a pruned cancellation".
+
+**Cost.** The upgrade needs an archive or `firstNonce`.

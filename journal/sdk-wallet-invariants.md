@@ -5,8 +5,8 @@ remember what it had imported, and trusted a stored claim if the store's inode n
 twice in six ways. Version 0.2.1 replaces those rules with these.
 
 1. Before a request is signed, each used nonce is known to be the store's own or is indexed. The store keeps that set of nonces,
-   and compares it with the later of two producers' account proofs. A batch with only default references postpones this for what
-   the store has allocated in its current window, where no other store signs.
+   and compares it with the later of two producers' account proofs. A missing receipt
+   [never counts as another payment](sdk-pruned-receipt-hides-others.md); only `firstNonce` and `skippedNonces` exempt a nonce.
 2. Each keyed operation of another sender is indexed, whatever its kind or outcome.
 3. A store *assigns* a reserved nonce only in a window whose claim id was stored after the process started. Claim ids are random and
    have sequence numbers, so running workers adopt the claim of one that starts.
@@ -28,7 +28,7 @@ Of two stores with one key, the one with the higher window therefore has the oth
 
 `sdk/test/cluster/obligations.test.ts` runs seeded sequences of payments, races, kills, delayed deliveries, copies, restores and
 transfers without a store. Each obligation's amount is its hidden id. With the SDK of 0.2.0, 11 of its 12 seeds execute an obligation
-more than once. With 0.2.1, seeds 1 to 112 pass.
+more than once. With 0.2.1, seeds 1 to 112 pass. Each seed also runs with pruning, an absent archive and connection resets.
 `old-stores.test.ts` replays stores that the SDKs of 0.1.0 and 0.2.0 wrote, with interrupted payments.
 
 ## Cost

@@ -43,7 +43,6 @@ export interface Timeouts {
 
 /** A producer charges a query quota for each 1,024 rows. */
 export const statusRowCountMax = 1024;
-const concurrentQueryCountMax = 64;
 const concurrentProofCountMax = 256;
 /** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
 const accountHedgeDelayMs = 250;
@@ -181,34 +180,12 @@ export class Session {
   }
 
   /**
-   * The same, without each nonce whose errors, one from each producer, satisfy `canOmit`. One missing receipt fails a
-   * whole page, and heights need not ascend with nonces, so each remaining nonce is then queried alone.
+   * The same for one nonce, or undefined if no reachable producer has its receipt. That says nothing about the
+   * transaction, so the caller must assume the worst one.
    */
-  async fetchAvailableOutcomes(
-    sender: number,
-    nonces: readonly bigint[],
-    canOmit: (errors: Error[]) => boolean,
-  ): Promise<FinalOutcome[]> {
-    const fetchPage = (page: readonly bigint[]) =>
-      this.pool.runOptionalQuery(
-        this.timeouts.timeoutMs,
-        (producer) => this.#queryOutcomePage(producer, sender, page),
-        canOmit,
-      );
-    const outcomes: FinalOutcome[] = [];
-    while (outcomes.length < nonces.length) {
-      const page = await fetchPage(nonces.slice(outcomes.length));
-      if (page === undefined) break;
-      outcomes.push(...page);
-    }
-    if (nonces.length === 1) return outcomes;
-    for (let offset = outcomes.length; offset < nonces.length; offset += concurrentQueryCountMax) {
-      const pages = await Promise.all(
-        nonces.slice(offset, offset + concurrentQueryCountMax).map((nonce) => fetchPage([nonce])),
-      );
-      outcomes.push(...pages.flatMap((page) => page ?? []));
-    }
-    return outcomes;
+  async fetchOptionalOutcome(sender: number, nonce: bigint): Promise<FinalOutcome | undefined> {
+    const queryProducer = (producer: Producer) => this.#queryOutcomePage(producer, sender, [nonce]);
+    return (await this.pool.runOptionalQuery(this.timeouts.timeoutMs, queryProducer))?.[0];
   }
 
   /** Returns the outcomes of a prefix of `nonces`. */

@@ -2,7 +2,7 @@ import { randomInt } from "node:crypto";
 
 import { LedgerError, toError } from "../errors.js";
 import { type ConnectionOptions, Producer } from "./producer.js";
-import { limitTime, RetryState } from "./retry.js";
+import { isHistoryUnreachable, limitTime, RetryState } from "./retry.js";
 
 /** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
@@ -63,14 +63,13 @@ export class ProducerPool {
     }
   }
 
-  /** Like `runQuery`, but returns undefined once `isConclusive` accepts the errors of one attempt at each producer. */
+  /** Like `runQuery`, but returns undefined once `isHistoryUnreachable` accepts the errors of a round of attempts. */
   async runOptionalQuery<Value>(
     timeoutMs: number,
     query: (producer: Producer) => Promise<Value>,
-    isConclusive: (errors: Error[]) => boolean,
   ): Promise<Value | undefined> {
     const retryState = this.createRetryState(timeoutMs);
-    for (;;) {
+    for (let roundCount = 1; ; roundCount++) {
       const errors: Error[] = [];
       for (const producer of this.#listProducers(this.#currentIndex)) {
         this.#checkOpen();
@@ -80,7 +79,7 @@ export class ProducerPool {
           errors.push(toError(error));
         }
       }
-      if (isConclusive(errors)) return undefined;
+      if (isHistoryUnreachable(errors, roundCount)) return undefined;
       await retryState.waitBeforeRetry(errors[0] as Error);
     }
   }

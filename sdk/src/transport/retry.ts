@@ -5,6 +5,7 @@ import { type Producer, RefusalError } from "./producer.js";
 
 const delayMinMs = 10;
 const delayMaxMs = 1000;
+const unreachableRoundCountMin = 3;
 /** A later block can change these answers, so producers call them retryable, but waiting does not bring that block. */
 const stateRefusalCodes = new Set(["wrong_key", "unknown_sender", "unknown_account"]);
 
@@ -14,12 +15,13 @@ export function isHistoryUnavailable(error: unknown): error is LedgerError {
 }
 
 /**
- * Returns whether `errors`, one from each producer, show that none can serve a receipt now: two call it too old or lost,
- * or one does and no other answers.
+ * Returns whether `errors`, one from each producer, show that none can serve a receipt now: all call it too old or lost,
+ * or, after several rounds of attempts, two do, or one does and no other answers.
  */
-export function isHistoryUnreachable(errors: readonly Error[]): boolean {
+export function isHistoryUnreachable(errors: readonly Error[], roundCount: number): boolean {
   const isDenial = (error: Error): boolean =>
     (error instanceof RefusalError && error.code === "unavailable") || isHistoryUnavailable(error);
+  if (roundCount < unreachableRoundCountMin) return errors.every(isDenial);
   const hasOtherRefusal = errors.some((error) => error instanceof RefusalError && !isDenial(error));
   return errors.filter(isDenial).length >= (hasOtherRefusal ? 2 : 1);
 }

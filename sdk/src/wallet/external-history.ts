@@ -1,7 +1,7 @@
 import { LedgerError } from "../errors.js";
 import { encodeOperation, getLastNonce } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
-import { isHistoryUnavailable, isHistoryUnreachable } from "../transport/retry.js";
+import { isHistoryUnavailable } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { indexOutcomes } from "./external-index.js";
 import { listEnclosingRanges } from "./import-progress.js";
@@ -11,7 +11,6 @@ import {
   listNonces,
   listUsedRanges,
   mergeRanges,
-  nonceLimit,
   skippedNonceEndMax,
   subtractRanges,
   type UsedRange,
@@ -19,7 +18,7 @@ import {
 import {
   findAssignments,
   findRecords,
-  findReservedOperations,
+  findLegacyOperations,
   hasSignedTransactions,
   insertRecords,
   loadLegacyNonceEnd,
@@ -37,47 +36,44 @@ export interface WalletDependencies {
   accountId: number;
   walletId: string;
   firstNonce: bigint;
+  /** Ascending, without overlaps. */
+  skippedNonces: UsedRange[];
 }
 
 export interface SynchronizationOptions {
   /** First waits for the transactions of other senders that are executed but not final. */
   waitsForPending?: boolean;
-  /** Omits what the store has allocated in its current window, where no other store can have paid a key. */
-  skipsOwnWindow?: boolean;
 }
+
+/** Limits the length of an error message. */
+const reportedRangeCountMax = 16;
 
 /**
  * Imports what the wallet has sent through other stores and tools, from verified receipts, so that a new, misplaced or
  * restored store does not pay a key again. It compares the account's used nonces with the store's `ImportProgress`, so
  * it does not depend on the order in which nonces are used.
+ *
+ * A used nonce without a verified receipt may be any request, even if the store reserved it for another, so it fails the
+ * import. Only the caller's `firstNonce` and `skippedNonces` exempt one.
  */
 export class ExternalHistory {
   #importingRanges: UsedRange[] = [];
 
   constructor(private readonly dependencies: WalletDependencies) {}
 
-  /** Returns the used nonces from `firstNonce` on, once each is a claim, is the store's own or is indexed. */
+  /** Returns the used nonces from `firstNonce` on, once each is a claim, is skipped, is the store's own or is indexed. */
   async synchronizeStore(view: StoreView, options: SynchronizationOptions = {}): Promise<UsedRange[]> {
-    const { session, accountId, firstNonce } = this.dependencies;
+    const { session, accountId, firstNonce, skippedNonces } = this.dependencies;
     const account = options.waitsForPending
       ? await this.#waitForPendingNonces(view)
       : (await session.fetchRecentAccount(accountId)).account;
     const legacyNonceEnd = await loadLegacyNonceEnd(view);
     const usedRanges = await fetchUsedRanges(session, account, firstNonce);
-    const skippedRanges = options.skipsOwnWindow ? await listAllocatedRanges(view) : [claimNonces];
-    let ranges = subtractRanges(usedRanges, skippedRanges);
-    try {
-      while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
-        this.#importingRanges = ranges;
-        await this.#importPage(view, listNonces(ranges, statusRowCountMax), legacyNonceEnd);
-      }
-    } catch (error) {
-      throw isHistoryUnavailable(error)
-        ? this.#createError(error.code, ranges, `unavailable (${error.message})`)
-        : error;
-    } finally {
-      this.#importingRanges = [];
-    }
+    const ranges = subtractRanges(usedRanges, mergeRanges([claimNonces, ...skippedNonces]));
+    // An error names one option, and `firstNonce` can skip only the first of these parts.
+    const lowRanges = clipRanges(ranges, { first: 0n, last: skippedNonceEndMax - 1n });
+    for (const part of [lowRanges, subtractRanges(ranges, lowRanges)])
+      await this.#importRanges(view, part, legacyNonceEnd);
     return usedRanges;
   }
 
@@ -87,13 +83,34 @@ export class ExternalHistory {
     return this.#createError("store_outdated", this.#importingRanges, "not all read yet; a retry resumes the import");
   }
 
+  async #importRanges(view: StoreView, ranges: UsedRange[], legacyNonceEnd: bigint): Promise<void> {
+    try {
+      while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
+        this.#importingRanges = ranges;
+        await this.#importPage(view, listNonces(ranges, statusRowCountMax), legacyNonceEnd);
+      }
+    } catch (error) {
+      if (!isHistoryUnavailable(error)) throw error;
+      throw this.#createError(error.code, view.progress.listMissingRanges(ranges), `unavailable (${error.message})`);
+    } finally {
+      this.#importingRanges = [];
+    }
+  }
+
   #createError(code: string, ranges: UsedRange[], receiptState: string): LedgerError {
-    const end = (ranges.findLast(({ last }) => last < skippedNonceEndMax)?.last ?? this.dependencies.firstNonce) + 1n;
+    const end = (ranges.at(-1)?.last ?? 0n) + 1n;
+    const rangeTexts = ranges
+      .slice(0, reportedRangeCountMax)
+      .map(({ first, last }) => `{ first: ${first}n, last: ${last}n }`);
+    const option =
+      end <= skippedNonceEndMax
+        ? `create the wallet with firstNonce: ${end}n`
+        : `add to skippedNonces: ${rangeTexts.join(", ")}`;
     return new LedgerError(
       code,
-      `account ${this.dependencies.accountId} used nonces from ${ranges[0]?.first ?? 0n} on that this store lacks, ` +
-        `and their receipts are ${receiptState}. Check that it is the wallet's store. If none of those payments can ` +
-        `be requested again, create the wallet with firstNonce: ${end}n`,
+      `account ${this.dependencies.accountId} used nonces from ${ranges[0]?.first ?? 0n} on whose receipts this store ` +
+        `has not seen, and they are ${receiptState}. Check that it is the wallet's store, and that urls has a running ` +
+        `archive if producers prune. Only if none of those payments can be requested again, ${option}`,
     );
   }
 
@@ -115,6 +132,7 @@ export class ExternalHistory {
   }
 
   async #importPage(view: StoreView, nonces: bigint[], legacyNonceEnd: bigint): Promise<void> {
+    const { session, accountId } = this.dependencies;
     const candidates = listEnclosingRanges(nonces);
     const records = await findRecords(view, [...candidates.keys()]);
     const savedRanges = new Map([...candidates].filter((_, index) => records[index] !== undefined));
@@ -122,11 +140,10 @@ export class ExternalHistory {
 
     const missing = view.progress.listMissingRanges(nonces.map((nonce) => ({ first: nonce, last: nonce })));
     const missingNonces = listNonces(missing, nonces.length);
-    const operations = await findReservedOperations(view, missingNonces, legacyNonceEnd);
-    const outcomes = await this.#fetchOutcomes(missingNonces, operations, legacyNonceEnd);
+    const outcomes = await session.fetchOutcomes(accountId, missingNonces);
     // A cancellation is the outcome of each nonce that it covers.
     const distinctOutcomes = [...new Map(outcomes.map((outcome) => [outcome.transaction.nonce, outcome])).values()];
-    const legacyOperations = new Map([...operations].filter(([nonce]) => nonce < legacyNonceEnd));
+    const legacyOperations = await findLegacyOperations(view, missingNonces, legacyNonceEnd);
     await indexOutcomes(view, await selectExternalOutcomes(view, distinctOutcomes), legacyOperations);
 
     for (const range of missing) view.progress.addRange(range);
@@ -138,31 +155,6 @@ export class ExternalHistory {
       view,
       keys.map((key): StoreRecord => [key]),
     );
-  }
-
-  /**
-   * Omits a receipt that no reachable producer has if the store reserved its nonce, or if it is a payout's and the wallet
-   * has `firstNonce`. Omits the rest of an older version's history only if every producer has pruned it.
-   */
-  async #fetchOutcomes(
-    nonces: bigint[],
-    reservedOperations: Map<bigint, string>,
-    legacyNonceEnd: bigint,
-  ): Promise<FinalOutcome[]> {
-    const { session, accountId, firstNonce } = this.dependencies;
-    const isOptional = (nonce: bigint) => (nonce < nonceLimit ? reservedOperations.has(nonce) : firstNonce > 0n);
-    const isLegacy = (nonce: bigint) => (nonce < nonceLimit ? nonce < legacyNonceEnd : legacyNonceEnd > 0n);
-    const otherNonces = nonces.filter((nonce) => !isOptional(nonce));
-    return [
-      ...(await session.fetchOutcomes(
-        accountId,
-        otherNonces.filter((nonce) => !isLegacy(nonce)),
-      )),
-      ...(await session.fetchAvailableOutcomes(accountId, otherNonces.filter(isLegacy), (errors) =>
-        errors.every(isHistoryUnavailable),
-      )),
-      ...(await session.fetchAvailableOutcomes(accountId, nonces.filter(isOptional), isHistoryUnreachable)),
-    ];
   }
 }
 

@@ -53,10 +53,7 @@ export class NonceAllocator {
       view,
       attempts.flatMap(({ conflict }) => conflict?.outcome ?? []),
     );
-    const usedRanges = await this.externalHistory.synchronizeStore(view, {
-      waitsForPending: true,
-      skipsOwnWindow: intents.every(({ keyTag, allowDuplicate }) => keyTag === undefined || allowDuplicate),
-    });
+    const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
     // The windows below this counter are fenced and imported, so it is read before the index.
     const fenceCounter = new StoredCounter(view, `${view.walletId}/fenced`);
     const fencedWindowEnd = await fenceCounter.readValue();

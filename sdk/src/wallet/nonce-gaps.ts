@@ -2,17 +2,20 @@ import type { NonceRange } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { FinalAccount } from "../verification/proofs.js";
 
-/** Higher nonces carry no request: claims use some, and `proofledger payout` those from 2^63. */
-export const nonceLimit = 2n ** 62n;
-/** No claim skips, and no gap cancellation covers, nonces from here on. That leaves 2^32 windows. */
-export const skippedNonceEndMax = nonceLimit - 2n ** 48n;
+/**
+ * Higher nonces carry no request: claims use some, and `proofledger payout` those from 2^63. Version 0.2.0 could skip
+ * all windows below 2^62, so 2^32 more follow them.
+ */
+export const nonceLimit = 2n ** 62n + 2n ** 48n;
+/** No claim skips, and no wide gap cancellation covers, nonces from here on. That leaves 2^33 windows. */
+export const skippedNonceEndMax = 2n ** 62n - 2n ** 48n;
 /** A large nonce tree refuses a longer cancellation, unless its length is a power of two that divides its first nonce. */
 const narrowRangeSizeMax = 2048n;
 
 /** Omitted nonces count as used. */
 function listOwnRanges(account: FinalAccount): NonceRange[] {
   return [...account.usedNonces, ...account.omittedNonces]
-    .filter(({ last }) => BigInt(last) < skippedNonceEndMax)
+    .filter(({ last }) => BigInt(last) < nonceLimit)
     .sort((left, right) => Number(BigInt(left.first) - BigInt(right.first)));
 }
 
@@ -122,11 +125,14 @@ export function getMinimum(left: bigint, right: bigint): bigint {
 
 function listGaps(account: FinalAccount): NonceRange[] {
   let first = account.nextNonce;
-  return listOwnRanges(account).map((range) => {
+  const gaps = listOwnRanges(account).map((range) => {
     const gap = { first: String(first), last: String(BigInt(range.first) - 1n) };
     first = BigInt(range.last) + 1n;
     return gap;
   });
+  return gaps.filter(
+    ({ first, last }) => BigInt(last) < skippedNonceEndMax || BigInt(last) - BigInt(first) < narrowRangeSizeMax,
+  );
 }
 
 /** Returns the unused ranges between used ones that are the same in both states. */

@@ -102,19 +102,35 @@ export async function loadLegacyNonceEnd(view: StoreView): Promise<bigint> {
   return BigInt(`0x${(record as Reservation).operation}`);
 }
 
-/** Returns the stored operation of each of `nonces` that has an assignment, or a reservation of an older version. */
-export async function findReservedOperations(
+/** Returns the stored operation of each of `nonces` that version 0.1.0 or 0.2.0 has reserved. */
+export async function findLegacyOperations(
   view: StoreView,
   nonces: readonly bigint[],
   legacyNonceEnd: bigint,
 ): Promise<Map<bigint, string>> {
   const legacyNonces = nonces.filter((nonce) => nonce < legacyNonceEnd);
-  return new Map([...(await findOperations(view, "legacy", legacyNonces)), ...(await findAssignments(view, nonces))]);
+  return new Map([
+    ...(await findOperations(view, "legacy", legacyNonces)),
+    ...(await findAssignments(view, legacyNonces)),
+  ]);
+}
+
+/** Saves the import progress, so that no other process needs the receipts that this one has verified. */
+export async function saveProgress(view: StoreView): Promise<void> {
+  await insertRecords(
+    view,
+    view.progress.takeUnsavedKeys().map((key): StoreRecord => [key]),
+  );
+}
+
+/** Returns whether the store has seen a claim of `window`, by any version. */
+export async function hasClaimRecord(view: StoreView, window: bigint): Promise<boolean> {
+  return (await findClaimRecord(view, window)) !== undefined;
 }
 
 /** Returns whether version 0.2.0 claimed `window` with this store. Its record has the store's id in the high 64 bits. */
 export async function hasLegacyClaim(view: StoreView, window: bigint): Promise<boolean> {
-  const [record] = await view.findReservations(`${view.walletId}/claims`, [String(window + 1n)]);
+  const record = await findClaimRecord(view, window);
   return record !== undefined && BigInt(`0x${record.operation}`) >> 64n >= legacyStoreIdMin;
 }
 
@@ -125,6 +141,10 @@ export async function hasLegacyClaim(view: StoreView, window: bigint): Promise<b
 export async function insertLegacyClaim(view: StoreView, window: bigint): Promise<void> {
   const operation = ((1n << 64n) | window).toString(16).padStart(32, "0");
   await view.reserveNonces(`${view.walletId}/claims`, [{ idempotencyKey: String(window + 1n), operation }], 0n);
+}
+
+async function findClaimRecord(view: StoreView, window: bigint): Promise<Reservation | undefined> {
+  return (await view.findReservations(`${view.walletId}/claims`, [String(window + 1n)]))[0];
 }
 
 function getPageKey(nonce: bigint): string {

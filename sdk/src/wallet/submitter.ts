@@ -105,10 +105,13 @@ export class Submitter {
   }
 
   /**
-   * Returns true if the signer is deterministic and gives the final `transaction` another signature, as it does for one
-   * of the `proofledger` command, whose signatures are randomized. Nothing is sent.
+   * Returns true if the SDK would have chosen a lower expiry height for the transaction, or if the signer is
+   * deterministic and gives it another signature, as it does for one of the `proofledger` command, whose signatures are
+   * randomized. Nothing is sent.
    */
-  async hasForeignSignature({ signature, ...transaction }: Transaction): Promise<boolean> {
+  async hasForeignOrigin(outcome: FinalOutcome): Promise<boolean> {
+    const { signature, ...transaction } = outcome.transaction;
+    if (BigInt(transaction.expiry_height) > outcome.height + validityBlockCount + keyTagModulus) return true;
     if (transaction.public_key !== this.#publicKey) return false;
     const expected = (await this.#addSignature(transaction)).signature;
     return signature !== expected && (await this.#addSignature(transaction)).signature === expected;

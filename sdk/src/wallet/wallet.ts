@@ -21,7 +21,7 @@ import { ExternalHistory, type WalletDependencies } from "./external-history.js"
 import { type ExternalTransaction, findByReference } from "./external-index.js";
 import { getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
 import { NonceAllocator, type ReservationAttempt, type ReservationResult } from "./nonce-allocator.js";
-import { findRange, skippedNonceEndMax } from "./nonce-gaps.js";
+import { findRange, mergeRanges, skippedNonceEndMax } from "./nonce-gaps.js";
 import {
   copyPaymentRequest,
   createOpening,
@@ -35,7 +35,7 @@ import {
   validateIdempotencyKey,
   type WalletCurrency,
 } from "./requests.js";
-import { hasLegacyClaim, hasSignedTransactions, insertSignedTransactions } from "./store-records.js";
+import { hasLegacyClaim, hasSignedTransactions, insertSignedTransactions, saveProgress } from "./store-records.js";
 import { runWithView, StaleViewError, type StoreView } from "./store-view.js";
 import type { PaymentStore, Reservation } from "./store.js";
 import { createCancellation, Submitter } from "./submitter.js";
@@ -52,6 +52,11 @@ export interface WalletOptions {
    * these keys. The default is 0.
    */
   firstNonce?: bigint;
+  /**
+   * Inclusive ranges of used nonces that are not read from the ledger either, as an error names them. For receipts that
+   * are lost or precede the checkpoint, and whose nonces are above any `firstNonce`, as those of payouts are.
+   */
+  skippedNonces?: readonly { first: bigint; last: bigint }[];
 }
 
 const walletFields: FieldTypes<WalletOptions> = {
@@ -59,6 +64,7 @@ const walletFields: FieldTypes<WalletOptions> = {
   signer: ["object"],
   store: ["object"],
   firstNonce: ["bigint"],
+  skippedNonces: ["object"],
 };
 
 /** A row of a batch that has no verified outcome. Run the batch again with the same idempotency keys. */
@@ -100,6 +106,10 @@ export class Wallet {
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     recordTransactions,
   );
+  readonly #progressBatcher = new Batcher(
+    { batchSizeMax: activeRowCountMax, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    recordProgress,
+  );
 
   /** Use `Client.createWallet`. */
   constructor(session: Session, options: WalletOptions) {
@@ -110,7 +120,16 @@ export class Wallet {
     const submitter = (this.#submitter = new Submitter(session, accountId, signer));
     this.#session = session;
     this.#currencies = new CurrencyCache(session);
-    const dependencies = (this.#dependencies = { session, submitter, store, accountId, walletId, firstNonce });
+    const skippedNonces = mergeRanges(options.skippedNonces ?? []);
+    const dependencies = (this.#dependencies = {
+      session,
+      submitter,
+      store,
+      accountId,
+      walletId,
+      firstNonce,
+      skippedNonces,
+    });
     this.#externalHistory = new ExternalHistory(dependencies);
     this.#windowOwner = new WindowOwner(dependencies);
     this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner);
@@ -202,7 +221,7 @@ export class Wallet {
   }
 
   async #findStatus(view: StoreView, idempotencyKey: string): Promise<TransactionStatus | undefined> {
-    const usedRanges = await this.#externalHistory.synchronizeStore(view, { skipsOwnWindow: true });
+    const usedRanges = await this.#externalHistory.synchronizeStore(view);
     const [reservation] = await view.findReservations(view.walletId, [idempotencyKey]);
     let status: TransactionStatus | undefined;
     if (reservation !== undefined) {
@@ -210,7 +229,9 @@ export class Wallet {
         ? this.#session.fetchStatus(this.accountId, reservation.nonce)
         : this.#fetchOutcome(reservation.nonce));
       if (status.status === "final") {
-        if (await this.#isOwnTransaction(view, idempotencyKey, reservation, status.transaction)) return status;
+        const origin = await this.#findOrigin(view, idempotencyKey, reservation, status);
+        if (origin === "own") return status;
+        if (origin === "uncertain") throw this.#createOriginError(idempotencyKey, reservation);
         status = { status: "unknown" };
       }
     }
@@ -231,20 +252,22 @@ export class Wallet {
   }
 
   /** Another sender can use the reserved nonce for an equal operation, even with an equal key tag. */
-  async #isOwnTransaction(
+  async #findOrigin(
     view: StoreView,
     idempotencyKey: string,
     reservation: Reservation,
-    transaction: Transaction,
-  ): Promise<boolean> {
+    outcome: FinalOutcome,
+  ): Promise<"own" | "foreign" | "uncertain"> {
+    const { transaction } = outcome;
     const { operation } = transaction;
-    if (!matchesStoredOperation(reservation.operation, operation, getKeyTag(transaction))) return false;
+    if (!matchesStoredOperation(reservation.operation, operation, getKeyTag(transaction))) return "foreign";
     const isUntagged = reservation.operation === encodeOperation(operation);
-    if (isUntagged && "reference" in operation && operation.reference === deriveReference(idempotencyKey)) return true;
-    if ((await hasSignedTransactions(view, [transaction]))[0]) return true;
-    // Versions 0.1.0 and 0.2.0 did not record what they signed. The latter signed tagged requests only in its windows.
-    if (isUntagged) return !(await this.#submitter.hasForeignSignature(transaction));
-    return hasLegacyClaim(view, reservation.nonce / windowSize);
+    if (isUntagged && "reference" in operation && operation.reference === deriveReference(idempotencyKey)) return "own";
+    if ((await hasSignedTransactions(view, [transaction]))[0]) return "own";
+    // Versions 0.1.0 and 0.2.0 did not record what they signed, and may have had another signer. The latter signed
+    // tagged requests only in its windows.
+    if (isUntagged) return (await this.#submitter.hasForeignOrigin(outcome)) ? "uncertain" : "own";
+    return (await hasLegacyClaim(view, reservation.nonce / windowSize)) ? "own" : "foreign";
   }
 
   async #getCurrency(): Promise<WalletCurrency> {
@@ -326,12 +349,12 @@ export class Wallet {
     }
   }
 
-  /** Returns the key's outcome, or undefined once it has no nonce that can still execute. */
+  /** Returns the key's outcome or its refusal, or undefined once it has no nonce that can still execute. */
   async #consumeReservation(
     attempt: ReservationAttempt,
     { view, reservation, isSignable }: ReservationResult,
     retryState: RetryState,
-  ): Promise<FinalOutcome | undefined> {
+  ): Promise<FinalOutcome | LedgerError | undefined> {
     if (reservation === undefined || reservation.nonce === attempt.conflict?.nonce) return undefined;
     const { intent } = attempt;
     const { nonce } = reservation;
@@ -348,11 +371,14 @@ export class Wallet {
       retryState,
     );
     const { transaction } = outcome;
-    if (
-      transaction.signature === signature ||
-      (await this.#isOwnTransaction(view, intent.idempotencyKey, reservation, transaction))
-    ) {
+    const origin =
+      transaction.signature === signature
+        ? "own"
+        : await this.#findOrigin(view, intent.idempotencyKey, reservation, outcome);
+    if (origin === "uncertain") return this.#createOriginError(intent.idempotencyKey, reservation);
+    if (origin === "own") {
       view.progress.addRange({ first: nonce, last: nonce });
+      await this.#progressBatcher.processItem(view);
       return outcome;
     }
     // Only this verified receipt of another transaction makes a second nonce safe.
@@ -366,6 +392,16 @@ export class Wallet {
     if (keyTag !== undefined) return this.#createDuplicateError(idempotencyKey, external);
     if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
     return this.#fetchOutcome(external.nonce);
+  }
+
+  /** `allowDuplicate` permits an equal request of another key, and this transaction may be the same key's. */
+  #createOriginError(idempotencyKey: string, { nonce }: Reservation): LedgerError {
+    return new LedgerError(
+      "possible_duplicate",
+      `version 0.1.0 reserved nonce ${nonce} of account ${this.accountId} for ${JSON.stringify(idempotencyKey)}, and ` +
+        `an equal transaction of another signer or program used it. Check its outcome. This key pays nothing more; ` +
+        `only if a second payment is intended, use a new key and allowDuplicate: true`,
+    );
   }
 
   #createDuplicateError(idempotencyKey: string, { nonce }: ExternalTransaction): LedgerError {
@@ -387,6 +423,12 @@ async function recordTransactions(items: SignedTransaction[]): Promise<SignedTra
   return items;
 }
 
+async function recordProgress(views: StoreView[]): Promise<StoreView[]> {
+  // The outcomes are verified, so a failure must not hide them. It costs only another query for their receipts.
+  await Promise.allSettled([...new Set(views)].map(saveProgress));
+  return views;
+}
+
 /** Adds the index of the request to the message of an error. */
 function mapRequests<Value>(requests: readonly PaymentRequest[], convert: (request: PaymentRequest) => Value): Value[] {
   return Array.from(requests, (request, index) => {
@@ -405,7 +447,16 @@ function createConflictError(idempotencyKey: string): LedgerError {
 
 function validateWalletOptions(options: Partial<WalletOptions>): void {
   validateFields("option_invalid", "options", options, walletFields);
-  const { signer, store, firstNonce = 0n } = options;
+  const { signer, store, firstNonce = 0n, skippedNonces = [] } = options;
+  const isRange = (range?: { first?: unknown; last?: unknown } | null) =>
+    typeof range?.first === "bigint" &&
+    typeof range.last === "bigint" &&
+    0n <= range.first &&
+    range.first <= range.last;
+  if (!Array.isArray(skippedNonces) || !Array.from(skippedNonces).every(isRange)) {
+    const expected = "an array of { first, last } with the bigints 0 <= first <= last";
+    throw createArgumentError("option_invalid", "skippedNonces", skippedNonces, expected);
+  }
   if (firstNonce < 0n || firstNonce > skippedNonceEndMax) {
     throw createArgumentError("option_invalid", "firstNonce", firstNonce, `a bigint from 0 to ${skippedNonceEndMax}`);
   }

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError } from "../errors.js";
 import { getLastNonce, type Transaction } from "../format/ledger.js";
-import { isHistoryUnreachable, type RetryState } from "../transport/retry.js";
+import type { RetryState } from "../transport/retry.js";
 import type { WalletDependencies } from "./external-history.js";
 import {
   fetchUsedRanges,
@@ -22,7 +22,7 @@ import {
   subtractRanges,
   type UsedRange,
 } from "./nonce-gaps.js";
-import { findRecords, insertLegacyClaim, insertRecords, listAssignedRanges } from "./store-records.js";
+import { findRecords, hasClaimRecord, insertLegacyClaim, insertRecords, listAssignedRanges } from "./store-records.js";
 import type { StoreView } from "./store-view.js";
 import { createCancellation } from "./submitter.js";
 
@@ -92,7 +92,7 @@ export class WindowOwner {
       const [gap] = subtractRanges([getWindowRange(window, endWindow)], usedRanges);
       if (gap === undefined) return;
       window = gap.first / windowSize;
-      const claim = await this.#fetchClaim(window);
+      const claim = (await hasClaimRecord(view, window)) ? { id: claimIdMin, window } : await this.#fetchClaim(window);
       // Without the receipt, any of the remaining windows may have an owner.
       const range = claim === undefined ? getWindowRange(window, endWindow) : getWindowRange(claim.window);
       if (claim === undefined || (claim.id >= claimIdMin && claim.window < endWindow)) {
@@ -146,7 +146,7 @@ export class WindowOwner {
   /** Returns the claim that owns or skips `window`, or undefined if its receipt is too old or lost. */
   async #fetchClaim(window: bigint): Promise<Claim | undefined> {
     const { session, accountId } = this.dependencies;
-    const [outcome] = await session.fetchAvailableOutcomes(accountId, [firstClaimNonce + window], isHistoryUnreachable);
+    const outcome = await session.fetchOptionalOutcome(accountId, firstClaimNonce + window);
     return outcome && decodeClaim(outcome.transaction);
   }
 }

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
+import { deriveReference } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal, createHookedSigner, createTransferOperation, MemoryStore } from "../support/wallets.js";
 
@@ -58,22 +58,62 @@ void describe("a wallet whose receipts are pruned or lost", { concurrency: true 
     const client = cluster.createClient({ urls: [...(await startProducers(context, "pruned")), unreachableUrl] });
     const wallet = await cluster.createWallet(12, client, { store: new MemoryStore(store.tables) });
     await wallet.pay({ ...request, idempotencyKey: "new" });
-    expectKnownFailure("an import waits for a silent producer once for every 64 pruned nonces", () => {
-      assert.ok(queriedNonces.size < 10, `the unreachable producer got queries for ${queriedNonces.size} pages`);
-    });
+    assert.ok(queriedNonces.size < 10, `the unreachable producer got queries for ${queriedNonces.size} pages`);
     await assertPaidTotal(wallet, 71n);
   });
 
-  test("does not repeat a pruned transfer that used a nonce which its store had abandoned", async (context) => {
-    const store = new MemoryStore();
-    const signer = await createHookedSigner(cluster, 20, () => assert.fail("crash"));
-    await assert.rejects((await cluster.createWallet(20, undefined, { store, signer })).pay(request), /crash/);
-    await cluster.sendTransactions(20, [{ nonce: 0n, operation: createTransferOperation("INV-7") }]);
-    const client = cluster.createClient({ urls: await startProducers(context, "pruned") });
-    const wallet = await cluster.createWallet(20, client, { store: new MemoryStore(store.tables) });
-    const [row] = await wallet.payBatch([{ ...request, idempotencyKey: "invoice", reference: "INV-7" }]);
-    expectKnownFailure("a reserved nonce without a receipt counts as the store's own", () => {
+  for (const [code, account] of [
+    ["pruned", 20],
+    ["unavailable", 21],
+  ] as const) {
+    test(`does not repeat a ${code} transfer that used a nonce which its store had abandoned`, async (context) => {
+      const store = new MemoryStore();
+      const signer = await createHookedSigner(cluster, account, () => assert.fail("crash"));
+      await assert.rejects((await cluster.createWallet(account, undefined, { store, signer })).pay(request), /crash/);
+      await cluster.sendTransactions(account, [{ nonce: 0n, operation: createTransferOperation("INV-7") }]);
+      const client = cluster.createClient({ urls: await startProducers(context, code), timeoutMs: 10_000 });
+      const wallet = await cluster.createWallet(account, client, { store: new MemoryStore(store.tables) });
+      const invoice = { ...request, idempotencyKey: "invoice", reference: "INV-7" };
+      const [row] = await wallet.payBatch([invoice]);
       assert.equal(row?.status, "unresolved");
+      const archiveWallet = await cluster.createWallet(account, undefined, { store: new MemoryStore(store.tables) });
+      await assert.rejects(archiveWallet.pay(invoice), { code: "possible_duplicate" });
+      await assertPaidTotal(archiveWallet, 1n);
     });
+  }
+
+  test("a running worker finds a default reference that another program sent with an abandoned nonce", async () => {
+    const signer = await createHookedSigner(cluster, 22, (nonce) => nonce > 0n || assert.fail("crash"));
+    const wallet = await cluster.createWallet(22, undefined, { store: new MemoryStore(), signer });
+    await assert.rejects(wallet.pay(request), /crash/);
+    const operation = { kind: "transfer" as const, recipient: 1, amount: "1", reference: deriveReference("invoice") };
+    await cluster.sendTransactions(22, [{ nonce: 0n, operation }]);
+    await cluster.waitForProducers();
+    assert.equal((await wallet.pay({ ...request, idempotencyKey: "invoice" })).transaction.nonce, "0");
+  });
+
+  test("skips a pruned payout only with skippedNonces, and no later one", async (context) => {
+    const nonce = 2n ** 63n + 2n ** 32n;
+    const invoice = { ...request, reference: "INV-7" };
+    const { tables } = new MemoryStore();
+    const createWallet = async (options: object) => {
+      const client = cluster.createClient({ urls: await startProducers(context, "pruned") });
+      return cluster.createWallet(23, client, { store: new MemoryStore(tables), ...options });
+    };
+    await cluster.sendTransactions(23, [{ nonce, operation: createTransferOperation("INV-7") }]);
+    await assert.rejects((await createWallet({ firstNonce: 1n })).pay(invoice), {
+      code: "pruned",
+      message: new RegExp(`skippedNonces: { first: ${nonce}n, last: ${nonce}n }$`),
+    });
+    const skippedNonces = [{ first: nonce, last: nonce }];
+    assert.equal((await (await createWallet({ skippedNonces })).pay(request)).outcome, "applied");
+    await cluster.sendTransactions(23, [{ nonce: nonce + 1n, operation: createTransferOperation("INV-8") }]);
+    const laterInvoice = { ...request, idempotencyKey: "later", reference: "INV-8" };
+    await assert.rejects((await createWallet({ skippedNonces })).pay(laterInvoice), { code: "pruned" });
+    for (const invalid of [{}, [null], [{ first: 1, last: 2 }], [{ first: 2n, last: 1n }]]) {
+      await assert.rejects(cluster.createWallet(23, undefined, { skippedNonces: invalid as [] }), {
+        code: "option_invalid",
+      });
+    }
   });
 });

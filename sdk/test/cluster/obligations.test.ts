@@ -1,5 +1,6 @@
 // Seeded sequences of payments, kills, copies and restores. Each obligation has a hidden id, its amount, so the ledger
 // shows how often it was paid, whatever the wallet reported. PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds.
+// Each seed runs a second time with pruning, an archive that is sometimes absent, and connection resets.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -7,6 +8,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 
 import {
   type Client,
+  deriveReference,
   encodeReference,
   type FinalOutcome,
   LedgerError,
@@ -15,13 +17,14 @@ import {
   type Wallet,
 } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { startMockProducer } from "../support/mock-producer.js";
+import { forwardAvailableReceipts, type MockRequest, startMockProducer } from "../support/mock-producer.js";
 import { MemoryStore, type StoreTables } from "../support/wallets.js";
 
 const [firstSeed = 1, lastSeed = 12] = process.env.PROOFLEDGER_SDK_SEEDS?.split("-").map(Number) ?? [];
 const stepCount = 30;
 const recipient = 1;
 const unknownRecipient = 999_999;
+const historyActions = ["prune", "prune", "toggle archive", "toggle archive", "abandon", "abandon"];
 
 interface Obligation {
   request: { idempotencyKey: string; recipient: number; minorUnits: bigint; reference?: string };
@@ -45,18 +48,24 @@ class Scenario {
   readonly #workers: Worker[] = [];
   readonly #backups: StoreTables[] = [new MemoryStore().tables];
   #drawCount = 0;
+  #requestCount = 0;
+  #prunedHeight = 0;
+  /** Otherwise both URLs prune. */
+  #hasArchive = true;
 
   constructor(
     private readonly cluster: Cluster,
     private readonly context: TestContext,
     private readonly account: number,
     private readonly seed: number,
+    private readonly hasHistoryFaults: boolean,
   ) {}
 
   async runSteps(): Promise<void> {
     const { tables } = new MemoryStore();
     this.#workers.push(await this.#startWorker(tables), await this.#startWorker(tables));
     for (let step = 0; step < stepCount; step++) await this.#runStep();
+    this.#hasArchive = true;
     // The operator retries each unresolved key, and never passes allowDuplicate.
     for (const worker of this.#workers) await this.#payObligations(worker, this.#obligations);
     for (const deliver of this.#delayedSubmissions) await deliver();
@@ -81,6 +90,7 @@ class Scenario {
       "restore running",
       "manual",
       "cancel",
+      ...(this.hasHistoryFaults ? historyActions : []),
     ]);
     this.log.push(`worker ${index}: ${action}`);
     if (action === "kill") worker.killPoint = this.#drawInteger(5);
@@ -93,6 +103,16 @@ class Scenario {
     if (action === "deliver") await this.#delayedSubmissions.shift()?.();
     if (action.startsWith("restore")) await this.#restoreStore(worker.store, action === "restore running");
     if (action === "manual" || action === "cancel") await this.#sendWithoutStore(action === "manual");
+    if (action === "prune") this.#prunedHeight = await this.#fetchHeight();
+    if (action === "toggle archive") this.#hasArchive = !this.#hasArchive;
+    if (action === "abandon") {
+      // Another program takes a nonce that the store has reserved, and its receipt is pruned before a worker runs.
+      worker.killPoint = "submission";
+      await this.#payObligations(worker, this.#drawObligations());
+      await this.#sendWithoutStore(true);
+      this.#prunedHeight = await this.#fetchHeight();
+      this.#workers[index] = await this.#startWorker(worker.store.tables);
+    }
     if (action === "race") {
       const obligations = this.#drawObligations();
       await Promise.all(this.#workers.map((racer) => this.#payObligations(racer, obligations.reverse())));
@@ -105,13 +125,22 @@ class Scenario {
       worker.client.close();
       throw new Error("killed");
     };
-    const url = await startMockProducer(this.context, (request) => {
-      const forward = () => request.forward(this.cluster.listUrls()[0]);
+    const respond = async (isArchive: boolean, request: MockRequest) => {
+      const [url] = this.cluster.listUrls();
       const hasPayment = request.transactions.some(({ operation }) => operation.kind !== "cancel_nonces");
-      if (worker.killPoint !== "submission" || !hasPayment) return forward();
-      this.#delayedSubmissions.push(forward);
-      return killWorker();
-    });
+      if (worker.killPoint === "submission" && hasPayment) {
+        this.#delayedSubmissions.push(() => request.forward(url));
+        return killWorker();
+      }
+      const isPruned = (height: number) => height <= this.#prunedHeight && !(isArchive && this.#hasArchive);
+      const resetPoint = this.hasHistoryFaults ? hashText(`${this.seed}/reset/${this.#requestCount++}`) % 8 : -1;
+      assert.notEqual(resetPoint, 0, "reset before the request");
+      const response = await forwardAvailableReceipts(request, url, "pruned", isPruned);
+      assert.notEqual(resetPoint, 1, "reset after the request");
+      return response;
+    };
+    const urls = [await startMockProducer(this.context, (request) => respond(false, request))];
+    if (this.hasHistoryFaults) urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
     const store = new MemoryStore(tables);
     const commit: PaymentStore["reserveNonces"] = store.reserveNonces.bind(store);
     store.reserveNonces = async (...parameters) => {
@@ -120,7 +149,7 @@ class Scenario {
       if (typeof worker.killPoint === "number" && worker.killPoint-- === 0) killWorker();
       return reservations;
     };
-    const client = this.cluster.createClient({ urls: [url] });
+    const client = this.cluster.createClient({ urls });
     const wallet = await this.cluster.createWallet(this.account, client, { store, firstNonce: this.#getFirstNonce() });
     const worker: Worker = { store, client, wallet, isKilled: false };
     return worker;
@@ -150,6 +179,7 @@ class Scenario {
         if (!(error instanceof LedgerError)) throw error;
         this.log.push(`  ${idempotencyKey}: ${error.code}`);
         if (error instanceof UnresolvedError && worker.isKilled) return;
+        if (error instanceof UnresolvedError && error.code === "pruned" && !this.#hasArchive) return;
         if (error.code !== "possible_duplicate" || reference === undefined) throw error;
       }
     };
@@ -162,11 +192,13 @@ class Scenario {
     const isPayout = this.#drawInteger(2) === 0 || nextNonce < this.#getFirstNonce();
     const nonce = isPayout ? 2n ** 63n + 2n ** 32n + BigInt(this.#drawCount) : nextNonce;
     const { request } = this.#createObligation(false);
+    const isDefaultReference = this.hasHistoryFaults && this.#drawInteger(2) === 0;
+    request.reference = isDefaultReference ? undefined : request.idempotencyKey;
     const transfer = {
       kind: "transfer" as const,
       recipient: request.recipient,
       amount: String(request.minorUnits),
-      reference: encodeReference((request.reference = request.idempotencyKey)),
+      reference: isDefaultReference ? deriveReference(request.idempotencyKey) : encodeReference(request.idempotencyKey),
     };
     const operation = isPayment ? transfer : { kind: "cancel_nonces" as const, last_nonce: String(nonce) };
     await this.cluster.sendTransactions(this.account, [{ nonce, operation }]);
@@ -205,17 +237,25 @@ class Scenario {
     return [...repeated.reverse(), this.#createObligation(false), this.#createObligation(this.#drawInteger(3) === 0)];
   }
 
+  async #fetchHeight(): Promise<number> {
+    return (await this.cluster.createClient({ urls: this.cluster.listUrls().slice(0, 1) }).getAccount(0)).height;
+  }
+
   #getFirstNonce(): bigint {
     return this.seed % 4 === 0 ? 1000n : 0n;
   }
 
   #drawInteger(end: number): number {
-    return createHash("sha256").update(`${this.seed}/${this.#drawCount++}`).digest().readUInt32LE() % end;
+    return hashText(`${this.seed}/${this.#drawCount++}`) % end;
   }
 
   #drawItem<Item>(items: Item[]): Item {
     return items[this.#drawInteger(items.length)] as Item;
   }
+}
+
+function hashText(text: string): number {
+  return createHash("sha256").update(text).digest().readUInt32LE();
 }
 
 function getHiddenId({ operation }: Pick<FinalOutcome["transaction"], "operation">): bigint | undefined {
@@ -229,12 +269,15 @@ void describe("each obligation executes exactly once", { concurrency: 6 }, () =>
   after(() => cluster.stop());
 
   for (let seed = firstSeed; seed <= lastSeed; seed++) {
-    test(`seed ${seed}`, async (context) => {
-      const scenario = new Scenario(cluster, context, 10 + seed - firstSeed, seed);
-      await scenario.runSteps().catch((error: unknown) => {
-        context.diagnostic(scenario.log.join("\n"));
-        throw error;
+    for (const hasHistoryFaults of [false, true]) {
+      test(`seed ${seed}${hasHistoryFaults ? ", with pruning and resets" : ""}`, async (context) => {
+        const account = 10 + 2 * (seed - firstSeed) + Number(hasHistoryFaults);
+        const scenario = new Scenario(cluster, context, account, seed, hasHistoryFaults);
+        await scenario.runSteps().catch((error: unknown) => {
+          context.diagnostic(scenario.log.join("\n"));
+          throw error;
+        });
       });
-    });
+    }
   }
 });

@@ -55,10 +55,6 @@ void describe("a store of an older version", { concurrency: true }, () => {
     return startIncompleteProducer(context, cluster.listUrls()[0], "pruned", (height) => height <= prunedHeight);
   }
 
-  async function createPrunedClient(context: TestContext) {
-    return cluster.createClient({ urls: [await startPrunedProducer(context)] });
-  }
-
   for (const [version, firstAccount] of [
     ["0.1.0", 10],
     ["0.2.0", 20],
@@ -92,42 +88,34 @@ void describe("a store of an older version", { concurrency: true }, () => {
 
   const delayedRequest = createFixtureRequests("delayed")[0] ?? assert.fail();
 
-  test("0.2.0: a copy finds a payment whose nonce is below pruned ones", async (context) => {
-    const { store, deliverTransactions } = await loadFixture("0.2.0", 31, /delayed/);
-    await cluster.sendTransactions(31, [{ nonce: 2n ** 63n, operation: createTransferOperation("payout") }]);
-    await cluster.waitForProducers();
-    const client = await createPrunedClient(context);
-    await deliverTransactions();
-    assert.equal(
-      (await (await cluster.createWallet(31, client, { store })).pay(delayedRequest)).transaction.nonce,
-      "6",
-    );
-  });
-
-  test("0.2.0: a copy does not repeat a pruned payment in a gap that its import passed", async (context) => {
-    const { store, deliverTransactions } = await loadFixture("0.2.0", 32, /delayed/);
-    await deliverTransactions();
-    const wallet = await cluster.createWallet(32, await createPrunedClient(context), { store });
-    const [row] = await wallet.payBatch([delayedRequest]);
-    expectKnownFailure("an upgraded store skips its pruned history", () => {
-      assert.equal(row?.status, "unresolved");
+  for (const [description, account, isGapPruned] of [
+    ["a payment whose nonce is below pruned ones", 31, false],
+    ["a pruned payment in a gap that its import passed", 32, true],
+  ] as const) {
+    test(`0.2.0: a copy does not repeat ${description}, and finds it at an archive`, async (context) => {
+      const { store, deliverTransactions } = await loadFixture("0.2.0", account, /delayed/);
+      await cluster.sendTransactions(account, [{ nonce: 2n ** 63n, operation: createTransferOperation("payout") }]);
+      await (isGapPruned ? deliverTransactions() : cluster.waitForProducers());
+      const prunedUrl = await startPrunedProducer(context);
+      await deliverTransactions();
+      const sendPayment = async (urls: string[]) =>
+        (await cluster.createWallet(account, cluster.createClient({ urls }), { store })).pay(delayedRequest);
+      await assert.rejects(sendPayment([prunedUrl]), { name: "UnresolvedError", code: "pruned", message: /archive/ });
+      assert.equal((await sendPayment([prunedUrl, cluster.listUrls()[0]])).transaction.nonce, "6");
     });
-  });
+  }
 
   const newRequest = { idempotencyKey: "new", recipient: 2, minorUnits: 7n };
 
-  test("0.2.0: pays while a producer is down, if its wallet has a pruned payout", async (context) => {
+  test("0.2.0: pays while a producer is down, if an archive has its pruned history", async (context) => {
     const { store } = await loadFixture("0.2.0", 36);
     await cluster.sendTransactions(36, [{ nonce: 2n ** 63n, operation: createTransferOperation("payout") }]);
     await cluster.waitForProducers();
-    const prunedUrl = await startPrunedProducer(context);
-    const urls = [prunedUrl, await startMockProducer(context, () => assert.fail("down"))];
+    const urls = [await startPrunedProducer(context), await startMockProducer(context, () => assert.fail("down"))];
     const wallet = await cluster.createWallet(36, cluster.createClient({ urls, timeoutMs: 5000 }), { store });
-    const [row] = await wallet.payBatch([newRequest]);
-    expectKnownFailure("an upgraded store skips a receipt only if every producer has pruned it", () => {
-      assert.equal(row?.status, "final");
-    });
-    await (await cluster.createWallet(36, cluster.createClient({ urls: [prunedUrl] }), { store })).pay(newRequest);
+    assert.equal((await wallet.payBatch([newRequest]))[0]?.status, "unresolved");
+    const client = cluster.createClient({ urls: [...urls, cluster.listUrls()[0]] });
+    assert.equal((await (await cluster.createWallet(36, client, { store })).pay(newRequest)).outcome, "applied");
   });
 
   test("0.2.0: does not query each nonce of a pruned cancellation", async (context) => {
@@ -142,10 +130,11 @@ void describe("a store of an older version", { concurrency: true }, () => {
       if (path === "/v1/transactions/status") queryCount++;
       return forward(prunedUrl);
     });
-    await (await cluster.createWallet(37, cluster.createClient({ urls: [url] }), { store })).pay(newRequest);
-    expectKnownFailure("a refusal of a page does not say which of its receipts are pruned", () => {
-      assert.ok(queryCount < nonceCount);
-    });
+    const sendPayment = async (urls: string[]) =>
+      (await cluster.createWallet(37, cluster.createClient({ urls }), { store })).pay(newRequest);
+    await assert.rejects(sendPayment([url]), { code: "pruned" });
+    assert.equal((await sendPayment([url, cluster.listUrls()[0]])).outcome, "applied");
+    assert.ok(queryCount < nonceCount, `the producer got ${queryCount} queries`);
   });
 
   for (const [version, account] of [
@@ -191,19 +180,30 @@ void describe("a store of an older version", { concurrency: true }, () => {
     await assert.rejects(wallet.pay(unsentRequest), { code: "possible_duplicate" });
   });
 
-  test("0.1.0: a payment by a randomized signer is the key's receipt after a change of signer", async () => {
+  test("0.1.0: allowDuplicate does not repeat a payment by a randomized signer after a change of signer", async () => {
     const { wallet } = await loadFixture("0.1.0", 45);
     // The command's signatures are randomized, so it stands for the store's earlier signer.
     await cluster.runCommand("transfer", "--from=45", "--to=1", "--amount=0.01", "--reference=unsent", "--nonce=5");
-    const { transaction } = await wallet.pay({ ...unsentRequest, allowDuplicate: true });
-    expectKnownFailure("a signature that the current signer does not reproduce counts as another program's", () => {
-      assert.equal(transaction.nonce, "5");
-    });
+    await cluster.waitForProducers();
+    const request = { ...unsentRequest, allowDuplicate: true };
+    await assert.rejects(wallet.pay(request), { code: "possible_duplicate", message: /use a new key/ });
+    await assert.rejects(wallet.getStatus(request.idempotencyKey), { code: "possible_duplicate" });
+    await assertPaidTotal(wallet, 5n);
+    await wallet.pay({ ...request, idempotencyKey: "second" });
+    await assertPaidTotal(wallet, 6n);
   });
 
   test("0.1.0: a deterministic signer's equal payment with a reserved nonce is not the key's receipt", async () => {
     const { wallet } = await loadFixture("0.1.0", 50);
     await cluster.sendTransactions(50, [{ nonce: 5n, operation: createTransferOperation("unsent") }]);
+    await assert.rejects(wallet.pay(unsentRequest), { code: "possible_duplicate" });
+  });
+
+  test("0.1.0: nor is it with an expiry height that the SDK could have chosen", async () => {
+    const { wallet } = await loadFixture("0.1.0", 51);
+    await cluster.sendTransactions(51, [
+      { nonce: 5n, operation: createTransferOperation("unsent"), expiryHeight: 12_002 },
+    ]);
     const result = await wallet.pay(unsentRequest).then(
       ({ outcome }) => outcome,
       (error: unknown) => (error as LedgerError).code,

@@ -2,11 +2,16 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
 import { readDevelopmentKey } from "../../src/index.js";
-import { claimNonces } from "../../src/wallet/window-owner.js";
+import { firstClaimNonce } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { startIncompleteProducer } from "../support/mock-producer.js";
-import { createHookedSigner, createTransferOperation, listNonces, MemoryStore } from "../support/wallets.js";
+import {
+  assertPaidTotal,
+  createHookedSigner,
+  createTransferOperation,
+  listNonces,
+  MemoryStore,
+} from "../support/wallets.js";
 
 const request = { idempotencyKey: "a", recipient: 1, minorUnits: 1n };
 const operation = createTransferOperation("other");
@@ -64,18 +69,28 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     });
   });
 
-  test("after version 0.2.0 has cancelled all its claim nonces", async () => {
-    const { first, last } = claimNonces;
-    await cluster.sendTransactions(70, [
-      { nonce: first, operation: { kind: "cancel_nonces", last_nonce: String(last + 1n) } },
-    ]);
-    await cluster.waitForProducers();
-    const result = await (await cluster.createWallet(70)).pay(request).then(({ outcome }) => outcome, String);
-    assert.match(result, /^applied$|cannot claim the window/);
-    expectKnownFailure("a wallet without claim nonces cannot claim a window", () => {
-      assert.equal(result, "applied");
+  for (const [account, nextNonce] of [
+    [70, 0n],
+    [71, 2n ** 62n],
+  ] as const) {
+    test(`after version 0.2.0 has cancelled all its claim nonces, with the store's next nonce at ${nextNonce}`, async () => {
+      const createCancellation = (first: bigint, last: bigint) => ({
+        nonce: firstClaimNonce + first,
+        operation: { kind: "cancel_nonces" as const, last_nonce: String(firstClaimNonce + last) },
+        expiryHeight: 2n ** 62n,
+      });
+      await cluster.sendTransactions(account, [createCancellation(0n, 0n), createCancellation(1n, 2n ** 46n)]);
+      await cluster.waitForProducers();
+      const [client, store] = [cluster.createClient(), new MemoryStore()];
+      await store.reserveNonces(`${client.chainId}/${account}`, [], nextNonce);
+      const { transaction } = await (await cluster.createWallet(account, client, { store })).pay(request);
+      // A worker of 0.2.0 may still own the first window.
+      assert.deepEqual(await cluster.sendTransactions(account, [{ nonce: 5n, operation }]), ["conflict"]);
+      const other = await cluster.createWallet(account);
+      assert.deepEqual((await other.pay(request)).transaction, transaction);
+      await assertPaidTotal(other, 1n);
     });
-  });
+  }
 
   test("while the cosigner of five exchanges is silent", async () => {
     const key = await readDevelopmentKey(cluster.walletSeedPath, 41);

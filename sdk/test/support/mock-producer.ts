@@ -56,9 +56,16 @@ export function startIncompleteProducer(
   code: "pruned" | "unavailable",
   isMissing: (height: number) => boolean,
 ) {
-  return startMockProducer(context, async ({ forward }) => {
-    const response = await forward<{ results?: { height?: number }[] }>(url);
-    const isRefused = response.results?.some(({ height }) => height !== undefined && isMissing(height));
-    return isRefused ? { status: code === "pruned" ? 410 : 503, code, detail: code, retryable: true } : response;
-  });
+  return startMockProducer(context, (request) => forwardAvailableReceipts(request, url, code, isMissing));
+}
+
+export async function forwardAvailableReceipts(
+  { forward }: MockRequest,
+  url: string,
+  code: "pruned" | "unavailable",
+  isMissing: (height: number) => boolean,
+) {
+  const response = await forward<{ results?: { height?: number }[] }>(url);
+  const isRefused = response.results?.some(({ height }) => height !== undefined && isMissing(height));
+  return isRefused ? { status: code === "pruned" ? 410 : 503, code, detail: code, retryable: true } : response;
 }
