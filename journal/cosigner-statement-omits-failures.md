@@ -1,4 +1,4 @@
-# Open: a cosigner's statement omits two failures
+# A cosigner's statement omitted two failures
 
 **Found.** A model reviewer suspected it from the code and its history. It is real: if one cosigner has a wrong key or no account,
 the valid cosigners see no entry. No balance is wrong.
@@ -6,8 +6,11 @@ the valid cosigners see no entry. No balance is wrong.
 **Cause.** The outcome record does not say which cosigner failed, and the index, its rebuild and the SDK have no account keys at
 that height.
 
-**Fix.** None. Listing every cosigner would let anyone put a deal on the statement of an account that never signed it, or that is
-opened later. Listing the valid ones needs a new field in the hashed outcome record, and so a new rules version. The docs state
-the original promise again; the history checker still accepts the omission.
+**Fix.** Every cosigner that exists when the transaction executes gets the entry. That includes the one with the wrong key, which may have
+rotated it after signing. The index counts the accounts, so a missing one takes no memory, and a page begins at the account's opening. The SDK and the
+history checker expect the entries. Listing only valid cosigners was rejected: it needs a field in the hashed outcome record, and so a new rules version.
 
-**Test.** `AtomicTransferTest.ValidCosignerSeesTheFailureOfAnotherCosigner` is expected to fail.
+**Cost.** Anyone can put a failed entry without a change on any statement, as they already could with a credit of one minor unit. No format changes.
+An existing index lacks the entries of its blocks until it is rebuilt, which is not forced, because a rebuild loses the rows of lost blocks.
+
+**Tests.** `HistoryQueryTest.CosignersThatExistSeeTheFailureOfAnotherCosigner` and `AtomicTransferTest.ValidCosignerSeesTheFailureOfAnotherCosigner`.

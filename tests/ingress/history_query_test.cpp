@@ -129,6 +129,35 @@ TEST_F(HistoryQueryTest, PrunedHeightsAreNamedAndLaterBalancesStayRight) {
   EXPECT_EQ(answer.entries.size(), 2);
 }
 
+TEST_F(HistoryQueryTest, CosignersThatExistSeeTheFailureOfAnotherCosigner) {
+  const Hash& chain_id = chain.get_context().chain_id;
+  const auto sign = [&](const Operation& operation, AccountId forged_id = 0) {
+    Transaction transaction{.sender = 0, .nonce = next_nonce++, .expiry_height = 1000, .operation = operation};
+    for (const AccountId account_id : list_cosigners(0, operation))
+      cosign_transaction(transaction, chain_id, account_id,
+                         make_test_wallet_key(account_id == forged_id ? 0 : account_id));
+    return sign_test_transaction(chain_id, transaction);
+  };
+  const AtomicTransfer transfer{.legs = {{2, 1, 5}, {3, 1, 5}, {8, 1, 5}, {9, 1, 5}, {UINT32_MAX - 1, 1, 5}}};
+  const OpenAccount opening{make_test_wallet_key(8).get_public_key(), accounts[0].currency};
+  commit_block({sign(transfer), sign(transfer, 2), sign(opening), sign(transfer)});
+  commit_block({sign(opening)});
+  const auto list_outcomes = [&](AccountId account_id) {
+    std::vector<Outcome> outcomes;
+    const auto answer = std::get<OutcomesAnswer>(query(OutcomesQuery{.account_id = account_id}));
+    outcomes.reserve(answer.entries.size());
+    for (const OutcomeEntry& entry : answer.entries) outcomes.push_back(entry.record.outcome);
+    return outcomes;
+  };
+  using enum Outcome;
+  for (const AccountId account_id : {2, 3})
+    EXPECT_THAT(list_outcomes(account_id), ElementsAre(unknown_account, wrong_cosigner_key, unknown_account));
+  EXPECT_THAT(list_outcomes(8), ElementsAre(applied, unknown_account));
+  EXPECT_THAT(list_outcomes(9), ElementsAre(applied));
+  EXPECT_THAT(list_outcomes(1), ElementsAre());
+  EXPECT_THAT(list_outcomes(UINT32_MAX - 1), ElementsAre());
+}
+
 TEST_F(HistoryQueryTest, StatementWithoutAnEndKeepsThatOfItsFirstPage) {
   commit_blocks_at({1, 2});
   const auto first = std::get<StatementAnswer>(query(StatementQuery{.entry_count_max = 1}));

@@ -1,6 +1,5 @@
 #include "ledger/effects.hpp"
 #include "ledger/registry_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -44,9 +43,7 @@ TEST_F(AtomicTransferTest, ValidCosignerSeesTheFailureOfAnotherCosigner) {
   ASSERT_EQ(execute(transaction), "unknown_account");
   std::vector<AccountId> account_ids;
   list_statement_accounts({.sender = 1, .outcome = Outcome::unknown_account}, transaction, account_ids);
-  EXPECT_EQ(std::ranges::count(account_ids, 9), 0);
-  expect_known_failure("a cosigner's statement omits a failure that another cosigner caused",
-                       [&] { EXPECT_EQ(std::ranges::count(account_ids, 2), 1); });
+  EXPECT_EQ(std::ranges::count(account_ids, 2), 1);
 }
 
 TEST_F(AtomicTransferTest, CosignatureIsValidForOneNonceAndOneListOfLegs) {

@@ -44,9 +44,13 @@ export function isOnStatement(entry: Entry, accountId: number): boolean {
         account_id: accountId,
       })) ||
     (operation.kind === "set_frozen" && operation.account_id === accountId);
-  const isCosigner =
-    listCosignerIds(entry).includes(accountId) && outcome !== "wrong_cosigner_key" && outcome !== "unknown_account";
-  return sender === accountId || isCosigner || (outcome === "applied" && isAffected);
+  return sender === accountId || listCosignerIds(entry).includes(accountId) || (outcome === "applied" && isAffected);
+}
+
+/** An entry before the account's opening may name it as a cosigner, and is not on its statement. */
+function listAccountEntries(entries: Entry[], accountId: number): Entry[] {
+  const openingIndex = entries.findIndex((entry) => accountId !== 0 && entry.opened_account === accountId);
+  return entries.filter((entry, index) => index >= openingIndex && isOnStatement(entry, accountId));
 }
 
 function computeChange(entry: Entry, accountId: number): bigint {
@@ -112,8 +116,8 @@ export function checkStatements(observations: Observations, verdict: Verdict): v
     const expectEqual = createComparer(exchange, verdict);
     checkStatementRange(observations, request, statement, expectEqual);
     let balance = 0n;
-    const rows = provenEntries
-      .filter((entry) => entry.height <= statement.to_height && isOnStatement(entry, request.account_id))
+    const rows = listAccountEntries(provenEntries, request.account_id)
+      .filter((entry) => entry.height <= statement.to_height)
       .map((entry) => {
         const change = computeChange(entry, request.account_id);
         return { entry, change: String(change), balance: String((balance += change)) };
@@ -182,17 +186,17 @@ export function checkStream(observations: Observations, verdict: Verdict): void 
     if (page.outcomes.length === 0)
       expectEqual(nextCursor.height > page.finalized_height, true, "an empty page being the last");
     listedEntries.push(...page.outcomes);
-    const proven = provenEntries.filter(
+    const { account_id: accountId } = request;
+    const proven = (accountId === undefined ? provenEntries : listAccountEntries(provenEntries, accountId)).filter(
       (entry) => comparePositions(cursor, entry) <= 0 && comparePositions(entry, nextCursor) < 0,
     );
     const listed = page.outcomes.map(describeEntry);
-    const { account_id: accountId } = request;
     if (accountId === undefined) {
       checkContiguity(observations, cursor, page, expectEqual);
       for (const entry of proven.map(describeEntry))
         expectEqual(listed.includes(entry), true, `the presence of ${entry}`);
     } else if (nextCursor.height <= completeHeight) {
-      compareLists(listed, proven.filter((entry) => isOnStatement(entry, accountId)).map(describeEntry), expectEqual);
+      compareLists(listed, proven.map(describeEntry), expectEqual);
     }
   }
   checkOutcomeRoots(observations, listedEntries, verdict);

@@ -2,15 +2,14 @@ import type { Operation, Outcome, Transaction } from "./ledger.js";
 
 /**
  * Returns the accounts whose statements list an outcome: the sender, those that it opens or modifies other than by a
- * salt, and the cosigners if their keys were right. Ids may repeat.
+ * salt, and the cosigners. Ids may repeat.
  */
 export function listStatementAccounts(
   { sender, operation }: Transaction,
   outcome: Outcome,
   openedAccount?: number,
 ): number[] {
-  const hasValidCosigners = outcome !== "unknown_account" && outcome !== "wrong_cosigner_key";
-  const cosignatures = hasValidCosigners && "cosignatures" in operation ? operation.cosignatures : [];
+  const cosignatures = "cosignatures" in operation ? operation.cosignatures : [];
   return [
     sender,
     ...(openedAccount === undefined ? [] : [openedAccount]),

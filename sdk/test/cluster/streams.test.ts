@@ -75,6 +75,7 @@ void describe("verified streams and negative answers", () => {
         "atomic_transfer applied",
         "atomic_transfer applied",
         "atomic_transfer insufficient_funds",
+        "atomic_transfer wrong_cosigner_key",
         "issue applied",
         "redeem applied",
         "set_frozen applied",

@@ -37,9 +37,15 @@ std::vector<ChunkPosting> list_postings(const CommittedBlock& block) {
   const BlockOutcomes& outcomes = block.outcomes;
   std::vector<ChunkPosting> partial_postings;
   partial_postings.reserve(2 * outcomes.records.size());
+  uint32_t account_count = block.executed->results.initial_account_count;
   for (uint32_t index = 0; index < outcomes.records.size(); ++index) {
+    const OutcomeRecord& record = outcomes.records[index];
     const Transaction& transaction = block.executed->block->transactions[outcomes.transaction_indexes[index]];
-    visit_statement_accounts(outcomes.records[index], transaction, [&](AccountId account_id, BalanceChange change) {
+    if (opens_account(transaction, record.outcome)) ++account_count;
+    const bool may_name_missing_cosigner =
+        record.outcome == Outcome::unknown_account || record.outcome == Outcome::wrong_cosigner_key;
+    visit_statement_accounts(record, transaction, [&](AccountId account_id, BalanceChange change) {
+      if (may_name_missing_cosigner && account_id >= account_count) return;
       partial_postings.push_back({account_id, index / chunk_record_count, change});
     });
   }

@@ -72,8 +72,12 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
   PROOFLEDGER_RETURN_IF_ERROR(block);
   std::optional<TimeRange> time_range = range.times->get_time_range((*block)->get_header());
   if (time_range->earliest_ms == time_range->latest_ms) time_range.reset();
-  const uint32_t begin = location.chunk_index * chunk_record_count;
+  uint32_t begin = location.chunk_index * chunk_record_count;
   const uint32_t end = std::min(begin + chunk_record_count, (*block)->get_header().outcome_count);
+  // An outcome before the account's opening may name it as a cosigner. The opened_account 0 means none.
+  for (uint32_t index = begin; account_id.value_or(0) != 0 && index < end; ++index) {
+    if ((*block)->get_record(index).opened_account == account_id) begin = index;
+  }
   for (uint32_t index = begin; index < end && !page.next_position; ++index) {
     const OutcomePosition position{location.height, index};
     const OutcomeRecord& record = (*block)->get_record(index);

@@ -37,7 +37,6 @@ void list_statement_accounts(const OutcomeRecord& record, const Transaction& tra
     if (attribute == Attribute::salt && account_id != record.sender) std::erase(account_ids, account_id);
   });
   if (opens_account(transaction, record.outcome)) add_account(record.opened_account);
-  if (record.outcome == Outcome::unknown_account || record.outcome == Outcome::wrong_cosigner_key) return;
   for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) add_account(cosignature.account_id);
 }
 

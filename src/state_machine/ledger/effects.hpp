@@ -92,7 +92,7 @@ BalanceChange sum_postings(AccountId sender, const Operation& operation, Account
                            size_t posting_count = SIZE_MAX);
 
 /// Replaces `account_ids` by the distinct accounts whose statements have the outcome: those that it opens or modifies,
-/// other than by a salt, and the cosigners if their keys were right.
+/// other than by a salt, and the cosigners. A failed outcome may name cosigners that do not exist.
 void list_statement_accounts(const OutcomeRecord& record, const Transaction& transaction,
                              std::vector<AccountId>& account_ids);
 
