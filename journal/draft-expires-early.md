@@ -16,3 +16,8 @@ A model tester noted that equal timestamps would make the expiry almost unlimite
 at least 5 ms: `DraftPlanning.ExtrapolatesOnlyAPlausibleBlockRate`.
 
 **Cost.** Two more queries for each draft.
+
+**Why no height can do.** The drafter promises at least `--valid-for`, and at most 40 times that on an idle chain. Idle blocks are 2 s apart, so both hold only
+if no later block follows within 50 ms. An idle chain with a lower interval shows the same headers as a default one. A query for the interval would
+not cover full blocks or a later change of the setting. Keeping the upper bound is the safe side, since a late execution pays and an early expiry does not.
+A default cluster made a block every 50.1 and 50.5 ms at 5,000 and 300 transfers a second, in one run of 5 s each.

@@ -12,3 +12,6 @@ references, the nonces and the expiry heights would both have to collide, at mos
 **Test.** `test_equal_drafts_that_draw_one_nonce_do_not_both_succeed`, which fails on 0.2.0.
 
 **Cost.** Up to 256 more blocks of validity.
+
+**Why the collision stays.** Two drafters that send nothing and share no state see the same input, so any choice among 2^22 nonces can coincide. A nonce from the clock makes
+simultaneous drafts collide more often. The second draft is refused with its cause, and pays nothing. A caller with many open drafts of plain transfers gives each a `--nonce`.

@@ -12,3 +12,6 @@ payments of 0.2.0 and of the SDK. For the same kind of reason, `--nonce` needs `
 the default of 0.2.0 executed the repeat again.
 
 **Test.** `test_retry_may_omit_the_random_reference_of_an_earlier_version` checks the message. Its exit code is an expected failure.
+
+So the promise that a repeat with its `--nonce` returns the original outcome holds for every repeat of this version's commands, and for every repeat with the reference. Meeting it
+for the rest would report another caller's payment as the caller's own.

@@ -14,3 +14,5 @@ For a secret from another source no check exists: the command line is byte-ident
 **Test.** `test_errors_do_not_quote_a_key_file` and `test_new_secret_is_never_taken_as_a_public_key`. Both fail on 0.2.0.
 
 **Cost.** A key has about 0.1 bit less entropy.
+
+Requiring a prefix or check digits was rejected later. The SDK, genesis files and every other Ed25519 tool give bare digits, so users would add the prefix themselves, to a secret too.
