@@ -11,6 +11,7 @@ include(${CMAKE_CURRENT_LIST_DIR}/crypto_libraries.cmake)
 # The client library needs none of these.
 if(PROJECT_IS_TOP_LEVEL)
   find_package(CLI11 REQUIRED)
+  pkg_check_modules(icu REQUIRED IMPORTED_TARGET icu-uc)
   pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
   pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
   # glibc's allocator returns block-sized buffers to the kernel at once, and faults them in again for the next block. A

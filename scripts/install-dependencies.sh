@@ -7,7 +7,7 @@ packages=(
   g++ make cmake ninja-build ccache mold pkg-config ca-certificates
   libboost1.81-dev libboost-json1.81-dev libssl-dev libsodium-dev librust-blake3-dev librocksdb-dev
   libtomlplusplus-dev libcli11-dev libspdlog-dev prometheus-cpp-dev libcsv-dev libxxhash-dev libjemalloc-dev libexpected-dev
-  librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
+  libicu-dev librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev
 )
 # CMake fetches blst with npm, and any npm will do.
 if ! command -v npm >/dev/null; then packages+=(npm); fi

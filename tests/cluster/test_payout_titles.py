@@ -1,11 +1,11 @@
-"""A title above a payout file's header names its currency or scale."""
+"""A title above a payout file's header never selects a currency or scale, and is refused if it names another."""
 
 from harness import ClusterTestCase, run_command
 from known_failure import expect_known_failure
 
 
 class PayoutTitleTest(ClusterTestCase):
-    def is_title_accepted(self, currency, title):
+    def is_title_accepted(self, currency, title, **options):
         cluster = self.workspace.start_cluster(provers=1, validators=4)
         cluster.run_command("registry", "apply", add_currency=f"{currency}:2")
         key_file = self.get_path("owner.key")
@@ -15,19 +15,25 @@ class PayoutTitleTest(ClusterTestCase):
         cluster.run_command("supply", "issue", wallet=sender, amount=100)
         path = self.get_path("rows.csv")
         path.write_text(f'"{title}"\nrecipient,amount,reference\n{recipient},1,INV-1\n')
-        return cluster.start_command("payout", path, "--from", sender, key_file=key_file).wait_for_result()["ok"]
+        result = cluster.start_command("payout", path, "--from", sender, key_file=key_file, **options).wait_for_result()
+        if not result["ok"]:
+            self.assert_error(result, "currency_mismatch", "--ignore-word")
+        self.assertEqual(cluster.export_balances().get(int(recipient), 0), 100 if result["ok"] else 0)
+        return result["ok"]
 
     def test_country_does_not_override_a_currency_name(self):
-        is_accepted = self.is_title_accepted("TRY", "Suppliers in Turkey - euros")
-        with expect_known_failure("a country before any currency name selects that country's currency"):
-            self.assertFalse(is_accepted)
+        self.assertFalse(self.is_title_accepted("TRY", "Suppliers in Turkey - euros"))
 
     def test_scale_is_refused(self):
-        is_accepted = self.is_title_accepted("GBP", "Payroll (thousands of pounds)")
-        with expect_known_failure("a scale in a title is ignored"):
-            self.assertFalse(is_accepted)
+        self.assertFalse(self.is_title_accepted("GBP", "Payroll (thousands of pounds)"))
 
     def test_month_before_the_own_currency_is_accepted(self):
-        is_accepted = self.is_title_accepted("GBP", "Salaries paid in March (Sterling)")
-        with expect_known_failure("a month before a currency name counts as a foreign country"):
-            self.assertTrue(is_accepted)
+        self.assertTrue(self.is_title_accepted("GBP", "Salaries paid in March (Sterling)"))
+
+    def test_ignored_word_states_no_unit(self):
+        self.assertTrue(self.is_title_accepted("GBP", "Euro Logistics", ignore_word="Euro"))
+
+    def test_unit_in_unknown_words_is_refused(self):
+        is_accepted = self.is_title_accepted("GBP", "Payroll, with the last three zeros left out")
+        with expect_known_failure("a unit that no known word states cannot be distinguished from a harmless title"):
+            self.assertFalse(is_accepted)

@@ -187,6 +187,62 @@ TEST(PayoutFile, RefusesEverySpellingOfAnotherCurrency) {
   }
 }
 
+/// Returns the total of one row of 56 below `title`, or the error message.
+std::string read_below_title(const std::string& code, const std::string& title, const ColumnMapping& mapping = {}) {
+  const Result<PayoutFile> file =
+      read_text(fmt::format("\"{}\"\nrecipient,amount\n2,56", title), {{code[0], code[1], code[2]}, 2}, mapping);
+  return file ? std::to_string(file->total_amount) : file.error().message;
+}
+
+TEST(PayoutFile, NoSurroundingTextHidesAWordForAnotherUnit) {
+  for (const char* word : {"euros", "Euro", "eur", "€", "ＥＵＲ", "yen", "dollars", "Franken", "dólares", "forints", "zł",
+                           "円", "thousands", "Millions", "lakhs", "Tsd", "milliers", "000", "TEUR", "GBPm", "pence",
+                           "GBp", "cents"}) {
+    for (const char* pattern : {"{}", "Suppliers in Britain - {}", "British {}", "Payroll ({} of pounds)",
+                                "GBP {} payroll", "{} in GBP", "Payroll_{}_March", "£'{}", "Sterling: {}."}) {
+      const std::string title = fmt::format(fmt::runtime(pattern), word);
+      EXPECT_THAT(read_below_title("GBP", title), HasSubstr("--ignore-word")) << title;
+    }
+  }
+}
+
+TEST(PayoutFile, RefusesAbbreviatedScalesAndOtherCountries) {
+  for (const char* title : {"Payroll $k", "Payroll (USD m)", "Payroll in K", "USD x 1,000", "USD ×1000", "$000s",
+                            "in 1000 USD", "Unit: 1/100", "1000s", "Minor units", "Dollars (Canadian)", "Canada, $",
+                            "Payroll for Australia - dollars", "Aussie dollars", "N.Z. dollars", "Paid in won",
+                            "Payroll, Brazilian real", "単位：千円"}) {
+    EXPECT_THAT(read_below_title("USD", title), HasSubstr("--ignore-word")) << title;
+  }
+}
+
+TEST(PayoutFile, OrdinaryTitlesDoNotChangeTheAmounts) {
+  for (const char* title :
+       {"Salaries paid in March (Sterling)", "Salaries paid in March (pounds)", "Acme Ltd payroll in GBP",
+        "Suppliers in Turkey", "Suppliers in Turkey - pounds sterling", "UK payroll, £", "Real Estate Partners",
+        "Prepared by Mark Miles", "Approved by Bob", "Status: All", "Top suppliers", "M&S week 12", "Minor repairs",
+        "Exported 2027-01-31T09:30:00.000Z", "Total: £1,000.00", "Total amount 1 000", "Salaires de mars", "*** Draft ***",
+        "Gehälter März 2027", "Nómina de enero", "Sum of payments", "Account 000123", "Зарплата"}) {
+    EXPECT_EQ(read_below_title("GBP", title), "5600") << title;
+  }
+}
+
+TEST(PayoutFile, IgnoredWordOverridesOnlyItsOwnRefusal) {
+  EXPECT_THAT(read_below_title("USD", "Euro Logistics"), HasSubstr("--ignore-word \"Euro\""));
+  const ColumnMapping mapping{.ignored_words = {"euro"}};
+  EXPECT_EQ(read_below_title("USD", "Euro Logistics", mapping), "5600");
+  EXPECT_THAT(read_below_title("USD", "Euro Logistics in yen", mapping), HasSubstr("--ignore-word \"yen\""));
+  expect_refusals("currency_mismatch", {"recipient,amount,currency\n2,1,Euro"}, mapping);
+}
+
+TEST(PayoutFile, RefusesAnotherUnitInTheHeaderOrAColumn) {
+  for (const char* name : {"Net (euros)", "Net in thousands", "Net ($k)", "net_try", "Net '000", "net_minor"})
+    expect_refusals("currency_mismatch", {fmt::format("recipient,{}\n2,1", name).c_str()}, {.amount = name});
+  expect_refusals("currency_mismatch",
+                  {"recipient,amount,All amounts in euros\n2,1,", "recipient,amount,Unit\n2,1,USD thousands",
+                   "recipient,amount,currency\n2,1,US euros", "recipient,amount,currency\n2,1,USD k"});
+  EXPECT_TRUE(read_text("recipient,amount,Size,Manager,Note,Memo 2\n2,1,M,Mark,Refund of a fee of 5 euros,"));
+}
+
 TEST(PayoutFile, RefusesAnIntroducedNameOfAnUnknownCountry) {
   expect_refusals(
       "currency_mismatch",
@@ -226,7 +282,7 @@ TEST(PayoutFile, RefusesSplitAmountsTotalsAndRowsAboveTheHeader) {
 TEST(PayoutFile, ReadsOrdinaryFiles) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},
-      {"USD", "Euro Logistics,Paid in all regions,1/31/2027,09:30\nrecipient,amount\n2,56"},
+      {"USD", "Acme Logistics,Paid in all regions,1/31/2027,09:30\nrecipient,amount\n2,56"},
       {"USD", "ALL STAFF,Amounts in US dollars\nrecipient,amount\n2,56"},
       {"USD", "recipient,amount,note\n2,56.00,\"Invoices 1001, 1002,\n1003, 1004\""},
       {"USD", "recipient,amount,Recurrence,Occurrence,Evaluation\n2,56,monthly,first,good"},

@@ -1,1 +1,1 @@
-add_module(csv proofledger_base ${CSV_LIBRARY})
+add_module(csv proofledger_base ${CSV_LIBRARY} PkgConfig::icu)

@@ -59,8 +59,10 @@ class ColumnSelector : public CsvTableHandler {
   }
 
   Status handle_title(const CsvFields& fields) override {
-    if (columns_.currency_code.empty()) return {};
-    return check_title_currency(join_title(fields), columns_.currency_code);
+    if (columns_.amount.empty()) return {};
+    AmountUnit unit{.is_minor_unit = true};
+    if (!columns_.currency_code.empty()) unit.currency_codes = {columns_.currency_code};
+    return check_unit_text("the title row", join_title(fields), unit);
   }
 
   Status handle_header(const CsvFields& fields, char delimiter) override {
@@ -203,7 +205,9 @@ Status read_csv_file(const std::filesystem::path& path, const CsvColumns& column
 }
 
 std::string join_title(const CsvFields& fields) {
-  return std::string(trim_white_space(fmt::to_string(fmt::join(fields, " "))));
+  CsvFields filled_fields = fields;
+  std::erase(filled_fields, "");
+  return fmt::to_string(fmt::join(filled_fields, ", "));
 }
 
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum) {

@@ -20,16 +20,6 @@ bool is_placeholder(std::string_view field) {
          equals_ignoring_case(field, "n/a");
 }
 
-/// Returns true for a fraction or a multiple of a currency, such as "US cents".
-bool is_scaled_unit(std::string_view field) {
-  constexpr std::array<std::string_view, 10> units{"cent",       "cents",       "centavos",    "pence",     "paise",
-                                                   "minor unit", "minor units", "minor_units", "thousands", "millions"};
-  constexpr size_t qualifier_size_max = 4;
-  const size_t space_offset = field.find(' ');
-  const std::string_view name = space_offset <= qualifier_size_max ? field.substr(space_offset + 1) : field;
-  return std::ranges::any_of(units, [&](std::string_view unit) { return equals_ignoring_case(name, unit); });
-}
-
 /// Returns true for a column name such as "Paid in".
 bool introduces_currency(std::string_view name) {
   const std::string_view suffix = name.substr(name.size() - std::min<size_t>(name.size(), 3));
@@ -52,15 +42,17 @@ bool refers_to_currency(std::string_view field, std::string_view currency_code) 
 
 Status CurrencyColumnCheck::add_field(std::string_view field, size_t line_number) {
   if (is_placeholder(field) || (is_declared_ && refers_to_currency(field, currency_code_))) return {};
-  std::optional<CurrencyMention> mention = is_scaled_unit(field) ? CurrencyMention() : parse_currency_mention(field);
-  if (!mention && introduces_currency(name_)) mention = parse_introduced_name(split_words(field));
-  const bool is_expected = mention && mention->includes_currency(currency_code_);
+  const bool has_units = is_declared_ || introduces_currency(name_) || is_unit_name(field);
+  const std::vector<UnitMention> mentions = has_units ? list_unit_mentions(field) : std::vector<UnitMention>();
+  const bool is_expected = !mentions.empty() && std::ranges::all_of(mentions, [&](const UnitMention& mention) {
+    return mention.includes_currency(currency_code_);
+  });
   if (is_declared_) return is_expected ? Status() : tl::unexpected(describe_mismatch(field));
-  if (!mention) {
+  if (mentions.empty()) {
     if (field.find_first_not_of('?') != std::string_view::npos) score_ -= 2;
     return {};
   }
-  score_ += mention->is_homonym ? 2 : 3;
+  score_ += mentions.front().is_homonym ? 2 : 3;
   if (!is_expected && !first_mismatch_) first_mismatch_.emplace(line_number, describe_mismatch(field));
   return {};
 }

@@ -1,43 +1,47 @@
 #pragma once
 
-// Recognizes the currencies that a spreadsheet names.
+// Free text, such as a title, never selects the currency or the scale of amounts: the wallet and the file format do.
+// It can only cause a refusal. Each word that may state a unit is checked alone, so that no other word can outvote it.
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/result.hpp"
+#include "csv/unit_vocabulary.hpp"
 
 namespace proofledger {
 
-/// A code, a symbol or an English name of a currency.
-struct CurrencyMention {
-  /// The currencies that it can mean, separated by spaces. Empty for an unknown symbol.
+/// A word, a number or a symbol that may state the unit of amounts.
+struct UnitMention {
+  std::string word;
+  UnitKind kind = UnitKind::currency;
+  /// The currencies that it can mean, separated by spaces. Empty for a scale and for an unknown currency.
   std::string codes;
-  /// True if it is also an ordinary word or a given name, such as ALL or BOB.
   bool is_homonym = false;
 
-  bool includes_currency(std::string_view code) const { return codes.find(code) != std::string::npos; }
+  bool includes_currency(std::string_view code) const { return is_listed_word(codes, code); }
 };
 
-/// Returns true for an upper-case ISO 4217 code.
-bool is_currency_code(std::string_view text);
 /// Returns true if `text` is `code` in any case, or a symbol of that currency.
 bool is_code_or_symbol(std::string_view text, std::string_view code);
-/// Returns nothing unless all of `text` names a currency.
-std::optional<CurrencyMention> parse_currency_mention(std::string_view text);
-/// Reads a currency's name after one or two unknown words. `words` follow a word such as "in", so it is no surname.
-std::optional<CurrencyMention> parse_introduced_name(std::span<const std::string> words);
 
-/// Returns the symbols in `text`, such as € and HK$.
-std::vector<CurrencyMention> list_currency_symbols(std::string_view text);
-std::string remove_currency_symbols(std::string_view text);
-/// Returns the symbols and upper-case codes in `title`, and what follows words such as "in" and "currency".
-std::vector<CurrencyMention> list_title_currencies(std::string_view title);
-/// Fails with "currency_mismatch" if `title` names a currency other than `code`.
-Status check_title_currency(std::string_view title, std::string_view code);
-/// Fails with "currency_mismatch" if `title` names a fraction or a multiple of a currency, such as cents.
-Status check_title_scale(std::string_view title);
+/// `is_unit_label` is true if `text` is known to be about a unit, so that every homonym counts.
+std::vector<UnitMention> list_unit_mentions(std::string_view text, bool is_unit_label = false);
+/// Returns true if `field`, of a column with unknown content, is the name of a unit and nothing else.
+bool is_unit_name(std::string_view field);
+
+/// The only reading of a file's amounts.
+struct AmountUnit {
+  /// Empty admits every currency.
+  std::vector<std::string> currency_codes;
+  bool is_minor_unit = false;
+  /// The user has declared that these state no unit. Unset if the command has no --ignore-word.
+  std::optional<std::vector<std::string>> ignored_words;
+};
+
+/// Fails with "currency_mismatch" if a word of `text` may state another unit. `subject` is what the message calls `text`.
+Status check_unit_text(std::string_view subject, std::string_view text, const AmountUnit& unit,
+                       bool is_unit_label = false);
 
 }  // namespace proofledger

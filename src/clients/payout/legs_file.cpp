@@ -29,7 +29,7 @@ class LegsTable : public CsvTableHandler {
   }
 
   Status handle_title(const CsvFields& fields) override {
-    return check_title_scale(file_.titles.emplace_back(join_title(fields)));
+    return check_unit_text("the title row", file_.titles.emplace_back(join_title(fields)), {});
   }
 
   // Any other column could hold a currency, or the rest of an amount with a comma.
@@ -76,19 +76,20 @@ Result<Amount> convert_amount(const LegRow& row, const Currency& currency, char 
 /// Titles that name any currency must name exactly those of the legs.
 Status check_titles(const std::filesystem::path& path, std::span<const std::string> titles,
                     const std::set<std::string>& codes) {
-  std::vector<CurrencyMention> mentions;
-  for (const std::string& title : titles) std::ranges::copy(list_title_currencies(title), std::back_inserter(mentions));
-  const auto is_used = [&](const CurrencyMention& mention) {
-    return std::ranges::any_of(codes, [&](const std::string& code) { return mention.includes_currency(code); });
-  };
+  std::vector<UnitMention> mentions;
+  for (const std::string& title : titles) {
+    const Status status = check_unit_text("the title row", title, {.currency_codes = {codes.begin(), codes.end()}});
+    if (!status) return make_error(status.error().code, "{}: {}", path.string(), status.error().message);
+    std::ranges::copy(list_unit_mentions(title), std::back_inserter(mentions));
+  }
   const auto is_named = [&](const std::string& code) {
     return std::ranges::any_of(mentions,
-                               [&](const CurrencyMention& mention) { return mention.includes_currency(code); });
+                               [&](const UnitMention& mention) { return mention.includes_currency(code); });
   };
-  if (mentions.empty() || (std::ranges::all_of(mentions, is_used) && std::ranges::all_of(codes, is_named))) return {};
+  if (mentions.empty() || std::ranges::all_of(codes, is_named)) return {};
   return make_error("currency_mismatch",
-                    "{}: the currencies in the title rows differ from those of the wallets, {}; nothing was sent",
-                    path.string(), fmt::join(codes, " and "));
+                    "{}: a title row has {}, but the wallets have {}; name all these currencies in the title, or none",
+                    path.string(), quote_field(mentions.front().word), fmt::join(codes, " and "));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/join.hpp>
 #include <map>
 #include <regex>
 
@@ -10,6 +9,7 @@
 #include "csv/csv_reader.hpp"
 #include "csv/currency_column.hpp"
 #include "csv/currency_text.hpp"
+#include "csv/text_tokens.hpp"
 
 namespace proofledger {
 namespace {
@@ -38,12 +38,13 @@ const KnownNames& get_known_names() {
 
 /// Turns "Amount in USD" into "Amount".
 std::string remove_currency(std::string_view name) {
-  std::vector<std::string> words = split_words(remove_currency_symbols(name));
-  std::erase_if(words, [](const std::string& word) {
-    const std::string upper_case_word = boost::to_upper_copy(word, std::locale::classic());
-    return upper_case_word == "IN" || is_currency_code(upper_case_word);
-  });
-  return boost::join(words, " ");
+  std::string rest;
+  for (const TextToken& token : split_tokens(name)) {
+    const std::string upper_case_text = boost::to_upper_copy(token.text, std::locale::classic());
+    if (token.kind != TokenKind::symbol && upper_case_text != "IN" && !is_currency_code(upper_case_text))
+      rest += token.text;
+  }
+  return rest;
 }
 
 bool is_amount_name(const std::string& name) {
@@ -114,19 +115,8 @@ Status check_selection(std::string_view role, std::span<const size_t> indexes, s
   return make_error("csv_invalid", "--column {}: the header has no column {}", role, quote_field(*mapped_name));
 }
 
-Status check_amount_unit(const std::string& name, std::string_view currency_code) {
-  bool has_other_unit = std::ranges::any_of(list_currency_symbols(name), [&](const CurrencyMention& symbol) {
-    return !symbol.includes_currency(currency_code);
-  });
-  for (std::string& word : split_words(name)) {
-    const bool is_ordinary_word = word == "all" || word == "All" || word == "top" || word == "Top";
-    if (is_ordinary_word) continue;
-    boost::to_upper(word, std::locale::classic());
-    has_other_unit |= word == "CENTS" || word == "MINOR" || (is_currency_code(word) && word != currency_code);
-  }
-  if (!has_other_unit) return {};
-  return make_error("currency_mismatch", "the unit of the column {} is not {}, the sender's currency",
-                    quote_field(name), currency_code);
+Status check_amount_unit(const std::string& name, const ColumnMapping& mapping, std::string_view currency_code) {
+  return check_unit_text("the column name", name, make_payout_unit(mapping, currency_code), /*is_unit_label=*/true);
 }
 
 void add_other_candidates(std::span<const std::string> header, const ColumnMapping& mapping,
@@ -135,7 +125,7 @@ void add_other_candidates(std::span<const std::string> header, const ColumnMappi
   for (const size_t index : columns.extras) {
     const std::string name = normalize_column_name(header[index]);
     const auto matches_name = [&](const std::regex& pattern) { return std::regex_match(name, pattern); };
-    if (!mapping.amount && is_amount_name(header[index]) && check_amount_unit(header[index], currency_code)) {
+    if (!mapping.amount && is_amount_name(header[index]) && check_amount_unit(header[index], mapping, currency_code)) {
       columns.other_amounts.push_back(index);
     }
     if (mapping.recipient || matches_name(known_names.sender)) continue;
@@ -180,7 +170,7 @@ Result<PayoutColumns> select_payout_columns(std::span<const std::string> header,
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("recipient", recipients, header, mapping.recipient));
   const std::vector<size_t> amounts = unassigned.take_amount_columns(mapping.amount);
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("amount", amounts, header, mapping.amount));
-  PROOFLEDGER_RETURN_IF_ERROR(check_amount_unit(header[amounts.at(0)], currency_code));
+  PROOFLEDGER_RETURN_IF_ERROR(check_amount_unit(header[amounts.at(0)], mapping, currency_code));
   const std::vector<size_t> references = unassigned.take_columns(mapping.reference, known_names.reference);
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("reference", references, header, mapping.reference));
 
@@ -192,6 +182,10 @@ Result<PayoutColumns> select_payout_columns(std::span<const std::string> header,
   columns.extras = unassigned.take_remaining_columns();
   add_other_candidates(header, mapping, currency_code, columns);
   return columns;
+}
+
+AmountUnit make_payout_unit(const ColumnMapping& mapping, std::string_view currency_code) {
+  return {.currency_codes = {std::string(currency_code)}, .ignored_words = mapping.ignored_words};
 }
 
 bool is_party_column(std::string_view name) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.hpp"
+#include "csv/currency_text.hpp"
 
 namespace proofledger {
 
@@ -20,6 +20,8 @@ struct ColumnMapping {
   std::optional<std::string> currency;
   /// These columns have no effect at all.
   std::vector<std::string> ignored;
+  /// These words of a title or a header state no currency or scale.
+  std::vector<std::string> ignored_words;
   /// Takes an integer after an integer amount as a separate field, and not as the rest of the amount.
   bool has_integer_amounts = false;
 };
@@ -50,6 +52,8 @@ bool is_payout_header(std::span<const std::string> fields, const ColumnMapping& 
 /// `currency_code`.
 Result<PayoutColumns> select_payout_columns(std::span<const std::string> header, const ColumnMapping& mapping,
                                             std::string_view currency_code);
+
+AmountUnit make_payout_unit(const ColumnMapping& mapping, std::string_view currency_code);
 
 /// Returns true for a column such as "Payee" or "First Name".
 bool is_party_column(std::string_view name);

@@ -53,7 +53,7 @@ class PayoutTable : public CsvTableHandler {
  public:
   PayoutTable(const ColumnMapping& mapping, const Currency& currency, RowErrors& errors,
               const std::function<Status(RawRow)>& on_row)
-      : mapping_(mapping), currency_(currency), errors_(errors), on_row_(on_row) {}
+      : mapping_(mapping), currency_(currency), unit_(make_payout_unit(mapping, get_currency_code(currency))), errors_(errors), on_row_(on_row) {}
 
   std::string describe_header() const override {
     return fmt::format("\"{},{}\" or other names that --column recipient=NAME and --column amount=NAME select",
@@ -67,12 +67,12 @@ class PayoutTable : public CsvTableHandler {
       return make_error("csv_invalid",
                         "the row is above the header, but has a recipient and an amount like a data row");
     }
-    const std::string title = join_title(fields);
-    return check_title_scale(title).and_then([&] { return check_title_currency(title, get_currency_code(currency_)); });
+    return check_unit_text("the title row", join_title(fields), unit_);
   }
 
   Status handle_header(const CsvFields& fields, char delimiter) override {
     header_ = fields;
+    has_values_.resize(fields.size());
     return select_payout_columns(fields, mapping_, get_currency_code(currency_)).map([&](PayoutColumns columns) {
       columns_ = std::move(columns);
       const std::string_view code = get_currency_code(currency_);
@@ -98,12 +98,21 @@ class PayoutTable : public CsvTableHandler {
     if (may_be_total_label(row.reference)) row.total_label = row.reference.substr(0, label_size_max);
     for (const size_t index : columns_.extras) {
       const std::string& field = fields[index];
+      if (!field.empty()) has_values_[index] = true;
       if (may_be_total_label(field)) row.total_label = field.substr(0, label_size_max);
       const bool is_omitted =
           partly_digested_columns_.contains(index) && refers_to_currency(field, get_currency_code(currency_));
       if (!field.empty() && !is_omitted) extra_digest_ += hash_field(field);
     }
     return on_row_(std::move(row));
+  }
+
+  /// A name above an empty column is a note about the others.
+  Status check_header_notes() const {
+    for (const size_t index : columns_.extras) {
+      if (!has_values_[index]) PROOFLEDGER_RETURN_IF_ERROR(check_unit_text("the header", header_[index], unit_));
+    }
+    return {};
   }
 
   ExtraColumns finish_table() const {
@@ -218,9 +227,12 @@ class PayoutTable : public CsvTableHandler {
 
   const ColumnMapping& mapping_;
   const Currency& currency_;
+  const AmountUnit unit_;
   RowErrors& errors_;
   const std::function<Status(RawRow)>& on_row_;
   CsvFields header_;
+  /// By the column index of an extra.
+  std::vector<bool> has_values_;
   PayoutColumns columns_;
   bool may_split_amounts_ = false;
   TentativeError split_amount_;
@@ -248,7 +260,7 @@ Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const 
                                        const Currency& currency, RowErrors& errors,
                                        const std::function<Status(RawRow)>& on_row) {
   PayoutTable table(mapping, currency, errors, on_row);
-  return read_csv_table(path, table).map([&] { return table.finish_table(); });
+  return read_csv_table(path, table).and_then([&] { return table.check_header_notes(); }).map([&] { return table.finish_table(); });
 }
 
 }  // namespace proofledger

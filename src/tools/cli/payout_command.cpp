@@ -22,6 +22,7 @@ struct PayoutCommandOptions {
   std::string decimal_separator;
   std::vector<std::string> column_assignments;
   std::vector<std::string> ignored_columns;
+  std::vector<std::string> ignored_words;
   bool has_integer_amounts = false;
   PayoutOptions payout;
 };
@@ -40,6 +41,7 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSe
   Result<ColumnMapping> columns = parse_column_mapping(options.column_assignments);
   if (!columns) return make_error(usage_error_code, "--column: {}", columns.error().message);
   columns->ignored = options.ignored_columns;
+  columns->ignored_words = options.ignored_words;
   columns->has_integer_amounts = options.has_integer_amounts;
   PayoutFileOptions file_options{
       .currency = session.state.currency, .account_count = session.state.account_count, .columns = *columns};
@@ -201,6 +203,11 @@ void add_payout_command(CommandLine& command_line) {
   command.add_option("--ignore-column", options->ignored_columns, "Read the file as if it lacked this column")
       ->allow_extra_args(false)
       ->type_name("NAME");
+  command
+      .add_option("--ignore-word", options->ignored_words,
+                  "This word of a title or of the header states no currency or scale")
+      ->allow_extra_args(false)
+      ->type_name("WORD");
   command.add_flag("--integer-amounts", options->has_integer_amounts,
                    "Read an unquoted 12,50 as the amount 12 and another field");
   command.add_option("--decimal-separator", options->decimal_separator, "Needed for amounts such as 1,234")
