@@ -2,7 +2,6 @@
 
 from api_client import call_operation, make_transfer, sign_transactions
 from harness import DEFAULT_BALANCE, wait_until
-from known_failure import expect_known_failure
 from payout_case import ROW_FIRST_NONCE, PayoutTestCase, wait_for_final_status
 
 SALARIES = [(1, 100, "salary"), (2, 200, "salary"), (3, 300, "salary")]
@@ -24,6 +23,5 @@ class AmendmentAfterConflictTest(PayoutTestCase):
         self.submit_failing_transfer(ROW_FIRST_NONCE + len(SALARIES))
         self.run_payout(file, **options)
         self.assert_paid_exactly(SALARIES + SALARIES[:2])
-        result = self.start_payout(self.write_rows(SALARIES), amend=True, **options).wait_for_result()
-        with expect_known_failure("a failed transfer with a row's nonce is classified as a skip of version 0.2.0"):
-            self.assertIsNone(result.get("error"))
+        self.run_payout(self.write_rows(SALARIES), amend=True, **options)
+        self.assert_paid_exactly(2 * SALARIES)

@@ -4,7 +4,6 @@ import json
 import tarfile
 
 from harness import ClusterTestCase, write_csv
-from known_failure import expect_known_failure
 from payout_case import ROW_FIRST_NONCE
 from write_stored_payouts import PAYOUT_ARCHIVE, PAYOUTS, ROWS, start_payout
 
@@ -35,10 +34,26 @@ class PayoutUpgradeTest(ClusterTestCase):
         self.assertEqual(start_payout(cluster, 12, skip_paid=True, **options).wait_for_json()["paid_row_count"], 3)
         self.assertEqual(cluster.export_balances()[1], initial_balance)
 
-        start_payout(cluster, 13, **options).process.communicate()
-        balance = cluster.export_balances()[1]
-        with expect_known_failure("an interrupted batch of version 0.2.0 does not show that it skipped a row"):
-            self.assertEqual(balance, initial_balance)
+        # The batch of wallet 13 is interrupted.
+        self.assert_error(start_payout(cluster, 13, **options).wait_for_json(1), "payout_similar", "Version 0.2.0")
+        self.assertEqual(start_payout(cluster, 13, skip_paid=True, **options).wait_for_json()["paid_row_count"], 3)
+        self.assertEqual(cluster.export_balances()[1], initial_balance)
+
+    def test_amendment_without_a_paid_row_does_not_pay_a_skipped_row(self):
+        cluster = self.start_stored_cluster()
+        write_csv(cluster.directory / "payout.csv", ["recipient", "amount", "reference", "note"], ROWS[:1])
+        command = start_payout(cluster, 12, name="Payroll January", amend=True, allow_repeats=True,
+                               allow_changed_rows=True)
+        self.assert_error(command.wait_for_json(1), "payout_similar", "Version 0.2.0")
+
+    def test_amended_batch_does_not_hide_a_skipped_row(self):
+        cluster = self.start_stored_cluster()
+        header, options = ["recipient", "amount", "reference", "note"], {"name": "Payroll January", "amend": True}
+        write_csv(cluster.directory / "payout.csv", header, ROWS[1:])
+        start_payout(cluster, 13, **options).wait_for_json()
+        write_csv(cluster.directory / "payout.csv", header, ROWS)
+        self.assert_error(start_payout(cluster, 13, allow_repeats=True, **options).wait_for_json(1), "payout_similar",
+                          "Version 0.2.0")
 
     def test_stored_payouts_are_paid_once(self):
         cluster = self.start_stored_cluster()

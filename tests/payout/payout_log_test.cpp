@@ -16,7 +16,7 @@ constexpr Nonce log_nonce = payout_log_nonces.first;
 constexpr Nonce row_nonce = payout_row_nonces.first;
 
 Transaction make_entry(const PayoutBatch& batch) {
-  return {.nonce = batch.entry_nonce, .operation = encode_log_entry(batch).value()};
+  return {.nonce = batch.entry_nonce, .expiry_height = encode_entry_expiry(batch), .operation = encode_log_entry(batch).value()};
 }
 
 // Another encoding would make every payout of an earlier version unrecognizable.
@@ -96,6 +96,15 @@ TEST(PayoutLog, CheckedHeightDerivesFromTheExpiryAndPrecedesTheEntry) {
     log.add_transaction(entry, entry_height);
     EXPECT_EQ(log.batches.at(0).checked_height, expected_height);
   }
+}
+
+TEST(PayoutLog, ExpiryShowsWhetherAnEntryRecordsItsSkips) {
+  const PayoutBatch batch{log_nonce, log_nonce, {}, row_nonce, 5, 100};
+  Transaction entry = make_entry(batch);
+  EXPECT_EQ(entry.expiry_height, 281'474'976'710'756);
+  EXPECT_EQ(decode_log_entry(entry), batch);
+  entry.expiry_height = 12'101;
+  EXPECT_FALSE(decode_log_entry(entry).value().records_skips);
 }
 
 TEST(LogCache, IsUsedOnlyIfTheChainHasItsAnchor) {

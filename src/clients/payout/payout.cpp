@@ -12,8 +12,6 @@ namespace {
 
 constexpr unsigned step_count_max = 1000;
 constexpr Duration poll_interval = 50ms;
-/// An older comparison is extended before its entry is sent, whose expiry height derives from it.
-constexpr Duration comparison_age_max = 30s;
 
 enum class Progress : uint8_t { repeat, done };
 
@@ -138,7 +136,6 @@ class PayoutRun {
     if (request.requires_paid_rows && !options_.skips_paid_rows) return refuse_changed_file();
     if (!open_nonces_.empty() && !has_open_rows) return wait_for_last_batch();
 
-    const auto comparison_time = std::chrono::steady_clock::now();
     const Result<ComparisonSet> set =
         repeat_check_.prove_comparison_set(request.has_new_rows, match_.surplus_transfers);
     PROOFLEDGER_RETURN_IF_ERROR(set);
@@ -169,10 +166,6 @@ class PayoutRun {
       // The cancelled rows are paid by the next batch.
       may_retry_failures_ = true;
       return wallet_.cancel_nonces(payout.back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
-    }
-    if (std::chrono::steady_clock::now() - comparison_time > comparison_age_max) {
-      const Result<bool> has_repeat = repeat_check_.has_concurrent_repeat();
-      if (has_repeat != false) return has_repeat.map([](bool) { return Progress::repeat; });
     }
     return append_batch(list_skipped_ranges(*skipped_payments));
   }
@@ -265,7 +258,7 @@ class PayoutRun {
   /// Returns false if another transaction took the entry's nonce, or may have paid a row in the meantime.
   Result<bool> record_batch(const PayoutBatch& batch) {
     const Result<SubmissionResult> result = encode_log_entry(batch).and_then([&](const Transfer& entry) {
-      return wallet_.send_operation(entry, batch.entry_nonce, batch.checked_height + entry_validity_block_count);
+      return wallet_.send_operation(entry, batch.entry_nonce, encode_entry_expiry(batch));
     });
     PROOFLEDGER_RETURN_IF_ERROR(result);
     log_.add_transaction(result->transaction, result->get_height());

@@ -13,6 +13,10 @@ constexpr unsigned row_count_bit_count = 24;
 constexpr Amount row_count_mask = (Amount{1} << row_count_bit_count) - 1;
 /// One below the first row nonce, so that no entry has the invalid amount 0.
 constexpr Nonce row_nonce_origin = payout_row_nonces.first - 1;
+/// Above every expiry height that an earlier version has chosen, and exact as a double.
+constexpr Height expiry_origin = Height{1} << 48;
+/// Earlier versions added it to the executed height.
+constexpr Height old_validity_block_count = 12'001;
 
 struct EntryReference {
   PayoutIdentity file;
@@ -57,6 +61,10 @@ Result<Transfer> encode_log_entry(const PayoutBatch& batch) {
                   .reference = decode<ClientReference>(encode(reference)).value()};
 }
 
+Height encode_entry_expiry(const PayoutBatch& batch) {
+  return expiry_origin + batch.checked_height;
+}
+
 Transfer encode_skip_entry(const SkipEntry& entry) {
   const SkipReference reference{entry.range.first_nonce, entry.sequence_digest, entry.range.leg_index};
   return {log_recipient, entry.range.nonce_count, decode<ClientReference>(encode(reference)).value()};
@@ -71,13 +79,16 @@ std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction) {
   if (!is_log_entry(transaction.nonce, transaction.operation)) return std::nullopt;
   const auto* transfer = &std::get<Transfer>(transaction.operation);
   const EntryReference reference = decode<EntryReference>(transfer->reference.bytes).value();
+  const bool records_skips = transaction.expiry_height >= expiry_origin;
+  const Height expiry_offset = records_skips ? expiry_origin : old_validity_block_count;
   const PayoutBatch batch{
       .entry_nonce = transaction.nonce,
       .payout_nonce = transaction.nonce - reference.payout_distance,
       .file = reference.file,
       .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
       .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask),
-      .checked_height = std::max(transaction.expiry_height, entry_validity_block_count) - entry_validity_block_count};
+      .checked_height = std::max(transaction.expiry_height, expiry_offset) - expiry_offset,
+      .records_skips = records_skips};
   return encode_log_entry(batch) ? std::optional(batch) : std::nullopt;
 }
 

@@ -27,9 +27,6 @@ Prefix truncate_hash(const Hash& hash) {
   return prefix;
 }
 
-/// The expiry height of a batch's entry minus its checked_height. Earlier versions added it to the executed height.
-inline constexpr Height entry_validity_block_count = 12'001;
-
 /// Payments outside a payout's nonces that count for its rows: one leg of each of `nonce_count` consecutive nonces.
 struct SkippedRange {
   uint16_t leg_index = 0;
@@ -64,6 +61,8 @@ struct PayoutBatch {
   Height checked_height = 0;
   /// Ascending.
   std::vector<SkippedRange> skipped_ranges;
+  /// False for an entry of an earlier version, whose --skip-paid may have counted payments without a skip entry.
+  bool records_skips = true;
 
   /// Is empty, with `last` below `first`, if row_count is 0.
   NonceRange get_row_nonces() const { return {first_row_nonce, first_row_nonce + row_count - 1}; }
@@ -76,7 +75,9 @@ using Payout = std::vector<PayoutBatch>;
 /// Returns a transfer to an id that no account can have, so it moves no money. Fails with "payout_log_full" if a field
 /// is out of range.
 Result<Transfer> encode_log_entry(const PayoutBatch& batch);
-/// The same for a skip entry, which earlier versions ignore.
+/// Returns the expiry height of the entry of a new batch, which encodes its checked_height and that it records_skips.
+Height encode_entry_expiry(const PayoutBatch& batch);
+/// Like encode_log_entry(), for a skip entry, which earlier versions ignore.
 Transfer encode_skip_entry(const SkipEntry& entry);
 /// Returns true for a transfer to that id with a nonce of the log. Its amount is not money.
 bool is_log_entry(Nonce nonce, const Operation& operation);

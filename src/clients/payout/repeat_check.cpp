@@ -38,7 +38,7 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
     set.late_payments = collect_payments(late_batches, open_nonces_) - collect_payments(selection_.payout);
   }
   if (has_new_rows && (options_.allows_repeats || options_.skips_paid_rows || selection_.predecessor)) {
-    PROOFLEDGER_RETURN_IF_ERROR(detect_unrecorded_skips(!surplus_transfers.empty()).map([&](bool has_skips) {
+    PROOFLEDGER_RETURN_IF_ERROR(detect_unrecorded_skips().map([&](bool has_skips) {
       set.has_unrecorded_skips = has_skips;
     }));
   }
@@ -68,18 +68,20 @@ Result<std::optional<RowHashes>> RepeatCheck::fetch_row_hashes(const PayoutBatch
   return hash_rows(transfers);
 }
 
-// Version 0.2.0 recorded a random digest if it skipped a row. A first batch without skips has the digest of its own
-// rows.
-Result<bool> RepeatCheck::detect_unrecorded_skips(bool has_surplus_transfers) const {
-  const Payout& payout = selection_.payout;
-  if (payout.empty() || !payout.front().skipped_ranges.empty()) return false;
-  // An entry has accepted this file, but not all its rows.
-  if (options_.name.empty() && payout.back().file.key == selection_.key) return true;
-  // A surplus transfer may be another sender's with a row's nonce, which changes the hashes too.
-  if (has_surplus_transfers) return false;
-  return fetch_row_hashes(payout.front()).map([&](const std::optional<RowHashes>& hashes) {
-    return hashes && compute_sequence_digest(hashes->sequence_hash, {}) != payout.front().file.sequence_digest;
-  });
+// Version 0.2.0 recorded a random digest if it skipped a row. So only a digest that known rows reproduce excludes skips.
+Result<bool> RepeatCheck::detect_unrecorded_skips() const {
+  for (const PayoutBatch& batch : selection_.payout) {
+    const auto has_digest = [&](const Hash& sequence_hash) {
+      return compute_sequence_digest(sequence_hash, {}) == batch.file.sequence_digest;
+    };
+    if (batch.records_skips || !batch.skipped_ranges.empty() || has_digest(file_.sequence_hash)) continue;
+    // A retry has the digest of the batch that it retries.
+    if (&batch != &selection_.payout.front() && (&batch)[-1].file == batch.file) continue;
+    const Result<std::optional<RowHashes>> hashes = fetch_row_hashes(batch);
+    PROOFLEDGER_RETURN_IF_ERROR(hashes);
+    if (!*hashes || !has_digest((*hashes)->sequence_hash)) return true;
+  }
+  return false;
 }
 
 Status RepeatCheck::check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const {

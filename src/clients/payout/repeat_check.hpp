@@ -24,7 +24,7 @@ struct ComparisonSet {
   RowSelector selects_row = is_row_unpaid;
   /// False if an entry has accepted the same rows.
   bool has_new_rows = true;
-  /// Version 0.2.0 ran the payout with --skip-paid, and the log does not say which payments it counted.
+  /// Version 0.2.0 may have run the payout with --skip-paid, and the log does not say which payments it counted.
   bool has_unrecorded_skips = false;
 };
 
@@ -74,7 +74,7 @@ class RepeatCheck {
   /// Returns the hashes of the rows of `batch` by their receipts, or nothing unless transfers have used all its nonces.
   Result<std::optional<RowHashes>> fetch_row_hashes(const PayoutBatch& batch) const;
   /// See ComparisonSet::has_unrecorded_skips. The file must have new rows.
-  Result<bool> detect_unrecorded_skips(bool has_surplus_transfers) const;
+  Result<bool> detect_unrecorded_skips() const;
   /// Fails if a row equals one of `payments` that the payout's first run may have excluded with --after.
   Status check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const;
   AdvisedSearch make_late_search(const ComparisonSet& set, MatchRule rule) const;
