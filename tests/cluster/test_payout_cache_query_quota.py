@@ -1,18 +1,21 @@
 """The verification of the payout cache does not exhaust a small query quota."""
 
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase
 
 
 class PayoutCacheQueryQuotaTest(PayoutTestCase):
+    def pay_under_quota(self, queries_per_second, **options):
+        rows = [(index, index, f"INV-{index}") for index in range(1, 6)]
+        self.run_payout(self.write_rows(rows[:1]))
+        token_file = self.get_path(f"quota-{self.sender}.token")
+        self.cluster.run_command("token", "issue", accounts=self.sender, queries_per_second=queries_per_second,
+                                 output=token_file)
+        for row in rows[1:]:
+            self.run_payout(self.write_rows([row]), token_file=token_file, **options)
+        self.assert_paid_exactly(rows)
+
     def test_consecutive_payouts_of_one_row_fit_the_quota(self):
-        self.run_payout(self.write_rows([(1, 1, "INV-1")]))
-        token_file = self.get_path("quota.token")
-        self.cluster.run_command("token", "issue", accounts=self.sender, queries_per_second=2, output=token_file)
-        for index in range(2, 6):
-            file = self.write_rows([(index, index, f"INV-{index}")])
-            result = self.start_payout(file, token_file=token_file, timeout=10).wait_for_result()
-            if not result["ok"]:
-                break
-        with expect_known_failure("each cache anchor costs about 100 units of a producer's query quota"):
-            self.assertIsNone(result.get("error"))
+        self.pay_under_quota(2, timeout=10)
+
+    def test_consecutive_payouts_of_one_row_fit_the_smallest_quota(self):
+        self.pay_under_quota(1, timeout=30)

@@ -55,7 +55,7 @@ struct AnchoredFile {
   }
 
   Hash compute_checksum(const Value& value, const CacheAnchor& anchor) const {
-    static constexpr HashDomain checksum_domain("proofledger payout cache 2");
+    static constexpr HashDomain checksum_domain("proofledger payout cache 3");
     return hash_values(checksum_domain, chain_id, sender, value, anchor);
   }
 };

@@ -71,10 +71,18 @@ Result<std::vector<PaidTransfer>> CosignedLegs::fetch_legs(Height first_height) 
     PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_statement(range->end_height, last_height, add_legs));
     scan_outcomes_at_two_producers(wallet_, range->end_height, last_height, add_legs);
     range->end_height = last_height + 1;
-    if (const Result<CacheAnchor> anchor = anchors_.create_anchor()) cache_.save_value(*range, *anchor);
+    save_range(*range);
   }
   range_ = std::move(*range);
   return range_.legs;
+}
+
+void CosignedLegs::save_range(CosignedLegRange range) const {
+  const Result<CacheAnchor> anchor = anchors_.create_anchor();
+  if (!anchor) return;
+  range.end_height = std::clamp(anchor->height + 1, range.first_height, range.end_height);
+  std::erase_if(range.legs, [&](const PaidTransfer& paid) { return paid.height >= range.end_height; });
+  cache_.save_value(range, *anchor);
 }
 
 }  // namespace proofledger

@@ -25,6 +25,9 @@ class CosignedLegs {
   Result<std::vector<PaidTransfer>> fetch_legs(Height first_height);
 
  private:
+  /// Saves the part up to the latest anchor.
+  void save_range(CosignedLegRange range) const;
+
   Wallet& wallet_;
   AnchorSource& anchors_;
   AnchoredFile<CosignedLegRange> cache_;

@@ -9,7 +9,7 @@
 namespace proofledger {
 namespace {
 
-constexpr HashDomain segment_domain("proofledger fingerprints 2");
+constexpr HashDomain segment_domain("proofledger fingerprints 3");
 constexpr size_t segment_fingerprint_count = size_t{1} << 16;
 constexpr size_t small_segment_size_max = segment_fingerprint_count * sizeof(Fingerprint) / 4;
 constexpr size_t small_segment_count_max = 16;

@@ -87,25 +87,39 @@ Result<NonceSet> PaymentHistory::find_unpaid_nonces(NonceSet nonces) {
 Status PaymentHistory::fetch_into_cache(const NonceSet& nonces,
                                         const std::function<void(const FinalTransaction&)>& visit) {
   if (nonces.empty()) return {};
-  const Result<CacheAnchor> anchor = anchors_.create_anchor();
-  PROOFLEDGER_RETURN_IF_ERROR(anchor);
-  cache_.set_anchor(*anchor);
   on_fetch_(nonces.size());
+  std::vector<FinalTransaction> consumers;
   Status status = wallet_.scan_transactions(nonces, [&](const FinalTransaction& consumer) {
     visit(consumer);
-    const PaidTransfers transfers = list_paid_transfers(consumer);
-    for (const PaidTransfer& paid : transfers) cache_.add_paid_nonce(paid.nonce, paid.transfer);
-    if (transfers.empty()) cache_.add_unpaid_nonces({consumer.transaction.nonce, get_last_nonce(consumer.transaction)});
+    consumers.push_back(consumer);
+    if (consumers.size() == scan_window_size) cache_transactions(std::exchange(consumers, {}));
   });
+  cache_transactions(consumers);
   cache_.flush_buffer();
   return status;
 }
 
+void PaymentHistory::cache_transactions(std::span<const FinalTransaction> consumers) {
+  for (const FinalTransaction& consumer : consumers)
+    anchors_.observe_transaction(consumer.transaction.nonce, consumer.height);
+  if (consumers.empty() || !update_anchor()) return;
+  for (const FinalTransaction& consumer : consumers) {
+    const PaidTransfers transfers = list_paid_transfers(consumer);
+    for (const PaidTransfer& paid : transfers) cache_.add_paid_nonce(paid.nonce, paid.transfer);
+    if (transfers.empty()) cache_.add_unpaid_nonces({consumer.transaction.nonce, get_last_nonce(consumer.transaction)});
+  }
+}
+
+bool PaymentHistory::update_anchor() {
+  return anchors_.create_anchor().map([&](const CacheAnchor& anchor) { cache_.set_anchor(anchor); }).has_value();
+}
+
 void PaymentHistory::record_rows(const RowStore& rows, const NonceSet& nonces) {
   if (nonces.empty()) return;
-  const Result<CacheAnchor> anchor = anchors_.create_anchor();
-  if (!anchor) return;
-  cache_.set_anchor(*anchor);
+  rows.visit_rows([&](const PayoutRow& row) {
+    if (row.result.is_paid()) anchors_.observe_transaction(row.result.nonce, row.result.height);
+  });
+  if (!update_anchor()) return;
   rows.visit_rows([&](const PayoutRow& row) {
     if (row.result.is_paid() && contains(nonces, row.result.nonce))
       cache_.add_paid_nonce(row.result.nonce, row.transfer);

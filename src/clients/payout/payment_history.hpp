@@ -57,6 +57,10 @@ class PaymentHistory {
  private:
   Status search_table(RowTable& table, const HistorySearch& search);
   Status fetch_into_cache(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
+  /// Adds nothing if no anchor is available.
+  void cache_transactions(std::span<const FinalTransaction> consumers);
+  /// Returns false after a failure.
+  bool update_anchor();
 
   Wallet& wallet_;
   AnchorSource& anchors_;

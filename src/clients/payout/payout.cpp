@@ -261,7 +261,7 @@ class PayoutRun {
       return wallet_.send_operation(entry, batch.entry_nonce, encode_entry_expiry(batch));
     });
     PROOFLEDGER_RETURN_IF_ERROR(result);
-    log_.add_transaction(result->transaction, result->get_height());
+    add_log_transaction(result->transaction, result->get_height());
     save_log();
     if (result->status != SubmissionStatus::finalized) return false;
     may_retry_failures_ = false;
@@ -312,6 +312,11 @@ class PayoutRun {
     return match_payments(collect_payments(selection_.payout, NonceSet(make_nonce_interval(batch.get_row_nonces()))));
   }
 
+  void add_log_transaction(const Transaction& transaction, Height height) {
+    log_.add_transaction(transaction, height);
+    anchors_.observe_transaction(transaction.nonce, height);
+  }
+
   void save_log() {
     if (const Result<CacheAnchor> anchor = anchors_.create_anchor()) cache_.save_value(log_, *anchor);
   }
@@ -340,7 +345,7 @@ class PayoutRun {
     if (const auto entries = used->find(log_.next_entry_nonce); entries != used->end()) {
       PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(
           NonceSet(NonceInterval(log_.next_entry_nonce, entries->upper())),
-          [&](const FinalTransaction& entry) { log_.add_transaction(entry.transaction, entry.height); }));
+          [&](const FinalTransaction& entry) { add_log_transaction(entry.transaction, entry.height); }));
       save_log();
     }
     return prove_open_nonces();
