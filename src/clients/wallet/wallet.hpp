@@ -34,6 +34,7 @@ class Wallet {
 
   Client& get_client() const { return client_; }
   AccountId get_id() const { return account_id_; }
+  Duration get_timeout() const { return timeout_; }
 
   /// Returns the account at or above every height that this object has seen. It may omit any nonce but `first_nonce`.
   Result<FinalAccount> prove_account(Nonce first_nonce = 0);

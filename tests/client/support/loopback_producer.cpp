@@ -22,8 +22,8 @@ std::vector<Account> make_wallets(const KeySeed& wallet_seed, uint32_t wallet_co
 
 }  // namespace
 
-LoopbackProducer::LoopbackProducer(uint32_t wallet_count) : ledger_(chain_, make_wallets(wallet_seed, wallet_count)) {
-  const NodeId id = make_producer_id(0);
+LoopbackProducer::LoopbackProducer(uint32_t wallet_count, uint32_t producer_index) : ledger_(chain_, make_wallets(wallet_seed, wallet_count)) {
+  const NodeId id = make_producer_id(producer_index);
   for (int attempt_count = 0; !host_; ++attempt_count) {
     PROOFLEDGER_ASSERT(attempt_count < 100, "no free loopback port");
     address_ = fmt::format("127.0.0.1:{}", 10000 + get_native_random_source().draw_uint64() % 10000);
