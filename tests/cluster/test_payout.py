@@ -160,9 +160,10 @@ class PayoutTest(PayoutTestCase):
         file = self.write_rows(rows)
         self.run_payout(file, name="Februar 2027-02")
         self.run_payout(file, name="März 2027-03", after="februar_2027_02")
-        for name in ("MÄRZ 2027-03", "Ma\u0308rz 2027-03", "März 202703", "März – 2027-03", "März (2027-03)",
-                     "Mrz 2027-03", "März 2027-033", "März 2027-04", "march"):
-            for options in {}, {"after": "Februar 2027-02"}, {"allow_repeats": True}, {"skip_paid": True}:
+        for options in {}, {"after": "Februar 2027-02"}, {"allow_repeats": True}, {"skip_paid": True}:
+            for name in "MÄRZ 2027-03", "Ma\u0308rz 2027-03", "März – 2027-03", "März (2027-03)":
+                self.assertTrue(self.run_payout(file, name=name, **options)["is_already_paid"])
+            for name in "März 202703", "Mrz 2027-03", "März 2027-033", "März 2027-04", "march":
                 self.assert_error(self.run_payout(file, 1, name=name, **options), "payout_repeated", "exact name")
         self.assert_error(self.run_payout(file, 1, name="April", after="Mrz 2027-03"), "payout_not_found")
         self.assert_error(self.run_payout(file, 1, name="März 2027-03", after="März 2027-03"), "payout_ambiguous")

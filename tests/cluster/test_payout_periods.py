@@ -134,11 +134,9 @@ class PayoutPeriodTest(PayoutTestCase):
     def test_name_with_another_case_of_a_non_ascii_letter_is_already_paid(self):
         file = self.write_rows(SALARIES)
         self.run_payout(file, name="März")
-        command = self.start_payout(file, name="MÄRZ")
-        command.process.communicate()
-        self.assert_paid_exactly(SALARIES)
-        with expect_known_failure("the recorded hash of a name folds only ASCII case"):
-            self.assertEqual(command.process.returncode, 0)
+        self.assertTrue(self.run_payout(file, name="MÄRZ")["is_already_paid"])
+        self.run_payout(file, name="April", after="(MÄRZ)")
+        self.assert_paid_exactly(2 * SALARIES)
 
     def test_row_is_not_paid_beside_a_transfer_that_a_producer_withholds(self):
         file = self.write_rows(INVOICES)

@@ -17,5 +17,43 @@ TEST(PayoutNameTest, FindsVerbatimKeysOfEarlierVersions) {
   EXPECT_EQ(resolve_name_key(log, "Feb-2027"), compute_name_key("feb2027"));
 }
 
+PayoutLog make_log(std::initializer_list<const char*> names) {
+  PayoutLog log;
+  for (const char* name : names) log.batches.push_back({.file = {compute_name_key(normalize_payout_name(name))}});
+  return log;
+}
+
+bool finds_recorded_name(const char* recorded_name, const char* name) {
+  const PayoutLog log = make_log({recorded_name});
+  return resolve_name_key(log, name) == log.batches.front().file.key;
+}
+
+TEST(PayoutNameTest, FindsAnotherCaseNormalizationFormOrSeparator) {
+  for (const auto& [first, second] : {std::pair("März-2027", "MÄRZ 2027"),
+                                      {"Зарплата Январь 2027", "ЗАРПЛАТА январь 2027"},
+                                      {"février-2027", "FE\u0301VRIER-2027"},
+                                      {"Payroll – January 2027", "Payroll - January-2027"},
+                                      {"Payroll (January 2027)", "payroll-january-2027"},
+                                      {"Löhne: 2027-01", "LÖHNE\u00A02027/01"}}) {
+    EXPECT_TRUE(finds_recorded_name(first, second)) << first;
+    EXPECT_TRUE(finds_recorded_name(second, first)) << second;
+  }
+}
+
+TEST(PayoutNameTest, OtherNamesStayDistinct) {
+  for (const auto& [first, second] : {std::pair("März", "Marz"), {"1:11", "11:1"}, {"1–11", "111"}, {"A+", "A"},
+                                      {"(", ")"}, {"\xFF", "\xFE"}, {"ä 1 2 3 4 5 6 7 8 9 10 11 12 13", "ä 1"}}) {
+    EXPECT_FALSE(finds_recorded_name(first, second)) << first;
+    EXPECT_FALSE(finds_recorded_name(second, first)) << second;
+  }
+}
+
+TEST(PayoutNameTest, SpellingsThatWereRecordedSeparatelyStayDistinct) {
+  const PayoutLog log = make_log({"März 1", "MÄRZ 1"});
+  EXPECT_EQ(resolve_name_key(log, "märz-1"), log.batches[0].file.key);
+  EXPECT_EQ(resolve_name_key(log, "MÄRZ-1"), log.batches[1].file.key);
+  EXPECT_EQ(resolve_name_key(log, "März: 1"), compute_name_key("märz:1"));
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -1,13 +1,95 @@
 #include "payout/payout_name.hpp"
 
-#include <locale>
+#include <unicode/locid.h>
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 
+#include <locale>
+#include <set>
+
+#include "base/assert.hpp"
 #include "crypto/hash.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr HashDomain name_domain("proofledger payout name");
+/// Bounds the spellings for each separator and normalization form. Further ones count as new names.
+constexpr size_t spelling_count_max = 1024;
+/// The separators that normalize_payout_name() keeps, each with the one that then ends the name.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kept_separators{
+    {{":", ""}, {",", ""}, {";", ""}, {"|", ""}, {"\\", ""}, {"\u00A0", ""}, {"\u00B7", ""}, {"\u2010", ""},
+     {"\u2011", ""}, {"\u2013", ""}, {"\u2014", ""}, {"\u3000", ""}, {"(", ")"}, {"[", "]"}}};
+
+std::string convert_to_utf8(const icu::UnicodeString& text) {
+  std::string result;
+  return text.toUTF8String(result);
+}
+
+std::vector<icu::UnicodeString> split_name(const std::string& name) {
+  const icu::UnicodeString text = icu::UnicodeString::fromUTF8(name);
+  const icu::UnicodeString separators = u"./:,;|\\·()[]";
+  std::vector<icu::UnicodeString> words(1);
+  for (int32_t offset = 0; offset < text.length(); ++offset) {
+    const char16_t character = text[offset];
+    if (separators.indexOf(character) >= 0 || (U_GET_GC_MASK(character) & (U_GC_Z_MASK | U_GC_PD_MASK | U_GC_PC_MASK)) != 0) {
+      words.emplace_back();
+    } else {
+      words.back() += character;
+    }
+  }
+  std::erase_if(words, [](const icu::UnicodeString& word) { return word.isEmpty() != 0; });
+  return words;
+}
+
+/// Returns `word` as it is, and in lower, upper and title case, without those that differ only in ASCII case.
+std::set<std::string> list_cases(const icu::UnicodeString& word, const icu::Normalizer2& normalizer) {
+  const icu::Locale& locale = icu::Locale::getRoot();
+  const icu::UnicodeString lower_case_word = icu::UnicodeString(word).toLower(locale);
+  const icu::UnicodeString title_case_word =
+      icu::UnicodeString(lower_case_word, 0, 1).toUpper(locale) + lower_case_word.tempSubString(1);
+  std::set<std::string> cases;
+  for (const auto& variant : {word, lower_case_word, icu::UnicodeString(word).toUpper(locale), title_case_word}) {
+    UErrorCode error = U_ZERO_ERROR;
+    cases.insert(normalize_payout_name(convert_to_utf8(normalizer.normalize(variant, error))));
+  }
+  return cases;
+}
+
+/// Returns the concatenations of one of `prefixes` and one of `suffixes`.
+std::vector<std::string> append_each(const std::vector<std::string>& prefixes, const std::set<std::string>& suffixes) {
+  std::vector<std::string> results;
+  for (const std::string& suffix : suffixes) {
+    for (const std::string& prefix : prefixes) {
+      if (results.size() < spelling_count_max) results.push_back(prefix + suffix);
+    }
+  }
+  return results;
+}
+
+// The log has only hashes, and their definition cannot change, or an earlier version would miss a payout. So the other
+// spellings of `name` are enumerated.
+std::set<PayoutKey> compute_spelling_keys(const std::string& name) {
+  UErrorCode error = U_ZERO_ERROR;
+  const std::array normalizers{icu::Normalizer2::getNFCInstance(error), icu::Normalizer2::getNFDInstance(error)};
+  PROOFLEDGER_ASSERT(U_SUCCESS(error), "ICU has no normalization data: {}", u_errorName(error));
+  const std::vector<icu::UnicodeString> words = split_name(name);
+  std::set<std::string> spellings;
+  for (const icu::Normalizer2* normalizer : normalizers) {
+    for (const auto& [separator, closing_separator] : kept_separators) {
+      std::vector<std::string> prefixes(words.empty() ? 0 : 1);
+      for (const icu::UnicodeString& word : words) {
+        if (&word != &words.front()) prefixes = append_each(prefixes, {" ", std::string(separator)});
+        prefixes = append_each(prefixes, list_cases(word, *normalizer));
+      }
+      for (const std::string& spelling : append_each(prefixes, {"", std::string(closing_separator)}))
+        spellings.insert(normalize_payout_name(spelling));
+    }
+  }
+  std::set<PayoutKey> keys;
+  for (const std::string& spelling : spellings) keys.insert(compute_name_key(spelling));
+  return keys;
+}
 
 }  // namespace
 
@@ -32,7 +114,15 @@ PayoutKey compute_name_key(const std::string& name) {
 
 PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name) {
   const PayoutKey verbatim_key = compute_name_key(name);
-  return log.find_payout(verbatim_key).empty() ? compute_name_key(normalize_payout_name(name)) : verbatim_key;
+  if (!log.find_payout(verbatim_key).empty()) return verbatim_key;
+  const PayoutKey key = compute_name_key(normalize_payout_name(name));
+  if (log.batches.empty() || !log.find_payout(key).empty()) return key;
+  const std::set<PayoutKey> spelling_keys = compute_spelling_keys(name);
+  std::set<PayoutKey> recorded_keys;
+  for (const PayoutBatch& batch : log.batches) {
+    if (spelling_keys.contains(batch.file.key)) recorded_keys.insert(batch.file.key);
+  }
+  return recorded_keys.size() == 1 ? *recorded_keys.begin() : key;
 }
 
 }  // namespace proofledger

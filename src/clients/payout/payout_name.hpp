@@ -10,7 +10,8 @@ std::string normalize_payout_name(const std::string& name);
 /// Hashes `name` verbatim.
 PayoutKey compute_name_key(const std::string& name);
 
-/// Returns the key of the normalized `name`, unless `log` has that of the verbatim one, which version 0.1.0 recorded.
+/// Returns the key of the normalized `name`, unless `log` has that of the verbatim one, which version 0.1.0 recorded,
+/// or else that of exactly one name that differs only in Unicode case, normalization form or separators.
 PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name);
 
 }  // namespace proofledger
