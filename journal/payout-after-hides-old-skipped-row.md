@@ -8,7 +8,7 @@ predecessor paid the row again.
 **Cause.** The comparison began at the predecessor, but 0.2.0 had counted the whole history.
 
 **Fix.** `--after` also starts the detection of unrecorded skips. If there are any, each unpaid row that equals an uncounted
-payment of the whole history is refused, whatever the options. The detection keeps [its limits](payout-old-skipped-rows.md).
+payment of the whole history is refused, whatever the options. The detection [refuses when in doubt](payout-old-skipped-rows.md).
 
 **Test.** `test_predecessor_does_not_hide_a_transfer_that_version_020_skipped`.
 

@@ -1,10 +1,13 @@
-# An amendment is refused after a failed transfer took a row's nonce (open)
+# An amendment was refused after a failed transfer took a row's nonce
 
 **Found by** a model tester of the third round of fixes.
 
-**How it shows.** `--amend --after` refuses an added row that the predecessor also had, and blames version 0.2.0. A new payout pays it.
+**How it showed.** `--amend --after` refused an added row that the predecessor also had, and blamed version 0.2.0.
 
-**Cause.** `detect_unrecorded_skips` takes the failed transfer for a row that 0.2.0 skipped, and the search then ignores the predecessor.
+**Cause.** Nothing showed which version had written an entry, so the receipts had to reproduce its digest. The failed transfer changed their hash.
 
-**State.** No fix was tried. That detection stays, because it prevents a double payment.
-`test_payout_amendment_after_conflict.py` is an expected failure.
+**Fix.** New entries [say that they record their skips](payout-old-skipped-rows.md), and are not examined.
+
+**Test.** `test_payout_amendment_after_conflict.py`.
+
+**Cost.** None of its own.

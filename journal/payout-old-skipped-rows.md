@@ -13,11 +13,17 @@
 that. It then refuses each row that equals an earlier payment, also with `--allow-repeats`, and `--skip-paid` counts and records
 them.
 
-One case stays open. The receipts cannot reproduce the digest of an interrupted or later batch, and another sender's transfer with
-a row's nonce changes the hash, so a file that lacks a paid row is not checked. Such an entry looks like that of an edited file,
-and `--amend --allow-repeats` pays the skipped row.
+That left a case open. The receipts cannot reproduce the digest of an interrupted or later batch, or of one with a foreign transfer, and
+the command then assumed that nothing was skipped. Assuming the opposite would have refused every amendment of an interrupted payroll,
+because the entries of both versions looked alike.
+
+A new entry therefore has an expiry height from 2^48 on, which no earlier version chose, and which they ignore. Every other entry counts as
+one with unrecorded skips, unless the given file or its receipts reproduce its digest. A marker in the reference was rejected: an earlier
+version would split the payout, or miss its digest.
 
 **Test.** `test_batch_of_version_020_keeps_the_row_that_another_payout_paid`. `test_amendment_does_not_pay_a_skipped_row` uses
-entries of the real 0.2.0, with the interrupted one as an expected failure.
+entries of the real 0.2.0, as do the two tests after it, for an interrupted batch, a file without a paid row and an amended payout.
 
-**Cost.** An amendment with either option reads the first batch's receipts once more.
+**Cost.** An amendment with either option reads an old batch's receipts once more. If an interrupted or amended payout of an
+earlier version is amended, a row that equals any earlier payment needs a new payout, even if nothing was skipped. An entry no longer expires; a
+late one only assigns nonces, and the next run compares from the height that it encodes.

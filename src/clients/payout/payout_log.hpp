@@ -11,7 +11,7 @@
 
 namespace proofledger {
 
-/// Other senders take the lowest unused nonce, and so never reach these.
+/// No other sender takes one of these by default.
 inline constexpr NonceRange payout_log_nonces{Nonce{1} << 63, (Nonce{1} << 63) + (Nonce{1} << 32) - 1};
 inline constexpr NonceRange payout_row_nonces{payout_log_nonces.last + 2, payout_log_nonces.last + (Nonce{1} << 39)};
 
