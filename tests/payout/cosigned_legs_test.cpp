@@ -14,9 +14,9 @@ enum class Role : uint8_t { honest, omits_leg, has_pruned, makes_no_progress, la
 struct Producers {
   std::array<LoopbackProducer, 3> producers{LoopbackProducer(2, 0), LoopbackProducer(2, 1), LoopbackProducer(2, 2)};
   const std::unique_ptr<Client> client =
-      Client::create(TestChain().get_shared_context(),
-                     {.producer_addresses = {producers[0].get_address(), producers[1].get_address(),
-                                             producers[2].get_address()}})
+      Client::create(
+          TestChain().get_shared_context(),
+          {.producer_addresses = {producers[0].get_address(), producers[1].get_address(), producers[2].get_address()}})
           .value();
 
   void set_answers(size_t index, const std::function<std::optional<Answer>(const Query&)>& find_answer) {
@@ -47,14 +47,15 @@ std::string count_found_legs(const std::array<Role, 3>& roles, Duration timeout 
   while (prover.get_observed_height() < 2) prover.prove_account().value();
   const Height height = prover.get_observed_height();
   for (size_t index = 0; index < roles.size(); ++index) {
-    cluster.set_answers(index, [height, role = roles[index], query_count = size_t{0}](
-                                   const Query& query) mutable -> std::optional<Answer> {
-      if (std::holds_alternative<StatementQuery>(query))
-        return StatementAnswer{.first_height = 1, .last_height = height};
-      if (const auto* outcomes = std::get_if<OutcomesQuery>(&query))
-        return answer_outcomes(role, *outcomes, query_count++);
-      return std::nullopt;
-    });
+    cluster.set_answers(
+        index,
+        [height, role = roles[index], query_count = size_t{0}](const Query& query) mutable -> std::optional<Answer> {
+          if (std::holds_alternative<StatementQuery>(query))
+            return StatementAnswer{.first_height = 1, .last_height = height};
+          if (const auto* outcomes = std::get_if<OutcomesQuery>(&query))
+            return answer_outcomes(role, *outcomes, query_count++);
+          return std::nullopt;
+        });
   }
   Wallet wallet(*cluster.client, 0, std::nullopt, timeout);
   wallet.observe_final_height(height);

@@ -195,9 +195,9 @@ std::string read_below_title(const std::string& code, const std::string& title, 
 }
 
 TEST(PayoutFile, NoSurroundingTextHidesAWordForAnotherUnit) {
-  for (const char* word : {"euros", "Euro", "eur", "€", "ＥＵＲ", "yen", "dollars", "Franken", "dólares", "forints", "zł",
-                           "円", "thousands", "Millions", "lakhs", "Tsd", "milliers", "000", "TEUR", "GBPm", "pence",
-                           "GBp", "cents"}) {
+  for (const char* word : {"euros",    "Euro",    "eur",  "€",    "ＥＵＲ",    "yen",      "dollars", "Franken",
+                           "dólares",  "forints", "zł",   "円",   "thousands", "Millions", "lakhs",   "Tsd",
+                           "milliers", "000",     "TEUR", "GBPm", "pence",     "GBp",      "cents"}) {
     for (const char* pattern : {"{}", "Suppliers in Britain - {}", "British {}", "Payroll ({} of pounds)",
                                 "GBP {} payroll", "{} in GBP", "Payroll_{}_March", "£'{}", "Sterling: {}."}) {
       const std::string title = fmt::format(fmt::runtime(pattern), word);
@@ -207,21 +207,38 @@ TEST(PayoutFile, NoSurroundingTextHidesAWordForAnotherUnit) {
 }
 
 TEST(PayoutFile, RefusesAbbreviatedScalesAndOtherCountries) {
-  for (const char* title : {"Payroll $k", "Payroll (USD m)", "Payroll in K", "USD x 1,000", "USD ×1000", "$000s",
-                            "in 1000 USD", "Unit: 1/100", "1000s", "Minor units", "Dollars (Canadian)", "Canada, $",
-                            "Payroll for Australia - dollars", "Aussie dollars", "N.Z. dollars", "Paid in won",
-                            "Payroll, Brazilian real", "単位：千円"}) {
+  for (const char* title :
+       {"Payroll $k", "Payroll (USD m)", "Payroll in K", "USD x 1,000", "USD ×1000", "$000s", "in 1000 USD",
+        "Unit: 1/100", "1000s", "Minor units", "Dollars (Canadian)", "Canada, $", "Payroll for Australia - dollars",
+        "Aussie dollars", "N.Z. dollars", "Paid in won", "Payroll, Brazilian real", "単位：千円"}) {
     EXPECT_THAT(read_below_title("USD", title), HasSubstr("--ignore-word")) << title;
   }
 }
 
 TEST(PayoutFile, OrdinaryTitlesDoNotChangeTheAmounts) {
-  for (const char* title :
-       {"Salaries paid in March (Sterling)", "Salaries paid in March (pounds)", "Acme Ltd payroll in GBP",
-        "Suppliers in Turkey", "Suppliers in Turkey - pounds sterling", "UK payroll, £", "Real Estate Partners",
-        "Prepared by Mark Miles", "Approved by Bob", "Status: All", "Top suppliers", "M&S week 12", "Minor repairs",
-        "Exported 2027-01-31T09:30:00.000Z", "Total: £1,000.00", "Total amount 1 000", "Salaires de mars", "*** Draft ***",
-        "Gehälter März 2027", "Nómina de enero", "Sum of payments", "Account 000123", "Зарплата"}) {
+  for (const char* title : {"Salaries paid in March (Sterling)",
+                            "Salaries paid in March (pounds)",
+                            "Acme Ltd payroll in GBP",
+                            "Suppliers in Turkey",
+                            "Suppliers in Turkey - pounds sterling",
+                            "UK payroll, £",
+                            "Real Estate Partners",
+                            "Prepared by Mark Miles",
+                            "Approved by Bob",
+                            "Status: All",
+                            "Top suppliers",
+                            "M&S week 12",
+                            "Minor repairs",
+                            "Exported 2027-01-31T09:30:00.000Z",
+                            "Total: £1,000.00",
+                            "Total amount 1 000",
+                            "Salaires de mars",
+                            "*** Draft ***",
+                            "Gehälter März 2027",
+                            "Nómina de enero",
+                            "Sum of payments",
+                            "Account 000123",
+                            "Зарплата"}) {
     EXPECT_EQ(read_below_title("GBP", title), "5600") << title;
   }
 }

@@ -16,7 +16,9 @@ constexpr Nonce log_nonce = payout_log_nonces.first;
 constexpr Nonce row_nonce = payout_row_nonces.first;
 
 Transaction make_entry(const PayoutBatch& batch) {
-  return {.nonce = batch.entry_nonce, .expiry_height = encode_entry_expiry(batch), .operation = encode_log_entry(batch).value()};
+  return {.nonce = batch.entry_nonce,
+          .expiry_height = encode_entry_expiry(batch),
+          .operation = encode_log_entry(batch).value()};
 }
 
 // Another encoding would make every payout of an earlier version unrecognizable.

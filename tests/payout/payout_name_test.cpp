@@ -41,8 +41,13 @@ TEST(PayoutNameTest, FindsAnotherCaseNormalizationFormOrSeparator) {
 }
 
 TEST(PayoutNameTest, OtherNamesStayDistinct) {
-  for (const auto& [first, second] : {std::pair("März", "Marz"), {"1:11", "11:1"}, {"1–11", "111"}, {"A+", "A"},
-                                      {"(", ")"}, {"\xFF", "\xFE"}, {"ä 1 2 3 4 5 6 7 8 9 10 11 12 13", "ä 1"}}) {
+  for (const auto& [first, second] : {std::pair("März", "Marz"),
+                                      {"1:11", "11:1"},
+                                      {"1–11", "111"},
+                                      {"A+", "A"},
+                                      {"(", ")"},
+                                      {"\xFF", "\xFE"},
+                                      {"ä 1 2 3 4 5 6 7 8 9 10 11 12 13", "ä 1"}}) {
     EXPECT_FALSE(finds_recorded_name(first, second)) << first;
     EXPECT_FALSE(finds_recorded_name(second, first)) << second;
   }

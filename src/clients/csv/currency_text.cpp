@@ -65,7 +65,8 @@ bool has_unit_position(const Word& previous, const Word& word, const Word& next,
   return std::ranges::any_of(std::array{&previous, &next}, [&](const Word* neighbour) {
     if (word.meaning.kind == UnitKind::currency)
       return share_currency(neighbour->meaning.country_codes, word.meaning.codes);
-    return (neighbour->meaning.kind == UnitKind::currency && !neighbour->meaning.is_homonym) || neighbour->is_in("unit units");
+    return (neighbour->meaning.kind == UnitKind::currency && !neighbour->meaning.is_homonym) ||
+           neighbour->is_in("unit units");
   });
 }
 
@@ -108,8 +109,8 @@ std::vector<UnitMention> list_unit_mentions(std::string_view text, bool is_unit_
     mentions.push_back({word.text, word.meaning.kind, word.meaning.codes, word.meaning.is_homonym});
     // One search for countries for each list of codes keeps the time linear.
     if (word.meaning.codes.size() > 3)
-      add_qualifiers(qualified_codes.insert(word.meaning.codes).second ? words : std::span<const Word>(), previous, word,
-                     mentions);
+      add_qualifiers(qualified_codes.insert(word.meaning.codes).second ? words : std::span<const Word>(), previous,
+                     word, mentions);
   }
   return mentions;
 }
@@ -129,8 +130,8 @@ bool is_unit_name(std::string_view field) {
            word.is_in("islands new south sri united");
   };
   if (std::ranges::none_of(words, is_unit)) return false;
-  return std::ranges::all_of(words, is_known) || (words.size() == 2 && is_unit(words.back()) &&
-                                                  !words.back().is_code() && !words.back().is_in(surnames));
+  return std::ranges::all_of(words, is_known) ||
+         (words.size() == 2 && is_unit(words.back()) && !words.back().is_code() && !words.back().is_in(surnames));
 }
 
 Status check_unit_text(std::string_view subject, std::string_view text, const AmountUnit& unit, bool is_unit_label) {
@@ -141,13 +142,13 @@ Status check_unit_text(std::string_view subject, std::string_view text, const Am
     if (mention.kind == UnitKind::currency && unit.currency_codes.empty()) continue;
     if (std::ranges::any_of(unit.currency_codes, is_named)) continue;
     if (unit.ignored_words && std::ranges::any_of(*unit.ignored_words, is_mention)) continue;
-    return make_error("currency_mismatch",
-                      "{0} {1} has {2}, which may state another currency or scale, but amounts are always read in {3} "
-                      "units of {4}. If they are in another unit, convert them. Otherwise remove {2}{5}",
-                      subject, quote_field(text), quote_field(mention.word), unit.is_minor_unit ? "minor" : "whole",
-                      unit.currency_codes.empty() ? "their currency"
-                                                  : fmt::to_string(fmt::join(unit.currency_codes, " and ")),
-                      unit.ignored_words ? ", or give --ignore-word " + quote_field(mention.word) : "");
+    return make_error(
+        "currency_mismatch",
+        "{0} {1} has {2}, which may state another currency or scale, but amounts are always read in {3} "
+        "units of {4}. If they are in another unit, convert them. Otherwise remove {2}{5}",
+        subject, quote_field(text), quote_field(mention.word), unit.is_minor_unit ? "minor" : "whole",
+        unit.currency_codes.empty() ? "their currency" : fmt::to_string(fmt::join(unit.currency_codes, " and ")),
+        unit.ignored_words ? ", or give --ignore-word " + quote_field(mention.word) : "");
   }
   return {};
 }

@@ -40,7 +40,8 @@ struct AmountUnit {
   std::optional<std::vector<std::string>> ignored_words;
 };
 
-/// Fails with "currency_mismatch" if a word of `text` may state another unit. `subject` is what the message calls `text`.
+/// Fails with "currency_mismatch" if a word of `text` may state another unit. `subject` is what the message calls
+/// `text`.
 Status check_unit_text(std::string_view subject, std::string_view text, const AmountUnit& unit,
                        bool is_unit_label = false);
 

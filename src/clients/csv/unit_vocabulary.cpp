@@ -23,8 +23,14 @@ struct Language {
   bool has_unit_first;
 };
 
-constexpr std::array<Language, 8> languages{
-    {{"en", false}, {"de", false}, {"nl", false}, {"fr", true}, {"es", true}, {"pt", true}, {"it", true}, {"pl", true}}};
+constexpr std::array<Language, 8> languages{{{"en", false},
+                                             {"de", false},
+                                             {"nl", false},
+                                             {"fr", true},
+                                             {"es", true},
+                                             {"pt", true},
+                                             {"it", true},
+                                             {"pl", true}}};
 
 constexpr std::string_view homonym_codes = "ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY";
 constexpr std::string_view homonyms =
@@ -128,8 +134,9 @@ Vocabulary load_vocabulary() {
     add_code(vocabulary[word].country_codes, code);
   for (const auto& [word, code] : std::multimap<std::string, std::string>{
            {"sterling", "GBP"}, {"stg", "GBP"}, {"quid", "GBP"}, {"renminbi", "CNY"}, {"rmb", "CNY"}, {"cnh", "CNY"},
-           {"元", "CNY"}, {"元", "TWD"}, {"円", "JPY"}, {"руб", "RUB"}, {"zł", "PLN"}, {"kč", "CZK"}, {"nis", "ILS"},
-           {"kr", "DKK"}, {"kr", "ISK"}, {"kr", "NOK"}, {"kr", "SEK"}, {"rs", "INR"}, {"rs", "LKR"}, {"rs", "PKR"}, {"rs", "NPR"}, {"rs", "MUR"}})
+           {"元", "CNY"},       {"元", "TWD"},  {"円", "JPY"},   {"руб", "RUB"},      {"zł", "PLN"},  {"kč", "CZK"},
+           {"nis", "ILS"},      {"kr", "DKK"},  {"kr", "ISK"},   {"kr", "NOK"},       {"kr", "SEK"},  {"rs", "INR"},
+           {"rs", "LKR"},       {"rs", "PKR"},  {"rs", "NPR"},   {"rs", "MUR"}})
     add_unit_word(vocabulary, word, code, false);
   for (const std::string& word : split_words(fractions)) vocabulary[word] = {UnitKind::fraction};
   for (const std::string& word : split_words(multiples)) vocabulary[word] = {UnitKind::multiple};
@@ -152,39 +159,40 @@ bool is_currency_code(std::string_view text) {
 }
 
 std::string_view look_up_currency_symbol(std::string_view symbol) {
-  static const std::map<std::string_view, std::string_view> symbols{{"$", "USD AUD CAD CLP COP HKD MXN NZD SGD ARS TWD"},
-                                 {"US$", "USD"},
-                                 {"A$", "AUD"},
-                                 {"AU$", "AUD"},
-                                 {"C$", "CAD NIO"},
-                                 {"CA$", "CAD"},
-                                 {"HK$", "HKD"},
-                                 {"MX$", "MXN"},
-                                 {"NT$", "TWD"},
-                                 {"NZ$", "NZD"},
-                                 {"R$", "BRL"},
-                                 {"S$", "SGD"},
-                                 {"€", "EUR"},
-                                 {"£", "GBP"},
-                                 {"¥", "JPY CNY"},
-                                 {"￥", "JPY CNY"},
-                                 {"₹", "INR"},
-                                 {"₩", "KRW"},
-                                 {"₱", "PHP"},
-                                 {"₦", "NGN"},
-                                 {"₫", "VND"},
-                                 {"₺", "TRY"},
-                                 {"₽", "RUB"},
-                                 {"₴", "UAH"},
-                                 {"₪", "ILS"},
-                                 {"฿", "THB"},
-                                 {"৳", "BDT"},
-                                 {"₵", "GHS"},
-                                 {"₸", "KZT"},
-                                 {"₾", "GEL"},
-                                 {"₡", "CRC"},
-                                 {"₲", "PYG"},
-                                 {"₨", "PKR LKR NPR MUR"}};
+  static const std::map<std::string_view, std::string_view> symbols{
+      {"$", "USD AUD CAD CLP COP HKD MXN NZD SGD ARS TWD"},
+      {"US$", "USD"},
+      {"A$", "AUD"},
+      {"AU$", "AUD"},
+      {"C$", "CAD NIO"},
+      {"CA$", "CAD"},
+      {"HK$", "HKD"},
+      {"MX$", "MXN"},
+      {"NT$", "TWD"},
+      {"NZ$", "NZD"},
+      {"R$", "BRL"},
+      {"S$", "SGD"},
+      {"€", "EUR"},
+      {"£", "GBP"},
+      {"¥", "JPY CNY"},
+      {"￥", "JPY CNY"},
+      {"₹", "INR"},
+      {"₩", "KRW"},
+      {"₱", "PHP"},
+      {"₦", "NGN"},
+      {"₫", "VND"},
+      {"₺", "TRY"},
+      {"₽", "RUB"},
+      {"₴", "UAH"},
+      {"₪", "ILS"},
+      {"฿", "THB"},
+      {"৳", "BDT"},
+      {"₵", "GHS"},
+      {"₸", "KZT"},
+      {"₾", "GEL"},
+      {"₡", "CRC"},
+      {"₲", "PYG"},
+      {"₨", "PKR LKR NPR MUR"}};
   if (is_currency_code(symbol.substr(0, 3))) return symbol.substr(0, 3);
   const auto entry = symbols.find(symbol);
   return entry == symbols.end() ? "" : entry->second;

@@ -31,9 +31,9 @@ Result<std::vector<PaidTransfer>> CosignedLegs::fetch_legs(Height first_height) 
       }
     };
     PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_statement(range->end_height, last_height, add_legs));
-    PROOFLEDGER_RETURN_IF_ERROR(
-        scan_confirmed_outcomes(wallet_.get_client(), wallet_.get_id(), range->end_height, last_height,
-                                wallet_.get_timeout(), [&](uint32_t, const OutcomeEntry& entry) { add_legs(entry); }));
+    PROOFLEDGER_RETURN_IF_ERROR(scan_confirmed_outcomes(wallet_.get_client(), wallet_.get_id(), range->end_height,
+                                                        last_height, wallet_.get_timeout(),
+                                                        [&](uint32_t, const OutcomeEntry& entry) { add_legs(entry); }));
     range->end_height = last_height + 1;
     save_range(*range);
   }

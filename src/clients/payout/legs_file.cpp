@@ -83,8 +83,7 @@ Status check_titles(const std::filesystem::path& path, std::span<const std::stri
     std::ranges::copy(list_unit_mentions(title), std::back_inserter(mentions));
   }
   const auto is_named = [&](const std::string& code) {
-    return std::ranges::any_of(mentions,
-                               [&](const UnitMention& mention) { return mention.includes_currency(code); });
+    return std::ranges::any_of(mentions, [&](const UnitMention& mention) { return mention.includes_currency(code); });
   };
   if (mentions.empty() || std::ranges::all_of(codes, is_named)) return {};
   return make_error("currency_mismatch",

@@ -81,14 +81,13 @@ std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction) {
   const EntryReference reference = decode<EntryReference>(transfer->reference.bytes).value();
   const bool records_skips = transaction.expiry_height >= expiry_origin;
   const Height expiry_offset = records_skips ? expiry_origin : old_validity_block_count;
-  const PayoutBatch batch{
-      .entry_nonce = transaction.nonce,
-      .payout_nonce = transaction.nonce - reference.payout_distance,
-      .file = reference.file,
-      .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
-      .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask),
-      .checked_height = std::max(transaction.expiry_height, expiry_offset) - expiry_offset,
-      .records_skips = records_skips};
+  const PayoutBatch batch{.entry_nonce = transaction.nonce,
+                          .payout_nonce = transaction.nonce - reference.payout_distance,
+                          .file = reference.file,
+                          .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
+                          .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask),
+                          .checked_height = std::max(transaction.expiry_height, expiry_offset) - expiry_offset,
+                          .records_skips = records_skips};
   return encode_log_entry(batch) ? std::optional(batch) : std::nullopt;
 }
 

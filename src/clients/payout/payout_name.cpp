@@ -17,9 +17,20 @@ constexpr HashDomain name_domain("proofledger payout name");
 /// Bounds the spellings for each separator and normalization form. Further ones count as new names.
 constexpr size_t spelling_count_max = 1024;
 /// The separators that normalize_payout_name() keeps, each with the one that then ends the name.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kept_separators{
-    {{":", ""}, {",", ""}, {";", ""}, {"|", ""}, {"\\", ""}, {"\u00A0", ""}, {"\u00B7", ""}, {"\u2010", ""},
-     {"\u2011", ""}, {"\u2013", ""}, {"\u2014", ""}, {"\u3000", ""}, {"(", ")"}, {"[", "]"}}};
+constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kept_separators{{{":", ""},
+                                                                                         {",", ""},
+                                                                                         {";", ""},
+                                                                                         {"|", ""},
+                                                                                         {"\\", ""},
+                                                                                         {"\u00A0", ""},
+                                                                                         {"\u00B7", ""},
+                                                                                         {"\u2010", ""},
+                                                                                         {"\u2011", ""},
+                                                                                         {"\u2013", ""},
+                                                                                         {"\u2014", ""},
+                                                                                         {"\u3000", ""},
+                                                                                         {"(", ")"},
+                                                                                         {"[", "]"}}};
 
 std::string convert_to_utf8(const icu::UnicodeString& text) {
   std::string result;
@@ -32,7 +43,8 @@ std::vector<icu::UnicodeString> split_name(const std::string& name) {
   std::vector<icu::UnicodeString> words(1);
   for (int32_t offset = 0; offset < text.length(); ++offset) {
     const char16_t character = text[offset];
-    if (separators.indexOf(character) >= 0 || (U_GET_GC_MASK(character) & (U_GC_Z_MASK | U_GC_PD_MASK | U_GC_PC_MASK)) != 0) {
+    if (separators.indexOf(character) >= 0 ||
+        (U_GET_GC_MASK(character) & (U_GC_Z_MASK | U_GC_PD_MASK | U_GC_PC_MASK)) != 0) {
       words.emplace_back();
     } else {
       words.back() += character;

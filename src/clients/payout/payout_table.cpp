@@ -53,7 +53,11 @@ class PayoutTable : public CsvTableHandler {
  public:
   PayoutTable(const ColumnMapping& mapping, const Currency& currency, RowErrors& errors,
               const std::function<Status(RawRow)>& on_row)
-      : mapping_(mapping), currency_(currency), unit_(make_payout_unit(mapping, get_currency_code(currency))), errors_(errors), on_row_(on_row) {}
+      : mapping_(mapping),
+        currency_(currency),
+        unit_(make_payout_unit(mapping, get_currency_code(currency))),
+        errors_(errors),
+        on_row_(on_row) {}
 
   std::string describe_header() const override {
     return fmt::format("\"{},{}\" or other names that --column recipient=NAME and --column amount=NAME select",
@@ -260,7 +264,9 @@ Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const 
                                        const Currency& currency, RowErrors& errors,
                                        const std::function<Status(RawRow)>& on_row) {
   PayoutTable table(mapping, currency, errors, on_row);
-  return read_csv_table(path, table).and_then([&] { return table.check_header_notes(); }).map([&] { return table.finish_table(); });
+  return read_csv_table(path, table).and_then([&] { return table.check_header_notes(); }).map([&] {
+    return table.finish_table();
+  });
 }
 
 }  // namespace proofledger

@@ -38,9 +38,8 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
     set.late_payments = collect_payments(late_batches, open_nonces_) - collect_payments(selection_.payout);
   }
   if (has_new_rows && (options_.allows_repeats || options_.skips_paid_rows || selection_.predecessor)) {
-    PROOFLEDGER_RETURN_IF_ERROR(detect_unrecorded_skips().map([&](bool has_skips) {
-      set.has_unrecorded_skips = has_skips;
-    }));
+    PROOFLEDGER_RETURN_IF_ERROR(
+        detect_unrecorded_skips().map([&](bool has_skips) { set.has_unrecorded_skips = has_skips; }));
   }
   if (options_.allows_repeats && !options_.skips_paid_rows) return set;
   Result<std::vector<PaidTransfer>> legs = history_.fetch_cosigned_legs(
@@ -68,7 +67,8 @@ Result<std::optional<RowHashes>> RepeatCheck::fetch_row_hashes(const PayoutBatch
   return hash_rows(transfers);
 }
 
-// Version 0.2.0 recorded a random digest if it skipped a row. So only a digest that known rows reproduce excludes skips.
+// Version 0.2.0 recorded a random digest if it skipped a row. So only a digest that known rows reproduce excludes
+// skips.
 Result<bool> RepeatCheck::detect_unrecorded_skips() const {
   for (const PayoutBatch& batch : selection_.payout) {
     const auto has_digest = [&](const Hash& sequence_hash) {

@@ -71,7 +71,8 @@ Result<Pages> fetch_pages(Client& client, const OutcomesQuery& query, const Page
                         "a payment; repeat the command when two producers or archives with that block are reachable",
                         query.account_id.value(), query.first_position.height, responses->last_error);
     }
-    const bool asks_all = previous_pages.empty() || age >= agreement_timeout || (age > retry_delay && responses->pending_count == 0);
+    const bool asks_all =
+        previous_pages.empty() || age >= agreement_timeout || (age > retry_delay && responses->pending_count == 0);
     for (uint32_t index = 0; index < producer_count; ++index) {
       if (!(asks_all || previous_pages.contains(index)) || !responses->asked_indexes.insert(index).second) continue;
       ++responses->pending_count;

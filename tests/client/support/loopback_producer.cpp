@@ -22,7 +22,8 @@ std::vector<Account> make_wallets(const KeySeed& wallet_seed, uint32_t wallet_co
 
 }  // namespace
 
-LoopbackProducer::LoopbackProducer(uint32_t wallet_count, uint32_t producer_index) : ledger_(chain_, make_wallets(wallet_seed, wallet_count)) {
+LoopbackProducer::LoopbackProducer(uint32_t wallet_count, uint32_t producer_index)
+    : ledger_(chain_, make_wallets(wallet_seed, wallet_count)) {
   const NodeId id = make_producer_id(producer_index);
   for (int attempt_count = 0; !host_; ++attempt_count) {
     PROOFLEDGER_ASSERT(attempt_count < 100, "no free loopback port");
