@@ -278,6 +278,8 @@ MUTATIONS = [
                       [Test("wallet_tests", "DealSearchTest.RefusesANonceWhosePredecessorIsUnused")]),
     disable_condition("missing-cosigner", "src/full_node/history/block_summary.cpp", "account_id >= account_count",
                       [Test("ingress_tests", "HistoryQueryTest.CosignersThatExistSeeTheFailureOfAnotherCosigner")]),
+    Mutation("deal-nonce-witnesses", "src/clients/wallet/deal_search.cpp", "if (witnesses.size() >= 2)", "if (true)",
+             [Test("wallet_tests", "DealSearchTest.OneProducerCannotHideAnEarlierDeal")]),
     Mutation("removal-guard-lapse", "src/full_node/producer/change_guard.cpp", "return is_safe;",
              "return is_safe || pending_views_.size() > 2;",
              [make_scenario("ArchiveRemovalTest.RemovalStaysRefusedThroughManyViewsWithoutFinality")]),

@@ -9,26 +9,46 @@ namespace {
 
 class DealSearchTest : public testing::Test {
  protected:
-  /// Answers each statement query with an empty page. With `is_endless`, every page has a successor.
-  void serve_empty_statements(bool is_endless) {
-    producer.run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) {
-      behavior.find_answer = [is_endless](const Query& query) -> std::optional<Answer> {
-        const auto* statement = std::get_if<StatementQuery>(&query);
-        if (statement == nullptr) return std::nullopt;
-        StatementAnswer page{.first_height = 1, .last_height = statement->to.value().value};
-        const uint32_t index = statement->cursor.value_or(StatementCursor()).position.index + 1;
-        if (is_endless) page.next_cursor = StatementCursor{{1, index}, page.last_height};
-        return page;
+  DealSearchTest() {
+    // The search of an empty chain has no page.
+    for (uint32_t index = 0; index < producers.size(); ++index) {
+      while (client->prove_account(0, index).value().finality.headers.front().height == 0) {
+      }
+      serve_outcomes(index);
+    }
+  }
+
+  /// Answers each query for outcomes with `entries`. With `is_endless`, every page has a successor.
+  void serve_outcomes(size_t index, const std::vector<OutcomeEntry>& entries = {}, bool is_endless = false) {
+    producers.at(index).run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) {
+      behavior.find_answer = [entries, is_endless](const Query& query) -> std::optional<Answer> {
+        const auto* outcomes = std::get_if<OutcomesQuery>(&query);
+        if (outcomes == nullptr) return std::nullopt;
+        const OutcomePosition end{outcomes->last_height.value_or(1) + 1, 0};
+        return OutcomesAnswer{
+            .entries = entries,
+            .next_position = is_endless ? OutcomePosition{1, outcomes->first_position.index + 1} : end};
       };
     });
+  }
+
+  OutcomeEntry make_applied_entry(Nonce nonce, const Operation& operation) const {
+    OutcomeEntry entry{.operation = operation};
+    entry.record.sender = deal.sender;
+    entry.record.first_nonce = nonce;
+    entry.record.outcome = Outcome::applied;
+    return entry;
   }
 
   Nonce get_nonce(uint32_t attempt) const {
     return find_next_deal_nonce(deal.operation, [&](Nonce) { return attempt-- != 0; }).value();
   }
 
-  LoopbackProducer producer{2};
-  std::unique_ptr<Client> client = producer.create_client();
+  std::array<LoopbackProducer, 2> producers{LoopbackProducer(2, 0), LoopbackProducer(2, 1)};
+  const std::unique_ptr<Client> client =
+      Client::create(TestChain().get_shared_context(),
+                     {.producer_addresses = {producers[0].get_address(), producers[1].get_address()}})
+          .value();
   Transaction deal{.sender = 0, .operation = AtomicTransfer{{{1, 0, 5}, {0, 1, 4}}, ClientReference{{'d'}}}};
 };
 
@@ -41,7 +61,6 @@ TEST_F(DealSearchTest, NonceBelongsToTheLowestDebitedWalletInAnyOrderOfLegs) {
 }
 
 TEST_F(DealSearchTest, RefusesANonceWhosePredecessorIsUnused) {
-  serve_empty_statements(/*is_endless=*/false);
   deal.nonce = choose_deal_nonce(*client, deal, 60s).value();
   EXPECT_TRUE(check_deal(*client, deal, 60s, /*is_confirmed=*/false));
   deal.nonce = get_nonce(1);
@@ -50,8 +69,21 @@ TEST_F(DealSearchTest, RefusesANonceWhosePredecessorIsUnused) {
   EXPECT_EQ(status.error().code.get_name(), "possible_duplicate");
 }
 
+TEST_F(DealSearchTest, OneProducerCannotHideAnEarlierDeal) {
+  deal.nonce = get_nonce(0);
+  for (const size_t liar_index : {0, 1}) {
+    // A used nonce would pass the check.
+    serve_outcomes(liar_index, {make_applied_entry(deal.nonce, Transfer{1, 1})});
+    serve_outcomes(1 - liar_index, {make_applied_entry(7, deal.operation)});
+    const Status status = check_deal(*client, deal, 60s, /*is_confirmed=*/true);
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code.get_name(), "possible_duplicate");
+    EXPECT_TRUE(status.error().message.starts_with(fmt::format("only producer-{}", 1 - liar_index)));
+  }
+}
+
 TEST_F(DealSearchTest, EndlessStatementEndsAtTheTimeout) {
-  serve_empty_statements(/*is_endless=*/true);
+  for (const size_t index : {0, 1}) serve_outcomes(index, {}, /*is_endless=*/true);
   const Result<Nonce> nonce = choose_deal_nonce(*client, deal, 200ms);
   ASSERT_FALSE(nonce);
   EXPECT_EQ(nonce.error().code.get_name(), "timeout");

@@ -87,13 +87,17 @@ Result<Pages> fetch_pages(Client& client, const OutcomesQuery& query, const Page
 }  // namespace
 
 Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height,
-                               Duration timeout, const OutcomeVisitor& visit) {
+                               Duration timeout, const OutcomeVisitor& visit,
+                               std::optional<Clock::time_point> deadline) {
   OutcomesQuery query{.first_position = {std::max<Height>(first_height, 1), 0},
                       .last_height = last_height,
                       .account_id = account_id,
                       .entry_count_max = initial_page_size};
   Result<Pages> pages;
   while (query.first_position.height <= last_height) {
+    if (!pages->empty() && deadline && Clock::now() >= *deadline) {
+      return make_error("timeout", "the timeout ended at height {} of {}", query.first_position.height, last_height);
+    }
     pages = fetch_pages(client, query, *pages, timeout);
     PROOFLEDGER_RETURN_IF_ERROR(pages);
     for (const auto& [producer_index, page] : *pages) {

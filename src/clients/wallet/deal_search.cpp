@@ -1,9 +1,11 @@
 #include "wallet/deal_search.hpp"
 
+#include <map>
 #include <regex>
 #include <set>
 
 #include "ledger/effects.hpp"
+#include "wallet/confirmed_outcomes.hpp"
 
 namespace proofledger {
 namespace {
@@ -13,7 +15,7 @@ struct DealSearch {
   std::optional<Error> duplicate;
   /// Why a part of the history was not searched.
   std::optional<Error> failure;
-  /// The nonces of the deal's sender that the statement shows.
+  /// The nonces of the deal's sender that two producers list as used.
   std::set<Nonce> used_nonces;
 };
 
@@ -63,26 +65,45 @@ bool search_issuer_receipts(Client& client, const Operation& deal, Height height
 DealSearch search_statement(Wallet& party, const Transaction& transaction, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   DealSearch search;
-  bool has_opening = false;
-  const auto visit_entry = [&](const OutcomeEntry& entry) {
+  // The producers that list each fact. One alone can only cause a refusal.
+  using Witnesses = std::set<uint32_t>;
+  std::map<Nonce, Witnesses> nonce_witnesses;
+  Witnesses opening_witnesses;
+  Witnesses duplicate_witnesses;
+  const auto visit_entry = [&](uint32_t producer_index, const OutcomeEntry& entry) {
     const OutcomeRecord& record = entry.record;
     if (record.sender == transaction.sender &&
-        (record.first_nonce >= first_draft_nonce || record.first_nonce == transaction.nonce))
-      search.used_nonces.insert(record.first_nonce);
+        (record.first_nonce >= first_draft_nonce || record.first_nonce == transaction.nonce)) {
+      Witnesses& witnesses = nonce_witnesses[record.first_nonce];
+      witnesses.insert(producer_index);
+      if (witnesses.size() >= 2) search.used_nonces.insert(record.first_nonce);
+    }
     if (record.outcome != Outcome::applied) return;
-    has_opening |= find_kind<OpenAccount>(entry.operation) != nullptr && record.sender != party.get_id();
-    if (is_same_deal(entry.operation, transaction.operation))
-      search.duplicate = make_applied_deal_error(entry.position.height, {record.sender, record.first_nonce});
+    if (find_kind<OpenAccount>(entry.operation) != nullptr && record.sender != party.get_id())
+      opening_witnesses.insert(producer_index);
+    if (!is_same_deal(entry.operation, transaction.operation)) return;
+    duplicate_witnesses.insert(producer_index);
+    search.duplicate = make_applied_deal_error(entry.position.height, {record.sender, record.first_nonce});
+    if (duplicate_witnesses.size() < 2) {
+      search.duplicate->message = fmt::format("only producer-{} claims, and no second one confirms, that {}",
+                                              producer_index, search.duplicate->message);
+    }
   };
   const auto scan_from = [&](Height first_height) {
-    return party.scan_statement(first_height, party.get_observed_height(), visit_entry, deadline);
+    return scan_confirmed_outcomes(party.get_client(), party.get_id(), first_height, party.get_observed_height(),
+                                   timeout, visit_entry, deadline);
   };
-  const Status status = party.wait_for_executed_transactions().and_then([&] { return scan_from(1); });
+  // The scan does not report lost or pruned blocks as such, so a query for one entry comes first.
+  const OutcomesQuery probe{.account_id = party.get_id(), .entry_count_max = 1};
+  const Status status = party.wait_for_executed_transactions()
+                            .and_then([&] { return party.get_client().fetch_outcomes(probe); })
+                            .and_then([&](const OutcomesAnswer&) { return scan_from(1); });
   if (status) return search;
   const Height height = party.get_observed_height();
   const std::optional<Height> missing_height = parse_last_missing_height(status.error());
   // No block before its opening has a deal of the party.
-  if (missing_height && *missing_height < height && scan_from(*missing_height + 1) && has_opening) return search;
+  if (missing_height && *missing_height < height && scan_from(*missing_height + 1) && opening_witnesses.size() >= 2)
+    return search;
   if (missing_height && find_kind<Redeem>(transaction.operation) != nullptr &&
       search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
     return search;

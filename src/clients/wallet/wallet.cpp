@@ -215,8 +215,7 @@ Status Wallet::scan_transactions(const NonceSet& nonces, const std::function<voi
 }
 
 Status Wallet::scan_statement(Height first_height, Height last_height,
-                              const std::function<void(const OutcomeEntry&)>& visit,
-                              std::optional<std::chrono::steady_clock::time_point> deadline) {
+                              const std::function<void(const OutcomeEntry&)>& visit) {
   StatementQuery query{.account_id = account_id_,
                        .from = RangeBound{.value = first_height},
                        .to = RangeBound{.value = last_height},
@@ -232,10 +231,6 @@ Status Wallet::scan_statement(Height first_height, Height last_height,
     PROOFLEDGER_RETURN_IF_ERROR(check.add_page(*page));
     for (const StatementEntry& entry : page->entries) visit(entry.entry);
     query.cursor = page->next_cursor;
-    if (query.cursor && deadline && std::chrono::steady_clock::now() >= *deadline) {
-      return make_error("timeout", "the timeout of {} s ended at height {} of {}", timeout_ / 1s,
-                        query.cursor->position.height, last_height);
-    }
     query.entry_count_max = choose_next_page_size(query.entry_count_max, page->entries.size());
   } while (query.cursor);
   return {};

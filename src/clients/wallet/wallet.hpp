@@ -57,9 +57,7 @@ class Wallet {
   /// Calls `visit` once for each transaction that consumed any of `nonces`, which must all be used, in order.
   Status scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
   /// Calls `visit` for each entry of the statement of a final, inclusive range. The entries are claims that add up.
-  /// Fails with "timeout" instead of requesting a further page after `deadline`.
-  Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit,
-                        std::optional<std::chrono::steady_clock::time_point> deadline = {});
+  Status scan_statement(Height first_height, Height last_height, const std::function<void(const OutcomeEntry&)>& visit);
 
   /// Asks a producer at most every 30 s.
   Result<Height> choose_expiry_height();
