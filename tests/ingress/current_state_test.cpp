@@ -72,6 +72,18 @@ TEST_F(CurrentStateTest, SkipWhoseReasonHasEndedIsNotReportedByThatReason) {
   EXPECT_THAT(take_refusal_reasons(first_client), ElementsAre(not_ready));
 }
 
+TEST_F(CurrentStateTest, LaggingProducerAnswersASkippedTransferWithTheLaterReceiptOfItsNonce) {
+  submit(first_client, {make_transfer({.expiry_height = 1})});
+  holds_confirmations = true;
+  commit_block({});
+  commit_block(lane);
+  EXPECT_THAT(take_refusals(first_client), IsEmpty());
+  commit_block({make_transfer()});
+  release_confirmations(true);
+  EXPECT_THAT(take_refusals(first_client), IsEmpty());
+  EXPECT_THAT(take_receipt_notices(first_client), testing::SizeIs(1));
+}
+
 TEST_F(CurrentStateTest, LaggingProducerAdmitsARotatedKeyAfterTheConfirmation) {
   holds_confirmations = true;
   submit(first_client, {make_transfer_with_new_key(), make_transfer({.sender = 99})});

@@ -228,6 +228,22 @@ void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candida
   }
 }
 
+void Admission::refuse_skipped_submissions(std::span<const SkippedSubmission> submissions) {
+  if (submissions.empty()) return;
+  const Executor& executor = dependencies_.host.get_executor();
+  const auto pause = executor.pause_execution();
+  for (const SkippedSubmission& submission : submissions) {
+    if (!sessions_.is_open(submission.client)) continue;
+    const Candidate candidate{submission.transaction, submission.hash, submission.reports_pending};
+    // The reason for the skip may have ended since, for example by a key rotation later in the same block.
+    if (const std::optional<SkipReason> reason = executor.find_skip_reason(submission.transaction)) {
+      refuse_skipped_candidate(submission.client, candidate, *reason);
+    } else {
+      sessions_.send_refusal(submission.client, candidate.get_submitted(), RefusalReason::not_ready);
+    }
+  }
+}
+
 bool Admission::check_state(NodeId client, const Candidate& candidate, std::optional<RefusalReason> stateless_reason,
                             bool is_ready) {
   const Executor& executor = dependencies_.host.get_executor();

@@ -18,6 +18,7 @@ class Admission {
   size_t get_available_count(NodeId client) const;
   bool has_waiting_transactions() const { return waiting_.get_size() > 0; }
   void handle_final_block(const CommittedBlock& committed);
+  void refuse_skipped_submissions(std::span<const SkippedSubmission> submissions);
   void add_status(NodeStatus& status) const;
 
  private:

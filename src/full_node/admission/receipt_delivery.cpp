@@ -1,7 +1,5 @@
 #include "admission/receipt_delivery.hpp"
 
-#include "admission/state_refusal.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -10,12 +8,6 @@ constexpr size_t subscriptions_per_key_max = 32;
 /// A transaction that is not executed this long after it entered the lane is ordered again if it is resubmitted.
 constexpr Duration in_flight_timeout = 10s;
 constexpr Duration shard_scan_interval = 100ms;
-
-/// The reason for a skip may have ended since, for example by a key rotation later in the same block.
-RefusalReason explain_skip(const ClientService::Dependencies& dependencies, const Transaction& transaction) {
-  const std::optional<SkipReason> reason = dependencies.host.get_executor().find_skip_reason(transaction);
-  return reason ? select_state_refusal(dependencies, transaction, *reason) : RefusalReason::not_ready;
-}
 
 }  // namespace
 
@@ -94,12 +86,12 @@ void ReceiptDelivery::handle_rollback() {
   dependencies_.runtime.scheduler.schedule({}, [this] { refuse_dropped_nonces(); });
 }
 
-void ReceiptDelivery::handle_final_block(const CommittedBlockPtr& committed) {
-  if (table_.get_quota().get_total_count() == 0 && pending_keys_.empty()) return;
+std::vector<SkippedSubmission> ReceiptDelivery::handle_final_block(const CommittedBlockPtr& committed) {
+  if (table_.get_quota().get_total_count() == 0 && pending_keys_.empty()) return {};
   // Receipts come first, because a block can both skip and execute the same transaction.
   RequestsByClient requests = take_consumed_subscriptions(committed->outcomes);
   if (!requests.empty()) send_receipts(make_final_block(committed), std::move(requests));
-  answer_skipped_transactions(*committed->executed);
+  return answer_skipped_transactions(*committed->executed);
 }
 
 void ReceiptDelivery::add_status(NodeStatus& status) const {
@@ -157,7 +149,8 @@ ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(c
   return requests;
 }
 
-void ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed) {
+std::vector<SkippedSubmission> ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed) {
+  std::vector<SkippedSubmission> unanswered;
   const Block& block = *executed.block;
   const auto pause = dependencies_.host.get_executor().pause_execution();
   NonceStateReader nonces(dependencies_.host.get_executor());
@@ -172,12 +165,13 @@ void ReceiptDelivery::answer_skipped_transactions(const ExecutedBlock& executed)
       if (state == NonceState::pending) pending_keys_.insert(transaction.key);
       if (state == NonceState::finalized) lookup_.find_receipt(subscription.client, transaction);
       if (state == NonceState::unused) {
-        sessions_.send_refusal(subscription.client, transaction,
-                               explain_skip(dependencies_, block.transactions[index]));
+        unanswered.push_back(
+            {subscription.client, block.transactions[index], transaction.hash, subscription.reports_pending});
       }
       return state != NonceState::pending;
     });
   }
+  return unanswered;
 }
 
 void ReceiptDelivery::send_receipts(const FinalBlock& block, RequestsByClient requests) {

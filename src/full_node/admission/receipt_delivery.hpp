@@ -8,6 +8,14 @@
 
 namespace proofledger {
 
+/// An accepted transaction that a final block has skipped, and whose nonce is unused.
+struct SkippedSubmission {
+  NodeId client;
+  Transaction transaction;
+  Hash hash;
+  bool reports_pending = false;
+};
+
 /// Holds the subscriptions of accepted transactions, and ends each with a receipt or a refusal.
 ///
 /// The subscription of a closed session receives nothing. Its entry stays until the transaction is in a final block or
@@ -30,7 +38,8 @@ class ReceiptDelivery {
   void handle_pending_block(const ExecutedBlock& executed);
   void handle_rollback();
   void refuse_all_subscriptions();
-  void handle_final_block(const CommittedBlockPtr& committed);
+  /// Returns the submissions that the caller must refuse.
+  std::vector<SkippedSubmission> handle_final_block(const CommittedBlockPtr& committed);
 
   bool has_unsent_receipts() const { return table_.get_quota().get_total_count() + unsent_receipt_count_ > 0; }
   void add_status(NodeStatus& status) const;
@@ -41,7 +50,7 @@ class ReceiptDelivery {
   /// Renews or inserts a subscription. Refuses the transaction and returns null if a limit is reached.
   Subscription* subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending);
   RequestsByClient take_consumed_subscriptions(const BlockOutcomes& outcomes);
-  void answer_skipped_transactions(const ExecutedBlock& executed);
+  std::vector<SkippedSubmission> answer_skipped_transactions(const ExecutedBlock& executed);
   void send_receipts(const FinalBlock& block, RequestsByClient requests);
   void refuse_dropped_nonces();
   void expire_next_shard();

@@ -109,7 +109,7 @@ class ClientServiceImplementation final : public ClientService {
   void on_block_finalized(const CommittedBlockPtr& block) override {
     index_writer_.add_block(block);
     lookup_.retain_pending_blocks(block->header.height + 1, height_max);
-    delivery_.handle_final_block(block);
+    admission_.refuse_skipped_submissions(delivery_.handle_final_block(block));
     activity_.add_final_block(block->header);
     admission_.handle_final_block(*block);
   }
