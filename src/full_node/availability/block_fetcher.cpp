@@ -30,7 +30,7 @@ void BlockFetcher::update(Height executed_height, Height accepted_height,
                           const std::optional<BlockKey>& missing_manifest) {
   accepted_height_ = accepted_height;
   std::set<BlockKey> needed = repairs_;
-  const Height last_height = std::min(tree_.get_tip().height, executed_height + download_window);
+  const Height last_height = std::min(tree_.get_tip().height, executed_height + (is_throttled_ ? 1 : download_window));
   for (Height height = executed_height + 1; height <= last_height; ++height) {
     if (!has_data(tree_.get_key(height))) needed.insert(tree_.get_key(height));
   }
@@ -53,13 +53,18 @@ void BlockFetcher::update(Height executed_height, Height accepted_height,
 }
 
 void BlockFetcher::set_round_trip(Duration round_trip) {
-  congestion_delay_ = std::clamp<Duration>(2 * round_trip - batch_arrival_timeout, 0s, request_timeout_max);
+  congestion_delay_ = std::max<Duration>(2 * round_trip - batch_arrival_timeout, 0s);
 }
 
 void BlockFetcher::request_repair(const BlockKey& key) {
   if (is_repairing(key)) return;
   repairs_.insert(key);
   context_.request_update();
+}
+
+bool BlockFetcher::is_fetching_remotely(const BlockKey& key) const {
+  const auto found = downloads_.find(key);
+  return found != downloads_.end() && !found->second.is_reading_disk;
 }
 
 bool BlockFetcher::has_data(const BlockKey& key) const {

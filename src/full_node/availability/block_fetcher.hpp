@@ -34,6 +34,10 @@ class BlockFetcher {
   /// Sets the round-trip time of Channel::bulk that a faulty minority cannot raise. Timeouts grow with it, because a
   /// request for data that is queued on congested links would add to the congestion. See journal/data-path.md.
   void set_round_trip(Duration round_trip);
+  /// While throttled, only one block of the chain is fetched at a time.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  /// Returns true if the block is being fetched from other holders, because the local disk lacks an intact copy.
+  bool is_fetching_remotely(const BlockKey& key) const;
   /// Fetches and stores a new copy of a final block.
   void request_repair(const BlockKey& key);
   /// Returns false if the block has arrived already.
@@ -86,6 +90,7 @@ class BlockFetcher {
   Height accepted_height_ = 0;
   uint32_t leader_index_;
   Duration congestion_delay_{};
+  bool is_throttled_ = false;
   std::map<BlockKey, Download> downloads_;
   std::set<BlockKey> repairs_;
   /// The repairs whose data has arrived but is not durable yet.

@@ -1,6 +1,7 @@
 #include "producer/leader_role.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace proofledger {
 namespace {
@@ -30,8 +31,9 @@ LeaderRole::LeaderRole(const ProducerContext& context, const ActiveView& view, b
       follows_working_view_(follows_working_view),
       start_time_(context.holder.get_time()) {}
 
-std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips) {
-  if (!has_selected_tail_) return select_tail(inherited_tips);
+std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherited_tips,
+                                               const std::set<BlockKey>& recovered_blocks) {
+  if (!has_selected_tail_) return select_tail(inherited_tips, recovered_blocks);
   if (inherited_tips.empty() && available_tail_height_) {
     BlockTree& tree = context_.tree;
     const Height height = std::max({*std::exchange(available_tail_height_, std::nullopt), tree.get_durable_height(),
@@ -42,7 +44,8 @@ std::optional<BlockKey> LeaderRole::update_tip(std::span<const BlockKey> inherit
   return std::nullopt;
 }
 
-std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inherited_tips) {
+std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inherited_tips,
+                                                const std::set<BlockKey>& recovered_blocks) {
   BlockTree& tree = context_.tree;
   const BlockKey base{view_.base.height, view_.base.ordering_id};
   if (base.height > tree.get_final_height() && !tree.is_on_chain(base)) {
@@ -76,6 +79,11 @@ std::optional<BlockKey> LeaderRole::select_tail(std::span<const BlockKey> inheri
     if (linkage.state != Linkage::State::linked || linkage.key.height < inherited_height) continue;
     if (!tree.is_on_chain(certified)) tree.select_tip(certified);
     kept_height = certified.height;
+  }
+  // Custody certificates are not stored, so after a restart of all holders a whole tail lacks them.
+  for (const BlockKey& recovered : recovered_blocks | std::views::reverse) {
+    if (recovered.height <= kept_height) break;
+    if (tree.is_on_chain(recovered)) kept_height = recovered.height;
   }
   if (follows_working_view_) inherited_height = std::min(inherited_height, context_.pipeline.get_executed_height());
   // Above that, only blocks whose data is here: the previous leader may have withheld the rest.

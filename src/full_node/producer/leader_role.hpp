@@ -17,8 +17,9 @@ class LeaderRole {
   LeaderRole(const ProducerContext& context, const ActiveView& view, bool follows_working_view);
 
   /// Selects the tail, and drops unprovable blocks from it. Returns a block whose manifest must be fetched first, if
-  /// any. ConsensusHost explains `inherited_tips`.
-  std::optional<BlockKey> update_tip(std::span<const BlockKey> inherited_tips);
+  /// any. ConsensusHost explains `inherited_tips`. `recovered_blocks` were on disk at the start.
+  std::optional<BlockKey> update_tip(std::span<const BlockKey> inherited_tips,
+                                     const std::set<BlockKey>& recovered_blocks);
   /// Orders the next block if one is due. Returns true if it did.
   bool order_block();
   /// Orders a block ahead of its time, so that the proposal that is about to leave includes it. Returns true if it did.
@@ -32,7 +33,8 @@ class LeaderRole {
   bool is_awaiting_reports() const;
 
  private:
-  std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips);
+  std::optional<BlockKey> select_tail(std::span<const BlockKey> inherited_tips,
+                                      const std::set<BlockKey>& recovered_blocks);
   /// Returns the highest block whose first vote round is due.
   Height find_due_height(const Progress& progress) const;
   uint64_t get_block_size_max() const;

@@ -141,12 +141,27 @@ bool OrderingService::is_fork_limit_exceeded() {
   return monitor_ && writer_.get_fork_meter().exceeds_size(tree_, context_.settings.abandoned_size_max);
 }
 
+bool OrderingService::load_recovered_tail() {
+  const std::optional<BlockKey> tip = select_recovered_tip(recovered_blocks_, tree_);
+  if (!tip || tip->height <= tree_.get_final_height()) return true;
+  const Linkage linkage = tree_.select_tip(*tip);
+  if (linkage.state != Linkage::State::incomplete) return true;
+  // Only the own disk is awaited: the other holders may withhold a block, or never have had it.
+  if (!recovered_blocks_.contains(linkage.key) || fetcher_.is_fetching_remotely(linkage.key)) {
+    recovered_blocks_.clear();
+    return true;
+  }
+  missing_manifest_ = linkage.key;
+  return false;
+}
+
 void OrderingService::update_tip() {
   if (leader_) {
-    recovered_blocks_.clear();
     followed_head_ = {};
-    missing_manifest_ = leader_->update_tip(inherited_tips_);
+    if (!load_recovered_tail()) return;
+    missing_manifest_ = leader_->update_tip(inherited_tips_, recovered_blocks_);
     if (!is_leading()) return;
+    recovered_blocks_.clear();
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
     const Height settled_height = find_settled_height();
     const std::optional<Height> height =

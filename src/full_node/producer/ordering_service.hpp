@@ -100,6 +100,8 @@ class OrderingService {
   const CustodyTracker& get_custody() const { return custody_; }
 
  private:
+  /// Selects the chain that was on disk at the start. Returns false while its blocks are still being read.
+  bool load_recovered_tail();
   bool is_fork_limit_exceeded();
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;

@@ -358,6 +358,7 @@ void ProducerNode::update() {
   finalize_blocks();
   recovery_.update();
   if (can_attest()) ordering_.get_custody().start_attesting();
+  ordering_.get_fetcher().set_throttled(recovery_.needs_bandwidth());
   ordering_.update_data();
   execute_blocks();
   revert_skipped_change();

@@ -88,6 +88,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
     return std::max(certified_height_, final_headers_.get_final_height());
   }
   bool has_current_state() const override;
+  Duration get_round_trip() const override { return ordering_.get_context().delay_meter.get_usual_round_trip(); }
   void request_snapshot() override { snapshots_.request_snapshot(); }
   bool is_writing_snapshot() const override { return snapshots_.is_writing(); }
   void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) override;

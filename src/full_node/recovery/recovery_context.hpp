@@ -24,6 +24,8 @@ class RecoveryHost {
   virtual Height get_certified_height() const = 0;
   /// Returns true if the producer has a ledger state that is no older than the chain was at the producer's start.
   virtual bool has_current_state() const = 0;
+  /// Returns the round-trip time of Channel::bulk to the other producers, which a faulty minority cannot raise.
+  virtual Duration get_round_trip() const = 0;
   /// Writes a snapshot of the finalized state, unless one is being written or has ended recently.
   virtual void request_snapshot() = 0;
   virtual bool is_writing_snapshot() const = 0;

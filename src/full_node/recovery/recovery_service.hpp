@@ -47,6 +47,7 @@ class RecoveryService {
 
   /// While this is true, the producer must not start to write a snapshot.
   bool is_syncing() const { return sync_.is_active(); }
+  bool needs_bandwidth() const { return sync_.needs_bandwidth(); }
   /// Returns the height of the snapshot that this holder offers, or 0.
   Height get_served_height() const { return sync_.get_served_height(); }
   HeightRange get_index_gap() const { return context_.get_index_gap(); }

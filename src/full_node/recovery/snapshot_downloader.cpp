@@ -8,6 +8,8 @@ namespace {
 
 /// Chunks in flight or waiting for the disk: 400 MB/s at a round trip of 20 ms.
 constexpr uint64_t window_chunk_count = 8;
+/// Keeps the source from ending the transfer as idle while a chunk crosses a slow link.
+constexpr Duration request_interval = 2s;
 /// Leaves space for a chunk and for the blocks that arrive meanwhile.
 constexpr uint64_t available_size_min = uint64_t{128} << 20;
 constexpr uint64_t initial_nonce_allowance = uint64_t{64} << 20;
@@ -44,10 +46,13 @@ void SnapshotDownloader::start_download(Request request) {
 }
 
 void SnapshotDownloader::request_chunks() const {
+  download_->request_time = context_.holder.get_time();
+  // The window starts at one chunk, because the chunks of an abandoned download still occupy the link.
+  const uint64_t window_size = std::min(download_->written_chunk_count + 1, window_chunk_count);
   context_.send(download_->request.peer_index,
                 SnapshotRequest{.transfer_id = download_->transfer_id,
                                 .height = download_->request.header.height,
-                                .chunk_index_limit = download_->written_chunk_count + window_chunk_count});
+                                .chunk_index_limit = download_->written_chunk_count + window_size});
 }
 
 void SnapshotDownloader::update() {
@@ -58,10 +63,16 @@ void SnapshotDownloader::update() {
     finish_download(make_error("snapshot_obsolete", "replay has reached height {}", request.header.height));
   } else if (!is_writing && !context_.holder.peers.is_connected(request.peer_index)) {
     finish_download(make_error("disconnected", "the link closed after {} bytes", download_->received_size));
-  } else if (!is_writing && context_.holder.get_time() >= download_->deadline) {
+  } else if (!is_writing && is_overdue(download_->deadline)) {
     finish_download(make_error("timeout", "the rate fell below {} bytes/s after {} bytes", request.bytes_per_second_min,
                                download_->received_size));
+  } else if (context_.holder.get_time() >= download_->request_time + request_interval) {
+    request_chunks();
   }
+}
+
+bool SnapshotDownloader::is_overdue(TimePoint deadline) const {
+  return context_.holder.get_time() >= deadline + 2 * context_.host.get_round_trip();
 }
 
 bool SnapshotDownloader::is_current(uint32_t sender_index, uint64_t transfer_id) const {
@@ -98,7 +109,7 @@ Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
     return make_error("snapshot_too_large", "the snapshot of {} accounts exceeds {} bytes", info.account_count,
                       download_->request.get_size_max(info.account_count));
   }
-  if (context_.holder.get_time() >= download_->deadline + compute_chunk_timeout(download_->request)) {
+  if (is_overdue(download_->deadline + compute_chunk_timeout(download_->request))) {
     return make_error("timeout", "chunk {} is late", chunk.chunk_index);
   }
   return {};

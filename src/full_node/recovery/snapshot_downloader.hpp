@@ -42,6 +42,7 @@ class SnapshotDownloader {
     Request request;
     uint64_t transfer_id = 0;
     TimePoint deadline;
+    TimePoint request_time;
     uint64_t received_chunk_count = 0;
     uint64_t written_chunk_count = 0;
     uint64_t received_size = 0;
@@ -53,6 +54,8 @@ class SnapshotDownloader {
     bool has_failed = false;
   };
 
+  /// Allows for the congestion of the own link, which a new download would only add to.
+  bool is_overdue(TimePoint deadline) const;
   bool is_current(uint32_t sender_index, uint64_t transfer_id) const;
   void request_chunks() const;
   Status check_chunk(const SnapshotChunk& chunk) const;

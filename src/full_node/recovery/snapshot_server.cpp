@@ -20,6 +20,7 @@ void SnapshotServer::handle_request(uint32_t sender_index, const SnapshotRequest
   TransferPtr& transfer = transfers_[sender_index];
   if (transfer && transfer->request.transfer_id == request.transfer_id) {
     transfer->request.chunk_index_limit = request.chunk_index_limit;
+    transfer->deadline = context_.holder.get_time() + idle_timeout;
     return;
   }
   if (transfer) finish_transfer(transfer);

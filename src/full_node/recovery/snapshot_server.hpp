@@ -16,7 +16,7 @@ class SnapshotServer {
   struct Transfer {
     SnapshotRequest request;
     uint64_t next_chunk_index = 0;
-    /// The transfer ends at this time unless a chunk is sent.
+    /// The transfer ends at this time unless a chunk is sent or requested.
     TimePoint deadline;
     bool is_finished = false;
     /// Used only by jobs of queue_.

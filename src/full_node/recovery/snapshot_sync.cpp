@@ -15,6 +15,10 @@ constexpr uint64_t derived_transaction_count_min = 1'000'000;
 /// The minimum rate halves with each failure of a holder, down to 1 MiB/s, so a slow network still succeeds.
 constexpr uint64_t first_bytes_per_second_min = uint64_t{32} << 20;
 constexpr uint32_t rate_halving_count_max = 5;
+/// If more holders miss a rate than can be faulty, the own link is slow. The rate then falls 16-fold, down to 1
+/// KiB/s.
+constexpr uint32_t link_halving_step = 4;
+constexpr uint32_t link_halving_count_max = 15;
 
 }  // namespace
 
@@ -105,13 +109,17 @@ void SnapshotSync::update() {
   if (std::exchange(observed_height_, executed_height) != executed_height || !is_replaying) {
     progress_time_ = context_.holder.get_time();
   }
-  if (!is_replaying) return;
+  if (!is_replaying) {
+    link_halving_count_ = 0;
+    slow_indexes_.clear();
+    return;
+  }
   if (is_replay_stalled()) replayed_height_ = 0;
   if (const auto candidate = find_candidate(*final_height)) evaluate_candidate(*candidate);
 }
 
 bool SnapshotSync::is_replay_stalled() const {
-  return context_.holder.get_time() >= progress_time_ + replay_stall_timeout;
+  return context_.holder.get_time() >= progress_time_ + replay_stall_timeout + 2 * context_.host.get_round_trip();
 }
 
 void SnapshotSync::download_genesis_accounts() {
@@ -186,6 +194,7 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     if (code == "snapshot_obsolete") return finish_attempt(0s);
     context_.holder.runtime.logger.warn("the download of a snapshot from {} ended: {}", peer_name, message);
     ++failed_count_;
+    if (code == "timeout") record_timeout(peer_index);
     const bool is_disk_failure = code == "io_error" || code == "disk_space_low";
     // The genesis accounts have no nonce data.
     if (code == "snapshot_too_large" && header.height != 0) {
@@ -197,12 +206,20 @@ void SnapshotSync::download_snapshot(uint32_t peer_index, const BlockHeader& hea
     if (!is_disk_failure || oversized_download_count_ != 0) ++failure_counts_[peer_index];
     finish_attempt(is_disk_failure ? disk_retry_delay : retry_delay);
   };
-  const uint32_t halving_count = std::min(failure_counts_[peer_index], rate_halving_count_max);
+  const uint32_t halving_count =
+      std::max(std::min(failure_counts_[peer_index], rate_halving_count_max), link_halving_count_);
   downloader_.start_download({.peer_index = peer_index,
                               .header = header,
                               .bytes_per_second_min = first_bytes_per_second_min >> halving_count,
                               .oversized_download_count = oversized_download_count_,
                               .on_done = on_done});
+}
+
+void SnapshotSync::record_timeout(uint32_t peer_index) {
+  slow_indexes_.insert(peer_index);
+  if (slow_indexes_.size() <= (context_.holder.peers.get_count() - 1) / 3) return;
+  slow_indexes_.clear();
+  link_halving_count_ = std::min(link_halving_count_ + link_halving_step, link_halving_count_max);
 }
 
 void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& header) {

@@ -18,6 +18,8 @@ class SnapshotSync {
   void update();
   /// Returns true while this object may use the snapshot directory.
   bool is_active() const { return is_active_; }
+  /// Returns true during a download after another one has timed out, so that replay should leave it the link.
+  bool needs_bandwidth() const { return is_active_ && (link_halving_count_ != 0 || !slow_indexes_.empty()); }
   /// Returns the height of the newest local snapshot that is not above the finalized height, or 0.
   Height get_served_height() const { return find_local_height(context_.pipeline.get_finalized_height()); }
   /// Returns the height of the newest local snapshot that is not above `height_max`, or 0.
@@ -48,6 +50,7 @@ class SnapshotSync {
   /// headers is missing. Blocking.
   bool is_replay_costly(Height first_height, Height last_height, uint64_t cost_min) const;
   void download_snapshot(uint32_t peer_index, const BlockHeader& header);
+  void record_timeout(uint32_t peer_index);
   void load_snapshot(const Candidate& candidate, const BlockHeader& header);
   void finish_attempt(Duration delay);
 
@@ -70,6 +73,9 @@ class SnapshotSync {
   TimePoint progress_time_ = context_.holder.get_time();
   /// For each holder, the number of its downloads that failed without proof of a lie.
   std::vector<uint32_t> failure_counts_;
+  /// How often the minimum rate is halved for all holders, and those that have missed the resulting rate.
+  uint32_t link_halving_count_ = 0;
+  std::set<uint32_t> slow_indexes_;
   bool is_active_ = false;
   TimePoint next_attempt_time_ = TimePoint::min();
   uint64_t loaded_count_ = 0;

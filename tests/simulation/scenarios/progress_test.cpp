@@ -79,8 +79,7 @@ TEST(DeepTailTest, SurvivesARestartOfAllHolders) {
   for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).restart();
   cluster.wait_until_ready();
   cluster.wait_until("finality resumes", [&] { return cluster.get_finalized_height() > height + 5; });
-  expect_known_failure("a restart of all holders drops a deep tail that is on every disk",
-                       [&] { EXPECT_GT(holder.get_number("unfinalized_transfers"), pending_count / 2); });
+  EXPECT_GT(holder.get_number("unfinalized_transfers"), pending_count / 2);
 }
 
 TEST(GovernanceUnderOverloadTest, ChangeFromTheHeaviestSenderIsFinalWithinTenSeconds) {

@@ -49,10 +49,8 @@ TEST(ReplacedDiskTest, ProducerOnASlowLinkCatchesUp) {
   producer.restart();
   // The whole disk had about 10 MB, which the link carries in 100 s.
   cluster.run_for(200s);
-  expect_known_failure("a producer on a slow link never catches up", [&] {
-    EXPECT_TRUE(producer.get_status().is_serving())
-        << producer.get_number("snapshot_sync_failures_total") << " snapshot downloads were abandoned";
-  });
+  EXPECT_TRUE(producer.get_status().is_serving())
+      << producer.get_number("snapshot_sync_failures_total") << " snapshot downloads were abandoned";
 }
 
 }  // namespace
