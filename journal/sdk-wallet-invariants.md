@@ -13,6 +13,7 @@ twice in six ways. Version 0.2.1 replaces those rules with these.
 4. A request is signed only with an assigned nonce, after each nonce of the lower claimed windows is used or assigned in this store.
 5. A changed `instanceId`, a lower counter, or a missing record that the process has seen discards all that the process has cached.
 6. A receipt without the key's hash is the key's only if the store recorded that transaction's hash before it was sent.
+7. A record that depends on earlier ones counts only if its [marker](sdk-commit-after-restore.md) exists.
 
 Of two stores with one key, the one with the higher window therefore has the other's reservation, finds its payment, or has cancelled it.
 
@@ -28,7 +29,7 @@ Of two stores with one key, the one with the higher window therefore has the oth
 
 `sdk/test/cluster/obligations.test.ts` runs seeded sequences of payments, races, kills, delayed deliveries, copies, restores and
 transfers without a store. Each obligation's amount is its hidden id. With the SDK of 0.2.0, 11 of its 12 seeds execute an obligation
-more than once. With 0.2.1, seeds 1 to 112 pass. Each seed also runs with pruning, an absent archive and connection resets.
+more than once. With 0.2.1, seeds 1 to 112 pass. Each seed also runs with pruning, an absent archive, connection resets and failovers.
 `old-stores.test.ts` replays stores that the SDKs of 0.1.0 and 0.2.0 wrote, with interrupted payments.
 
 ## Cost

@@ -17,10 +17,10 @@ import {
 } from "./nonce-gaps.js";
 import {
   findAssignments,
-  findRecords,
+  findDependentValues,
   findLegacyOperations,
   hasSignedTransactions,
-  insertRecords,
+  insertDependentRecords,
   loadLegacyNonceEnd,
   type StoreRecord,
 } from "./store-records.js";
@@ -134,7 +134,7 @@ export class ExternalHistory {
   async #importPage(view: StoreView, nonces: bigint[], legacyNonceEnd: bigint): Promise<void> {
     const { session, accountId } = this.dependencies;
     const candidates = listEnclosingRanges(nonces);
-    const records = await findRecords(view, [...candidates.keys()]);
+    const records = await findDependentValues(view, [...candidates.keys()]);
     const savedRanges = new Map([...candidates].filter((_, index) => records[index] !== undefined));
     for (const range of savedRanges.values()) view.progress.addRange(range);
 
@@ -151,7 +151,7 @@ export class ExternalHistory {
       view.progress.addRange({ first: BigInt(transaction.nonce), last: BigInt(getLastNonce(transaction)) });
     }
     const keys = view.progress.takeUnsavedKeys().filter((key) => !savedRanges.has(key));
-    await insertRecords(
+    await insertDependentRecords(
       view,
       keys.map((key): StoreRecord => [key]),
     );
@@ -173,8 +173,9 @@ async function selectExternalOutcomes(view: StoreView, outcomes: FinalOutcome[])
     transactions.map(({ nonce }) => BigInt(nonce)),
   );
   const isSigned = await hasSignedTransactions(view, transactions);
-  return outcomes.filter(
-    ({ transaction: { nonce, operation } }, index) =>
-      !isSigned[index] && assignments.get(BigInt(nonce)) !== encodeOperation(operation),
-  );
+  return outcomes.filter(({ transaction: { nonce, operation } }, index) => {
+    // Only an assignment shows that the store has the key's reservation.
+    const assignment = assignments.get(BigInt(nonce));
+    return assignment === undefined || (!isSigned[index] && assignment !== encodeOperation(operation));
+  });
 }

@@ -4,7 +4,7 @@ import type { ExternalHistory, WalletDependencies } from "./external-history.js"
 import { type ExternalTransaction, findTransactions, indexOutcomes } from "./external-index.js";
 import { encodeTaggedOperation, type Intent, matchesStoredOperation } from "./intent.js";
 import { findRange, getMaximum, type UsedRange } from "./nonce-gaps.js";
-import { findAssignments, insertAssignments } from "./store-records.js";
+import { findAssignments, findDependentValues, insertAssignments, insertDependentRecords } from "./store-records.js";
 import { runWithView, type StoreView } from "./store-view.js";
 import type { Reservation } from "./store.js";
 import { StoredCounter } from "./stored-counter.js";
@@ -54,9 +54,12 @@ export class NonceAllocator {
       attempts.flatMap(({ conflict }) => conflict?.outcome ?? []),
     );
     const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
-    // The windows below this counter are fenced and imported, so it is read before the index.
+    // The windows below this counter are fenced and imported, so it is read before the index. It can be raised after
+    // a restore that has lost that work, so it counts only with its record.
     const fenceCounter = new StoredCounter(view, `${view.walletId}/fenced`);
-    const fencedWindowEnd = await fenceCounter.readValue();
+    const counterValue = await fenceCounter.readValue();
+    const [fenceRecord] = await findDependentValues(view, [`fenced/${counterValue}`]);
+    const fencedWindowEnd = fenceRecord === undefined ? 0n : counterValue;
     let results = await this.#readResults(view, intents);
 
     const unassigned = attempts.filter((attempt, index) =>
@@ -76,7 +79,8 @@ export class NonceAllocator {
     if (endWindow <= firstWindow) return results;
     await this.windowOwner.fenceWindows(view, firstWindow, endWindow);
     await this.externalHistory.synchronizeStore(view);
-    await fenceCounter.raiseValue(fencedWindowEnd, endWindow);
+    await insertDependentRecords(view, [[`fenced/${endWindow}`]]);
+    await fenceCounter.raiseValue(counterValue, endWindow);
     return this.#readResults(view, intents);
   }
 

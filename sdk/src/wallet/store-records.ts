@@ -1,6 +1,8 @@
 // What a wallet stores beside its reservations. The records are reservations of another `walletId`, which form an
 // insert-if-absent map: `operation` is the value, and `nonce` is the sequence number of the insertion.
 
+import { randomBytes } from "node:crypto";
+
 import { hashTransaction, type Transaction } from "../format/ledger.js";
 import { clipRanges, listNonces, mergeRanges, type UsedRange } from "./nonce-gaps.js";
 import type { StoreView } from "./store-view.js";
@@ -12,6 +14,8 @@ export type StoreRecord = [key: string, hexadecimalValue?: string];
 const legacyStoreIdMin = 2n ** 62n;
 /** One record for each page of nonces that has an assignment spares a search the other pages. */
 const pageSize = 1024n;
+/** The value of a dependent record: a byte that no operation begins with, the id of its marker, and the value proper. */
+const dependentValuePattern = /^ff(.{16})(.*)$/;
 
 export async function insertRecords(view: StoreView, records: readonly StoreRecord[]): Promise<Reservation[]> {
   if (records.length === 0) return [];
@@ -24,15 +28,55 @@ export function findRecords(view: StoreView, keys: readonly string[]): Promise<(
 }
 
 /**
+ * Inserts records that are true only together with what the view has read and written before. A commit can reach the
+ * store after a restore that has lost that, so they name a marker record of a preceding commit. The view checks the
+ * store between the two, and a restore after that check loses the marker if it loses anything earlier.
+ */
+export async function insertDependentRecords(
+  view: StoreView,
+  records: readonly StoreRecord[],
+  independentRecords: readonly StoreRecord[] = [],
+): Promise<void> {
+  if (records.length === 0) return;
+  const markerId = randomBytes(8).toString("hex");
+  await insertRecords(view, [...independentRecords, [`marker/${markerId}`]]);
+  await insertRecords(
+    view,
+    records.map(([key, value = "00"]): StoreRecord => [key, `ff${markerId}${value}`]),
+  );
+}
+
+/** Returns the value of each key, unless the store lacks the record or its marker. */
+export async function findDependentValues(view: StoreView, keys: readonly string[]): Promise<(string | undefined)[]> {
+  const records = await findRecords(view, keys);
+  const matches = records.map((record) => record && dependentValuePattern.exec(record.operation));
+  const markerIds = [...new Set(matches.flatMap((match) => match?.[1] ?? []))];
+  const markers = await findRecords(
+    view,
+    markerIds.map((markerId) => `marker/${markerId}`),
+  );
+  const storedIds = new Set<string | undefined>(markerIds.filter((_, index) => markers[index] !== undefined));
+  return matches.map((match, index) => {
+    if (!match) return records[index]?.operation;
+    return storedIds.has(match[1]) ? match[2] : undefined;
+  });
+}
+
+/**
  * An assignment records, by nonce, a reservation in a window of this store. No store, not even a copy of this one, signs
  * another request with that nonce. The commit also saves the import progress.
  */
 export async function insertAssignments(view: StoreView, reservations: readonly Reservation[]): Promise<void> {
   const pageKeys = new Set(reservations.map(({ nonce }) => getPageKey(nonce)));
-  await insertRecords(view, [
+  const records = [
     ...reservations.map(({ nonce, operation }): StoreRecord => [`nonce/${nonce}`, operation]),
-    ...[...pageKeys, ...view.progress.takeUnsavedKeys()].map((key): StoreRecord => [key]),
-  ]);
+    ...view.progress.takeUnsavedKeys().map((key): StoreRecord => [key]),
+  ];
+  await insertDependentRecords(
+    view,
+    records,
+    [...pageKeys].map((key): StoreRecord => [key]),
+  );
 }
 
 /** Returns the stored operation of each of `nonces` that has an assignment. */
@@ -47,8 +91,8 @@ async function findOperations(
 ): Promise<Map<bigint, string>> {
   const keys = nonces.map((nonce) => `${keyPrefix}/${nonce}`);
   const operations = new Map<bigint, string>();
-  for (const [index, record] of (await findRecords(view, keys)).entries()) {
-    if (record !== undefined) operations.set(nonces[index] as bigint, record.operation);
+  for (const [index, operation] of (await findDependentValues(view, keys)).entries()) {
+    if (operation !== undefined) operations.set(nonces[index] as bigint, operation);
   }
   return operations;
 }
@@ -117,7 +161,7 @@ export async function findLegacyOperations(
 
 /** Saves the import progress, so that no other process needs the receipts that this one has verified. */
 export async function saveProgress(view: StoreView): Promise<void> {
-  await insertRecords(
+  await insertDependentRecords(
     view,
     view.progress.takeUnsavedKeys().map((key): StoreRecord => [key]),
   );

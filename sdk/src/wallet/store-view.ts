@@ -117,9 +117,8 @@ export async function runWithView<Value>(
   for (;;) {
     const view = getView(store, walletId);
     try {
-      const value = await action(view);
-      await view.checkContinuity();
-      return value;
+      // A restore can also be the cause of an error.
+      return await action(view).finally(() => view.checkContinuity());
     } catch (error) {
       if (!(error instanceof StaleViewError)) throw error;
       await retryState.waitBeforeRetry(error);

@@ -1,6 +1,6 @@
 // Seeded sequences of payments, kills, copies and restores. Each obligation has a hidden id, its amount, so the ledger
 // shows how often it was paid, whatever the wallet reported. PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds.
-// Each seed runs a second time with pruning, an archive that is sometimes absent, and connection resets.
+// Each seed runs a second time with pruning, an archive that is sometimes absent, connection resets and failovers.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -24,7 +24,16 @@ const [firstSeed = 1, lastSeed = 12] = process.env.PROOFLEDGER_SDK_SEEDS?.split(
 const stepCount = 30;
 const recipient = 1;
 const unknownRecipient = 999_999;
-const historyActions = ["prune", "prune", "toggle archive", "toggle archive", "abandon", "abandon"];
+const historyActions = [
+  "prune",
+  "prune",
+  "toggle archive",
+  "toggle archive",
+  "abandon",
+  "abandon",
+  "failover",
+  "failover",
+];
 
 interface Obligation {
   request: { idempotencyKey: string; recipient: number; minorUnits: bigint; reference?: string };
@@ -39,6 +48,8 @@ interface Worker {
   /** The worker is killed after this many more commits, or at a submission whose delivery is delayed. */
   killPoint?: number | "submission";
   isKilled: boolean;
+  /** The store is restored before the last of this many more commits, which it then applies. */
+  failoverCommitCount: number;
 }
 
 class Scenario {
@@ -93,7 +104,7 @@ class Scenario {
       ...(this.hasHistoryFaults ? historyActions : []),
     ]);
     this.log.push(`worker ${index}: ${action}`);
-    if (action === "kill") worker.killPoint = this.#drawInteger(5);
+    if (action === "kill") worker.killPoint = this.#drawInteger(this.hasHistoryFaults ? 14 : 5);
     if (action === "delay") worker.killPoint = "submission";
     if (["pay", "kill", "delay"].includes(action)) await this.#payObligations(worker, this.#drawObligations());
     if (["kill", "delay", "restart"].includes(action))
@@ -105,6 +116,10 @@ class Scenario {
     if (action === "manual" || action === "cancel") await this.#sendWithoutStore(action === "manual");
     if (action === "prune") this.#prunedHeight = await this.#fetchHeight();
     if (action === "toggle archive") this.#hasArchive = !this.#hasArchive;
+    if (action === "failover") {
+      worker.failoverCommitCount = 1 + this.#drawInteger(12);
+      await this.#payObligations(worker, this.#drawObligations());
+    }
     if (action === "abandon") {
       // Another program takes a nonce that the store has reserved, and its receipt is pruned before a worker runs.
       worker.killPoint = "submission";
@@ -145,13 +160,14 @@ class Scenario {
     const commit: PaymentStore["reserveNonces"] = store.reserveNonces.bind(store);
     store.reserveNonces = async (...parameters) => {
       if (worker.isKilled) killWorker();
+      if (--worker.failoverCommitCount === 0) await this.#restoreStore(store, true);
       const reservations = await commit(...parameters);
       if (typeof worker.killPoint === "number" && worker.killPoint-- === 0) killWorker();
       return reservations;
     };
     const client = this.cluster.createClient({ urls });
     const wallet = await this.cluster.createWallet(this.account, client, { store, firstNonce: this.#getFirstNonce() });
-    const worker: Worker = { store, client, wallet, isKilled: false };
+    const worker: Worker = { store, client, wallet, isKilled: false, failoverCommitCount: 0 };
     return worker;
   }
 
@@ -270,7 +286,7 @@ void describe("each obligation executes exactly once", { concurrency: 6 }, () =>
 
   for (let seed = firstSeed; seed <= lastSeed; seed++) {
     for (const hasHistoryFaults of [false, true]) {
-      test(`seed ${seed}${hasHistoryFaults ? ", with pruning and resets" : ""}`, async (context) => {
+      test(`seed ${seed}${hasHistoryFaults ? ", with pruning, resets and failovers" : ""}`, async (context) => {
         const account = 10 + 2 * (seed - firstSeed) + Number(hasHistoryFaults);
         const scenario = new Scenario(cluster, context, account, seed, hasHistoryFaults);
         await scenario.runSteps().catch((error: unknown) => {
