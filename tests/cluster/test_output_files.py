@@ -1,5 +1,6 @@
 """No command destroys a file that it cannot write again."""
 
+import json
 import resource
 import subprocess
 
@@ -27,13 +28,24 @@ class OutputFileTest(ClusterTestCase):
                     ["wallet", "status", "--wallet", 1, "--nonce", 0, "--receipt"],
                     ["transfer", "--from", 1, "--to", 2, "--amount", 1, "--receipt"],
                     ["bench", "--rate", 1, "--seconds", 1, "--report"]]
-        for path, mode in ((key_file, 0o600), (key_file, 0o644), (token_file, 0o600), (registry_file, 0o600)):
+        genesis_file = self.get_path("genesis-copy")
+        genesis_file.write_bytes((self.cluster.directory / "genesis.json").read_bytes())
+        for path, mode in ((key_file, 0o600), (key_file, 0o644), (token_file, 0o600), (registry_file, 0o600),
+                           (genesis_file, 0o644)):
             path.chmod(mode)
             content = path.read_bytes()
             for command in commands:
                 output = self.cluster.run_command(*command, path, expected_exit_code=2)
                 self.assert_error(output, "usage_invalid", "would overwrite")
                 self.assertEqual(path.read_bytes(), content)
+
+    def test_json_is_valid_with_a_path_that_is_not_utf_8(self):
+        for name in b"caf\xe9", b"\xff\xe2\x82", "café".encode():
+            process = subprocess.run([BIN_DIRECTORY / "proofledger", "key", "show", b"missing/" + name, "--json"],
+                                     capture_output=True, check=False)
+            message = json.loads(process.stdout)["error"]["message"]
+            self.assertIn("missing/", message)
+        self.assertIn("café", message)
 
     def test_failed_command_keeps_the_previous_output(self):
         path, link = self.get_path("statement.csv"), self.get_path("latest.csv")

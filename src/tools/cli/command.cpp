@@ -19,8 +19,8 @@ constexpr const char* json_flag_description = "Print exactly one JSON object on 
 int print_error(const Error& error, bool prints_json) {
   std::cerr << fmt::format("error: {} ({})\n", error.message, error.code);
   if (prints_json) {
-    std::cout << boost::json::object{{"ok", false},
-                                     {"error", {{"code", error.code.get_name()}, {"message", error.message}}}}
+    std::cout << format_plain_json(boost::json::object{
+                     {"ok", false}, {"error", {{"code", error.code.get_name()}, {"message", error.message}}}})
               << '\n';
   }
   return error.code == usage_error_code ? 2 : 1;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <vector>
 
 namespace proofledger {
@@ -19,6 +20,9 @@ std::string format_plain_json(const boost::json::value& value) {
     for (const boost::json::value& element : *array) parts.push_back(format_plain_json(element));
     return fmt::format("[{}]", fmt::join(parts, ","));
   }
+  if (const auto* string = value.if_string())
+    return boost::json::serialize(
+        boost::json::string(boost::locale::conv::utf_to_utf<char>(string->begin(), string->end())));
   if (!value.is_double()) return boost::json::serialize(value);
   std::string text = fmt::format("{:.3f}", value.get_double());
   while (text.ends_with('0') && !text.ends_with(".0")) text.pop_back();

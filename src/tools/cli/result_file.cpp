@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "chain/genesis.hpp"
 #include "csv/record_parser.hpp"
 #include "csv/text_stream.hpp"
 #include "files/output_file.hpp"
+#include "files/text_file.hpp"
 
 namespace proofledger {
 namespace {
@@ -28,7 +30,10 @@ Status check_result_file(const std::filesystem::path& path) {
   if (std::filesystem::is_regular_file(path, ignored_error)) {
     bool is_first_block = true;
     PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(path, [&](std::string_view block) -> Status {
-      if (!std::exchange(is_first_block, false) || !has_credentials(block)) return {};
+      if (!std::exchange(is_first_block, false)) return {};
+      if (trim_white_space(block).starts_with('{') && read_text_file(path).and_then(parse_genesis_json))
+        return make_error("usage_invalid", "the output {} would overwrite a genesis", path.string());
+      if (!has_credentials(block)) return {};
       return make_error("usage_invalid", "the output {} would overwrite a key or a token", path.string());
     }));
   }

@@ -8,8 +8,8 @@
 
 namespace proofledger {
 
-/// Fails with "file_unwritable" unless `path` can be written, and with a usage error if its content is a key, a token
-/// or a token registry. Leaves the file system unchanged.
+/// Fails with "file_unwritable" unless `path` can be written, and with a usage error if its content is a key, a token,
+/// a token registry or a genesis. Leaves the file system unchanged.
 Status check_result_file(const std::filesystem::path& path);
 
 /// Calls check_result_file(), and atomically replaces the content of `path`.
