@@ -296,6 +296,24 @@ TEST(PayoutFile, RefusesSplitAmountsTotalsAndRowsAboveTheHeader) {
             1200);
 }
 
+TEST(PayoutFile, RefusesTheTotalOfAnyGroup) {
+  expect_refusals("totals_row", {"recipient,amount,note\n1,7,a\n2,2,b\n2,3,c\n2,5,Subtotal\n3,9,d",
+                                 "recipient,amount,note\n1,7,a\n2,2,b\n2,2,Acme Total",
+                                 "recipient,amount,note\n1,7,a\n2,2,b\n2,3,c\n2,5,Total for Acme",
+                                 "recipient,amount,note\n2,11,Batch total\n1,5,a\n2,6,b",
+                                 "recipient,amount,note\n1,7,a\n2,11,Subtotal\n2,5,b\n2,6,c"});
+  expect_refusals("ok", {"recipient,amount,note\n1,7,a\n2,2,b\n3,2,Total Energies\n4,2,c",
+                         "recipient,amount,note\n1,7,Invoice total\n2,2,Invoice total\n3,2,Invoice total"});
+}
+
+TEST(PayoutFile, RefusesAnotherSenderOrWalletAndAnAbbreviationBeforeDigits) {
+  expect_refusals("csv_invalid", {"sender,recipient,amount\n10,1,5\n12,2,6", "Payee ID,Wallet number,amount\n3,1,5"},
+                  {.sender_id = 10});
+  expect_refusals("ok", {"sender,recipient,amount\n10,1,5\nAcme,2,$.50", "Payee ID,Wallet No,amount\n3,3,5"},
+                  {.sender_id = 10});
+  expect_refusals("amount_invalid", {"recipient,amount\n1,USD.50"});
+}
+
 TEST(PayoutFile, ReadsOrdinaryFiles) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},

@@ -28,6 +28,9 @@ struct KnownNames {
                          std::regex("endtoendid|senderitemid|clientpaymentid"), std::regex("invoice(id|number|no)?"),
                          std::regex("remittanceinfo(rmation)?|notetorecipient|memo")};
   std::regex party{"(recipient|payee|beneficiary|receiver|employee)(name)?|(first|last|full|given|sur)?name"};
+  /// Never selects the recipient, but may contradict it.
+  std::regex wallet{".*wallet(id|address|number|no)?"};
+  std::regex sender_wallet{"(sender|from)(wallet)?(id|address)?|(payer|source)wallet(id|address)?"};
   std::regex sender{".*(from|sender|payer|source|debtor|debit|funding).*"};
 };
 
@@ -128,9 +131,11 @@ void add_other_candidates(std::span<const std::string> header, const ColumnMappi
     if (!mapping.amount && is_amount_name(header[index]) && check_amount_unit(header[index], mapping, currency_code)) {
       columns.other_amounts.push_back(index);
     }
+    if (matches_name(known_names.sender_wallet)) columns.senders.push_back(index);
     if (mapping.recipient || matches_name(known_names.sender)) continue;
-    (std::ranges::any_of(known_names.recipient, matches_name) ? columns.other_recipients : columns.other_addresses)
-        .push_back(index);
+    const bool is_candidate =
+        matches_name(known_names.wallet) || std::ranges::any_of(known_names.recipient, matches_name);
+    (is_candidate ? columns.other_recipients : columns.other_addresses).push_back(index);
   }
 }
 

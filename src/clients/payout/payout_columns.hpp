@@ -24,6 +24,8 @@ struct ColumnMapping {
   std::vector<std::string> ignored_words;
   /// Takes an integer after an integer amount as a separate field, and not as the rest of the amount.
   bool has_integer_amounts = false;
+  /// If set, a column such as "Sender" must not have another wallet.
+  std::optional<uint32_t> sender_id;
 };
 
 /// Indexes into the header.
@@ -35,6 +37,8 @@ struct PayoutColumns {
   std::vector<size_t> currencies;
   /// The columns without a meaning, apart from ColumnMapping::ignored.
   std::vector<size_t> extras;
+  /// The extras that name the paying wallet.
+  std::vector<size_t> senders;
   // The extras that may be the recipient or the amount too. They are empty for a column that ColumnMapping selects.
   std::vector<size_t> other_recipients;
   std::vector<size_t> other_amounts;

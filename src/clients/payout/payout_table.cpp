@@ -184,6 +184,14 @@ class PayoutTable : public CsvTableHandler {
       if (is_other_amount(fields[index], fields[columns_.amount]))
         return make_conflict("amount", columns_.amount, index);
     }
+    for (const size_t index : columns_.senders) {
+      const std::optional<AccountId> sender_id = find_account(fields[index]);
+      if (!sender_id || !mapping_.sender_id || sender_id == mapping_.sender_id) continue;
+      return make_error("csv_invalid",
+                        "the column {} has the wallet {}, but --from pays every row from wallet {}; if the column has "
+                        "another meaning, give --ignore-column",
+                        quote_field(header_[index]), *sender_id, *mapping_.sender_id);
+    }
     const std::string& recipient = fields[columns_.recipient];
     const auto is_other_account = [&](const std::string& field) {
       const std::optional<AccountId> account_id = find_account(field);

@@ -29,6 +29,8 @@ Result<std::string> extract_number(std::string_view text, const Currency& curren
     return make_amount_error(text,
                              "is in scientific notation, which may have lost digits; format the cell as a number");
   }
+  if (begin > 0 && text[begin] == '.' && std::isalpha(static_cast<uint8_t>(text[begin - 1])) != 0)
+    return make_amount_error(text, "is ambiguous: its point may end an abbreviation; remove it, or write 0 before it");
   for (const std::string_view affix : {trim_white_space(text.substr(0, begin)), trim_white_space(text.substr(end))}) {
     if (affix.find_first_of("-(") != std::string_view::npos) return make_amount_error(text, "is not positive");
     if (!affix.empty() && !is_code_or_symbol(affix, get_currency_code(currency))) {

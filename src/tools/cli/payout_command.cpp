@@ -42,6 +42,7 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSe
   if (!columns) return make_error(usage_error_code, "--column: {}", columns.error().message);
   columns->ignored = options.ignored_columns;
   columns->ignored_words = options.ignored_words;
+  columns->sender_id = session.wallet.get_id();
   columns->has_integer_amounts = options.has_integer_amounts;
   PayoutFileOptions file_options{
       .currency = session.state.currency, .account_count = session.state.account_count, .columns = *columns};
