@@ -1,9 +1,33 @@
 #include "payout/recipient_check.hpp"
 
+#include <map>
+#include <set>
+
 #include "csv/csv_reader.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
+namespace {
+
+using CurrencyByAccount = std::map<AccountId, CurrencyCode>;
+
+/// Splits a query whose accounts have too many nonce ranges for one answer.
+Status fetch_currencies(Client& client, std::span<const AccountId> account_ids, CurrencyByAccount& currencies) {
+  const Result<AccountsAnswer> answer = client.fetch_accounts({account_ids.begin(), account_ids.end()});
+  if (!answer && answer.error().code == "answer_too_large" && account_ids.size() > 1) {
+    const size_t half_size = account_ids.size() / 2;
+    PROOFLEDGER_RETURN_IF_ERROR(fetch_currencies(client, account_ids.first(half_size), currencies));
+    return fetch_currencies(client, account_ids.subspan(half_size), currencies);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  for (size_t index = 0; index < account_ids.size(); ++index) {
+    if (const std::optional<Account>& account = answer->accounts[index])
+      currencies[account_ids[index]] = account->currency;
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender) {
   if (sender.has_genesis_registry && client.get_chain().genesis.currencies.size() == 1) return true;
@@ -11,18 +35,19 @@ Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, 
   RowErrors errors(file.path);
   for (size_t chunk_index = 0; chunk_index < file.rows.get_chunk_count(); ++chunk_index) {
     const RowChunk rows = file.rows.read_chunk(chunk_index);
-    std::vector<AccountId> recipients(rows.size());
-    std::ranges::transform(rows, recipients.begin(), [](const PayoutRow& row) { return row.transfer.recipient; });
-    const Result<AccountsAnswer> answer = client.fetch_accounts(recipients);
-    if (!answer && answer.error().code == "forbidden") return errors.get_status().map([] { return false; });
-    PROOFLEDGER_RETURN_IF_ERROR(answer);
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const std::optional<Account>& account = answer->accounts[index];
-      if (!account || account->currency == currency.code) continue;
-      errors.add_error(rows[index].line_number,
+    std::set<AccountId> recipients;
+    for (const PayoutRow& row : rows) recipients.insert(row.transfer.recipient);
+    CurrencyByAccount currencies;
+    const Status status = fetch_currencies(client, std::vector(recipients.begin(), recipients.end()), currencies);
+    if (!status && status.error().code == "forbidden") return errors.get_status().map([] { return false; });
+    PROOFLEDGER_RETURN_IF_ERROR(status);
+    for (const PayoutRow& row : rows) {
+      const auto entry = currencies.find(row.transfer.recipient);
+      if (entry == currencies.end() || entry->second == currency.code) continue;
+      errors.add_error(row.line_number,
                        {"currency_mismatch",
-                        fmt::format("recipient {} has the currency {}, but the sender has {}", recipients[index],
-                                    quote_field(get_currency_code({account->currency})), get_currency_code(currency))});
+                        fmt::format("recipient {} has the currency {}, but the sender has {}", entry->first,
+                                    quote_field(get_currency_code({entry->second})), get_currency_code(currency))});
     }
   }
   return errors.get_status().map([] { return true; });
