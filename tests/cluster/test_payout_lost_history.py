@@ -46,8 +46,16 @@ class PayoutLostHistoryTest(ClusterTestCase):
         self.assert_error(cluster.run_command(*arguments, expected_exit_code=1), "payout_similar", "INV-1")
         report = cluster.run_command(*arguments, skip_paid=True)
         self.assertEqual((report["previously_paid_row_count"], report["paid_row_count"]), (1, 2))
+        self.assert_later_wallet_needs_no_option(cluster, file)
         self.assert_deal_is_drafted_once(cluster)
         self.assert_sole_issuer_drafts_a_redemption(cluster)
+
+    def assert_later_wallet_needs_no_option(self, cluster, file):
+        key_file = self.get_path("payer.key")
+        run_command("key", "create", key_file)
+        wallet = cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file)["wallet"]
+        cluster.transfer(51, wallet, "20.00")
+        self.assertEqual(cluster.run_command("payout", file, "--from", wallet, key_file=key_file)["paid_row_count"], 2)
 
     def assert_deal_is_drafted_once(self, cluster):
         legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(31, 30, "1"), (30, 31, "5")])

@@ -3,8 +3,33 @@
 #include <set>
 
 #include "wallet/confirmed_outcomes.hpp"
+#include "wallet/missing_history.hpp"
 
 namespace proofledger {
+namespace {
+
+/// Visits the entries that any producer lists. Omits lost blocks only if two producers list a later opening.
+Status scan_entries(Wallet& wallet, Height first_height, Height last_height,
+                    const std::function<void(const OutcomeEntry&)>& visit) {
+  Status gap_status;
+  for (Status status; !(status = wallet.scan_statement(first_height, last_height, visit));) {
+    const std::optional<Height> missing_height = parse_last_missing_height(status.error());
+    if (status.error().code != "unavailable" || missing_height < first_height || missing_height >= last_height)
+      return status;
+    gap_status = status;
+    first_height = *missing_height + 1;
+  }
+  std::set<uint32_t> opening_witnesses;
+  const auto visit_outcome = [&](uint32_t producer_index, const OutcomeEntry& entry) {
+    if (is_opening(entry, wallet.get_id())) opening_witnesses.insert(producer_index);
+    visit(entry);
+  };
+  PROOFLEDGER_RETURN_IF_ERROR(scan_confirmed_outcomes(wallet.get_client(), wallet.get_id(), first_height, last_height,
+                                                      wallet.get_timeout(), visit_outcome));
+  return opening_witnesses.size() >= 2 ? Status() : gap_status;
+}
+
+}  // namespace
 
 CosignedLegs::CosignedLegs(Wallet& wallet, AnchorSource& anchors, const std::filesystem::path& cache_directory)
     : wallet_(wallet),
@@ -30,10 +55,7 @@ Result<std::vector<PaidTransfer>> CosignedLegs::fetch_legs(Height first_height) 
         if (leg.sender == wallet_.get_id() && encoded_legs.insert(encode(paid)).second) range->legs.push_back(paid);
       }
     };
-    PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_statement(range->end_height, last_height, add_legs));
-    PROOFLEDGER_RETURN_IF_ERROR(scan_confirmed_outcomes(wallet_.get_client(), wallet_.get_id(), range->end_height,
-                                                        last_height, wallet_.get_timeout(),
-                                                        [&](uint32_t, const OutcomeEntry& entry) { add_legs(entry); }));
+    PROOFLEDGER_RETURN_IF_ERROR(scan_entries(wallet_, range->end_height, last_height, add_legs));
     range->end_height = last_height + 1;
     save_range(*range);
   }

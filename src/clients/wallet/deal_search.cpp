@@ -1,11 +1,11 @@
 #include "wallet/deal_search.hpp"
 
 #include <map>
-#include <regex>
 #include <set>
 
 #include "ledger/effects.hpp"
 #include "wallet/confirmed_outcomes.hpp"
+#include "wallet/missing_history.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,15 +30,6 @@ std::vector<AccountId> list_parties(const Transaction& transaction) {
   std::vector<AccountId> account_ids(debited_ids.begin(), debited_ids.end());
   std::ranges::set_difference(credited_ids, debited_ids, std::back_inserter(account_ids));
   return account_ids;
-}
-
-/// Returns the last height that a producer has lost or pruned. Only the text of its error has that height.
-std::optional<Height> parse_last_missing_height(const Error& error) {
-  static const std::regex pattern(R"((?:height \d+|heights up) to (\d{1,18}))");
-  std::smatch match;
-  if ((error.code != "unavailable" && error.code != "pruned") || !std::regex_search(error.message, match, pattern))
-    return std::nullopt;
-  return std::stoull(match[1]);
 }
 
 /// Searches the receipts of all issuers that the chain has had. The genesis has none, so a registry with at most one
@@ -79,8 +70,7 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
       if (witnesses.size() >= 2) search.used_nonces.insert(record.first_nonce);
     }
     if (record.outcome != Outcome::applied) return;
-    if (find_kind<OpenAccount>(entry.operation) != nullptr && record.sender != party.get_id())
-      opening_witnesses.insert(producer_index);
+    if (is_opening(entry, party.get_id())) opening_witnesses.insert(producer_index);
     if (!is_same_deal(entry.operation, transaction.operation)) return;
     duplicate_witnesses.insert(producer_index);
     search.duplicate = make_applied_deal_error(entry.position.height, {record.sender, record.first_nonce});
