@@ -4,9 +4,13 @@ import collections
 import contextlib
 import csv
 import itertools
+import os
 import signal
+import tempfile
+from pathlib import Path
 
-from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, send_http_request, wait_until, write_csv
+from harness import (SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, poll_until, send_http_request, wait_until,
+                     write_csv)
 
 LOG_FIRST_NONCE = 2**63
 ROW_FIRST_NONCE = 2**63 + 2**32 + 1
@@ -67,14 +71,19 @@ def wait_for_final_status(cluster, sender, nonce):
     return wait_until(f"nonce {nonce} is final", fetch_final_status, 0.02)
 
 
-def interrupt_command(cluster, sender, start_command):
-    """Kills a command while its first transaction is pending, and waits until that is final."""
+def interrupt_command(cluster, sender, start_command, may_wait_for_finality=False):
+    """Kills a command while its first transaction is pending, or it waits, and waits until that is final."""
     used_nonces = fetch_executed_nonces(cluster, sender)
     with pause_finality(cluster):
         command = start_command()
-        wait_until("the command has sent a transaction or ended",
-                   lambda: command.process.poll() is not None or fetch_executed_nonces(cluster, sender) - used_nonces,
-                   0.02)
+
+        def has_progress():
+            return command.process.poll() is not None or fetch_executed_nonces(cluster, sender) - used_nonces
+
+        if may_wait_for_finality:
+            poll_until(has_progress, 2, 0.02)
+        else:
+            wait_until("the command has sent a transaction or ended", has_progress, 0.02)
         kill_command(command)
     for nonce in fetch_executed_nonces(cluster, sender) - used_nonces:
         wait_for_final_status(cluster, sender, nonce)
@@ -120,6 +129,34 @@ class PayoutTestCase(ClusterTestCase):
             self.wait_until_pending(LOG_FIRST_NONCE)
             command.process.send_signal(signal.SIGSTOP)
         return command
+
+    @contextlib.contextmanager
+    def block_after_comparison(self, file, **options):
+        """Yields a run that has read the log and its payments, and blocks when it saves its cosigned legs to a FIFO."""
+        directory = Path(tempfile.mkdtemp(dir=self.workspace.directory))
+        path = directory / f"{self.cluster.fetch_node_status('producer-0')['chain_id']}-{self.sender}-legs"
+        os.mkfifo(path)
+        command = self.start_payout(file, cache_directory=directory, **options)
+
+        def open_writer():
+            with contextlib.suppress(OSError):
+                return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+            return None
+
+        os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
+        try:
+            yield command
+        finally:
+            self.addCleanup(os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+            path.unlink()
+
+    @contextlib.contextmanager
+    def continue_without_finality(self, file, **options):
+        """Yields a run of a registered file, whose rows stay pending. It needs finality until its comparison."""
+        with contextlib.ExitStack() as stack:
+            with self.block_after_comparison(file, **options) as command:
+                stack.enter_context(self.pause_finality())
+            yield command
 
     def get_nonce_status(self, nonce):
         return self.run_wallet_command("status", nonce=nonce)["status"]

@@ -8,12 +8,11 @@ import re
 import shutil
 import signal
 import subprocess
-import tempfile
 import time
-from pathlib import Path
 
 from harness import DEFAULT_BALANCE, wait_until
-from payout_case import LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, kill_command, make_rows
+from payout_case import (LOG_FIRST_NONCE, ROW_FIRST_NONCE, PayoutTestCase, format_amount, kill_command, make_rows,
+                         read_csv)
 
 KILL_COUNT = int(os.environ.get("PROOFLEDGER_PAYOUT_KILL_COUNT", 12))
 # Above the 16,384 rows that a run sends before the first receipt.
@@ -111,8 +110,7 @@ class PayoutFaultTest(PayoutTestCase):
     def check_amendment_of_partial_run(self, rows, **options):
         file = self.write_rows(rows)
         self.register_file(file)
-        with self.pause_finality():
-            command = self.start_payout(file)
+        with self.continue_without_finality(file) as command:
             wait_until("a row is pending", lambda: self.get_nonce_status(ROW_FIRST_NONCE) == "pending")
             kill_command(command)
         edited_rows = rows[:-3] + [(5, 12345, "corrected")]
@@ -126,8 +124,7 @@ class PayoutFaultTest(PayoutTestCase):
         rows = make_rows(3000)
         file = self.write_rows(rows)
         self.register_file(file)
-        with self.pause_finality():
-            command = self.start_payout(file)
+        with self.continue_without_finality(file) as command:
             wait_until("a row is pending", lambda: self.get_nonce_status(ROW_FIRST_NONCE) == "pending")
             leader = self.cluster.wait_for_leader()
             self.cluster.kill_node(leader)
@@ -140,8 +137,8 @@ class PayoutFaultTest(PayoutTestCase):
         rows = make_rows(5)
         file = self.write_rows(rows)
         self.register_file(file)
-        with self.pause_finality():
-            self.assert_error(self.run_payout(file, 1, timeout=5, results=self.results_file), "timeout", "repeat")
+        with self.continue_without_finality(file, timeout=5, results=self.results_file) as command:
+            self.assert_error(command.wait_for_json(1), "timeout", "repeat")
         self.assertEqual(self.list_outcomes(), 5 * ["unknown"])
         self.run_payout(file)
         self.assert_paid_exactly(rows)
@@ -159,6 +156,21 @@ class PayoutFaultTest(PayoutTestCase):
         self.assertEqual(re.findall(r"line (\d+): may repeat", refusal["error"]["message"]), ["2", "3"])
         self.assert_error(self.run_payout(file, 1, retry_failed=True, skip_paid=True), "payout_similar", "line 3")
         self.run_payout(self.write_rows(rows[::2]), amend=True, payout_nonce=ROW_FIRST_NONCE, skip_paid=True)
+        self.assert_paid_exactly(rows)
+
+    def test_retry_skips_a_failed_row_that_a_transfer_has_paid(self):
+        rows = [(1, 100, "a"), (2, 200, "b"), (3, 300, "c")]
+        file = self.write_rows(rows)
+        self.register_file(file)
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE + 1)
+        self.assert_error(self.run_payout(file, 1), "rows_failed")
+        self.cluster.transfer(self.sender, 1, "1.00", reference="a", nonce=7)
+        self.assert_error(self.run_payout(file, 1, retry_failed=True), "payout_similar", "--skip-paid")
+        report = self.run_payout(file, retry_failed=True, skip_paid=True, results=self.results_file)
+        self.assertEqual((report["previously_paid_row_count"], report["paid_row_count"]), (2, 3))
+        self.assertEqual([int(row["nonce"].lstrip("'")) for row in read_csv(self.results_file)],
+                         [7, ROW_FIRST_NONCE + 3, ROW_FIRST_NONCE + 2])
+        self.assertTrue(self.run_payout(file)["is_already_paid"])
         self.assert_paid_exactly(rows)
 
     def test_cancelled_rows_stay_unpaid(self):
@@ -198,31 +210,11 @@ class PayoutFaultTest(PayoutTestCase):
         self.run_payout(edited_file, amend=True)
         self.assert_paid_exactly(rows[:-1])
 
-    @contextlib.contextmanager
-    def block_before_entry(self, file, **options):
-        """Yields a run that has chosen its entry's nonce, and blocks when it saves its cosigned legs to a FIFO."""
-        directory = Path(tempfile.mkdtemp(dir=self.workspace.directory))
-        path = directory / f"{self.cluster.fetch_node_status('producer-0')['chain_id']}-{self.sender}-legs"
-        os.mkfifo(path)
-        command = self.start_payout(file, cache_directory=directory, **options)
-
-        def open_writer():
-            with contextlib.suppress(OSError):
-                return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
-            return None
-
-        os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
-        try:
-            yield command
-        finally:
-            self.addCleanup(os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-            path.unlink()
-
     def test_rows_are_not_sent_when_another_transaction_takes_the_entry(self):
         rows = make_rows(5)
         file = self.write_rows(rows)
-        with self.block_before_entry(file, name="new") as command, contextlib.ExitStack() as stack:
-            with self.block_before_entry(file, name="new", timeout=5) as expiring_command:
+        with self.block_after_comparison(file, name="new") as command, contextlib.ExitStack() as stack:
+            with self.block_after_comparison(file, name="new", timeout=5) as expiring_command:
                 stack.enter_context(self.pause_finality())
                 transfer = self.cluster.start_command("transfer", "--from", self.sender, to=1, amount="0.09",
                                                       nonce=LOG_FIRST_NONCE)
@@ -238,7 +230,7 @@ class PayoutFaultTest(PayoutTestCase):
         row_lists = [[(recipient, 100 + index, "") for recipient in (1, 2, 3)] for index in range(5)]
         files = [self.write_rows(rows, f"racing-{index}") for index, rows in enumerate(row_lists)]
         with contextlib.ExitStack() as stack:
-            commands = [stack.enter_context(self.block_before_entry(file)) for file in files]
+            commands = [stack.enter_context(self.block_after_comparison(file)) for file in files]
         codes = [json.loads(command.process.communicate()[0]).get("error", {}).get("code") for command in commands]
         # On a busy machine, the winner may finalize no row within a loser's stall timeout.
         self.assertEqual(set(codes) - {"payout_unfinished"}, {None})

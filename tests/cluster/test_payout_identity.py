@@ -100,8 +100,7 @@ class PayoutIdentityTest(PayoutTestCase):
         options = {"name": "february", "after": "january"}
         self.register_file(self.write_rows(SALARIES), **options)
         edited_file = self.write_rows([(1, 105, "salary")] + SALARIES[1:], "edited")
-        with self.pause_finality():
-            command = self.start_payout(self.write_rows(SALARIES), **options)
+        with self.continue_without_finality(self.write_rows(SALARIES), **options) as command:
             self.wait_until_pending(ROW_FIRST_NONCE + 5)
             amendment = self.start_payout(edited_file, amend=True, allow_repeats=True, **options)
         command.wait_for_json()

@@ -174,7 +174,8 @@ class Sequence:
         options = self.run_until_success({**self.get_initial_options(), "dry_run": True})
         del options["dry_run"]
         with PAUSE_LOCK:
-            interrupt_command(self.cluster, self.sender, lambda: self.start_run(options))
+            interrupt_command(self.cluster, self.sender, lambda: self.start_run(options),
+                              may_wait_for_finality=bool(set(self.period.row_nonces) - self.used_nonces))
         self.trace.append("killed")
         self.record_payments()
 

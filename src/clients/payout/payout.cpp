@@ -77,13 +77,21 @@ class PayoutRun {
     if (payout.empty()) return start_batch({.has_new_rows = true});
 
     const PayoutBatch& batch = payout.back();
-    if (batch.file.sequence_digest == compute_sequence_digest(file_.sequence_hash, batch.skipped_ranges))
-      return continue_batch(batch);
+    const bool has_same_rows =
+        batch.file.sequence_digest == compute_sequence_digest(file_.sequence_hash, batch.skipped_ranges);
+    if (has_same_rows || !replaceable_file_) replaceable_file_ = batch.file;
+    if (has_same_rows) return continue_batch(batch);
     const bool may_retry = may_retry_failures_ || options_.is_amendment;
     if (options_.name.empty() && batch.file.key == selection_.key) {
       // The rows have another order, or the entry is one of version 0.2.0, which did not record its skipped rows.
       PROOFLEDGER_RETURN_IF_ERROR(match_earlier_payments(batch));
       return start_batch({.has_new_rows = match_.unpaid_row_count != batch.row_count, .may_retry = may_retry});
+    }
+    if (options_.is_amendment && batch.file != replaceable_file_) {
+      return make_error("payout_changed",
+                        "another run has amended this payout with another file since this command started. Repeat "
+                        "the command only if {} replaces that file",
+                        file_.path.string());
     }
     return start_batch({.has_new_rows = true, .may_retry = may_retry, .requires_paid_rows = !options_.is_amendment});
   }
@@ -105,6 +113,8 @@ class PayoutRun {
       if (!options_.skips_paid_rows) return Progress::done;
     }
 
+    // A new batch compares again once its entry is final, and with it every block that was pending before.
+    if (is_open(batch)) PROOFLEDGER_RETURN_IF_ERROR(wallet_.wait_for_executed_blocks());
     Result<ComparisonSet> set = repeat_check_.prove_comparison_set(false, results->foreign_transfers);
     PROOFLEDGER_RETURN_IF_ERROR(set);
     if (is_open(batch) && !may_retry_failures_) {
@@ -265,6 +275,7 @@ class PayoutRun {
     save_log();
     if (result->status != SubmissionStatus::finalized) return false;
     may_retry_failures_ = false;
+    replaceable_file_ = batch.file;
     return repeat_check_.has_concurrent_repeat().map(std::logical_not());
   }
 
@@ -292,6 +303,9 @@ class PayoutRun {
     file_.rows.visit_rows([&](const PayoutRow& row) {
       has_lost_nonce |= row.result.status == RowStatus::conflict || row.result.status == RowStatus::cancelled;
       has_failure |= !row.result.is_paid();
+      // A cancellation during the run is later than the request to retry.
+      if (row.result.status == RowStatus::cancelled && contains(new_nonces, row.result.nonce))
+        may_retry_failures_ = false;
     });
     const bool needs_step = has_lost_nonce || (has_failure && (may_retry_failures_ || options_.skips_paid_rows));
     return needs_step ? Progress::repeat : Progress::done;
@@ -364,6 +378,8 @@ class PayoutRun {
   PayoutSelection selection_;
   RepeatCheck repeat_check_;
   bool may_retry_failures_;
+  /// What --amend may replace: the payout's last file when the run started, until that is the run's own.
+  std::optional<PayoutIdentity> replaceable_file_;
   RowMatch match_;
   /// The payments that match_ and the rows' results reflect. Unset after rows were sent.
   std::optional<PaymentSet> matched_payments_ = PaymentSet();

@@ -138,7 +138,7 @@ Result<NonceSet> Wallet::prove_unused_nonces(NonceRange bounds) {
       [&](const NonceSet& used) { return NonceSet(make_nonce_interval(bounds)) - used; });
 }
 
-Status Wallet::wait_for_executed_transactions() {
+Status Wallet::wait_for_finality(bool accepts_unchanged_account) {
   Height executed_height = UINT64_MAX;
   Height median_height = UINT64_MAX;
   return retry_until_timeout("the finality of the pending transactions", [&]() -> Result<bool> {
@@ -153,7 +153,8 @@ Status Wallet::wait_for_executed_transactions() {
     executed_height = std::min(executed_height, answer->executed_height);
     return prove_account().map([&](const FinalAccount& state) {
       const std::optional<Account>& account = answer->accounts.front();
-      return state.height >= executed_height || (account && has_same_balance_and_nonces(*account, state.account));
+      return state.height >= executed_height ||
+             (accepts_unchanged_account && account && has_same_balance_and_nonces(*account, state.account));
     });
   });
 }

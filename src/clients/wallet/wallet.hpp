@@ -44,7 +44,10 @@ class Wallet {
   Result<NonceSet> prove_used_nonces(NonceRange bounds);
   Result<NonceSet> prove_unused_nonces(NonceRange bounds);
   /// Returns once later proofs include the transactions of the account that the producers claim to have executed.
-  Status wait_for_executed_transactions();
+  /// It may miss a cosigned leg that a pending credit offsets.
+  Status wait_for_executed_transactions() { return wait_for_finality(/*accepts_unchanged_account=*/true); }
+  /// The same for all executed blocks, which takes a round of finality.
+  Status wait_for_executed_blocks() { return wait_for_finality(/*accepts_unchanged_account=*/false); }
   void observe_final_height(Height height) { observed_height_ = std::max(observed_height_, height); }
   Height get_observed_height() const { return observed_height_; }
   /// Fails with "wrong_key" unless the wallet's key is that of `account`.
@@ -75,6 +78,7 @@ class Wallet {
   Result<uint64_t> cancel_nonces(NonceRange nonces);
 
  private:
+  Status wait_for_finality(bool accepts_unchanged_account);
   Transaction sign_operation(const Operation& operation, Nonce nonce, Height expiry_height) const;
   /// Calls `attempt` until it returns true or an error. Fails with "timeout", and names `subject`.
   Status retry_until_timeout(std::string_view subject, const std::function<Result<bool>()>& attempt) const;
