@@ -155,6 +155,18 @@ class PayoutTest(PayoutTestCase):
         self.run_payout(self.write_rows(rows), skip_paid=True, amend=True)
         self.assert_paid_exactly(rows)
 
+    def test_file_with_a_paid_row_and_a_related_row_is_refused_with_every_option(self):
+        rows = [(1, 100, "INV-1"), (2, 200, "INV-2")]
+        self.run_payout(self.write_rows(rows), name="suppliers")
+        self.run_payout(self.write_rows([(9, 900, "fee")]), name="fees")
+        for related_row in (2, 250, "INV-2b"), (3, 200, "INV-2b"):
+            file = self.write_rows([rows[0], related_row, (9, 900, "fee")])
+            for options in ({}, {"name": "merged"}, {"name": "fees", "amend": True},
+                            {"name": "fees", "amend": True, "allow_repeats": True}):
+                error = self.run_payout(file, 1, skip_paid=True, **options)["error"]
+                self.assertIn("1.00 to wallet 1", error["message"])
+        self.assert_paid_exactly(rows + [(9, 900, "fee")])
+
     def test_no_other_name_pays_a_file_again(self):
         rows = make_rows(3)
         file = self.write_rows(rows)

@@ -19,7 +19,6 @@ std::vector<Transfer> draw_transfers(std::mt19937& random) {
 
 bool matches_naively(MatchRule rule, const Transfer& row, const Transfer& paid) {
   if (rule == MatchRule::equal) return row == paid;
-  if (rule == MatchRule::related) return row.recipient == paid.recipient || row.amount == paid.amount;
   const bool has_same_reference = row.reference == paid.reference && row.reference != default_row_reference;
   return has_same_reference ? row.recipient == paid.recipient || row.amount == paid.amount
                             : row.recipient == paid.recipient && row.amount == paid.amount;
@@ -28,8 +27,7 @@ bool matches_naively(MatchRule rule, const Transfer& row, const Transfer& paid) 
 TEST(RowTable, AgreesWithANestedLoop) {
   for (unsigned seed = 0; seed < 6000; ++seed) {
     std::mt19937 random(seed);
-    const MatchRule rule =
-        std::array{MatchRule::similar, MatchRule::equal, MatchRule::related}.at(seed < 4000 ? seed % 2 : 2);
+    const MatchRule rule = seed % 2 == 0 ? MatchRule::similar : MatchRule::equal;
     const std::vector<Transfer> rows = draw_transfers(random);
     RowTable table(rows, rule);
     std::map<uint32_t, Nonce> expected_nonces;

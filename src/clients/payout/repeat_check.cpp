@@ -193,9 +193,6 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
   if (set.has_new_rows) {
     searches.push_back({{.payments = counted_payments, .rule = MatchRule::equal},
                         "Each is a duplicate of a paid row of the file; remove it unless it is a further payment"});
-    searches.push_back({{.payments = collect_omitted_payments(counted_payments), .rule = MatchRule::related},
-                        "The file has other rows of the same payout, but lacks these payments, so the rows may be "
-                        "edits of them; if so, restore the paid rows"});
   }
   return refuse_matches("payout_similar", searches).map_error([](Error error) {
     error.message += ".\nAdd --allow-repeats only if ALL these rows are further payments";
@@ -252,16 +249,6 @@ Status RepeatCheck::prove_separate_nonces() {
     separate_nonces_ += *used;
   }
   return {};
-}
-
-PaymentSet RepeatCheck::collect_omitted_payments(const PaymentSet& counted_payments) const {
-  const NonceSet counted_nonces = counted_payments.collect_nonces();
-  NonceSet nonces;
-  for (const PayoutBatch& batch : log_.batches) {
-    if (batch.row_count != 0 && intersects(counted_nonces, make_nonce_interval(batch.get_row_nonces())))
-      nonces += collect_row_nonces(log_.list_batches(batch.payout_nonce));
-  }
-  return PaymentSet::from_nonces(nonces - open_nonces_) - counted_payments;
 }
 
 Status RepeatCheck::refuse_matches(const ErrorCode& code, const std::vector<AdvisedSearch>& searches) const {

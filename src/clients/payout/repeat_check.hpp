@@ -69,8 +69,6 @@ class RepeatCheck {
 
   /// Sets separate_nonces_ and checked_height_.
   Status prove_separate_nonces();
-  /// Returns the payments of the other payouts that have made any of `counted_payments`, apart from those.
-  PaymentSet collect_omitted_payments(const PaymentSet& counted_payments) const;
   /// Returns the hashes of the rows of `batch` by their receipts, or nothing unless transfers have used all its nonces.
   Result<std::optional<RowHashes>> fetch_row_hashes(const PayoutBatch& batch) const;
   /// See ComparisonSet::has_unrecorded_skips. The file must have new rows.

@@ -11,7 +11,6 @@ constexpr uint32_t end_of_list = UINT32_MAX;
 
 bool is_match(MatchRule rule, const Transfer& row, const Transfer& paid) {
   if (rule == MatchRule::equal) return row == paid;
-  if (rule == MatchRule::related) return row.recipient == paid.recipient || row.amount == paid.amount;
   const bool has_equal_reference = row.reference == paid.reference && row.reference != default_row_reference;
   return std::ranges::count(std::array{row.recipient == paid.recipient, row.amount == paid.amount, has_equal_reference},
                             true) >= 2;
@@ -22,8 +21,7 @@ uint64_t join_words(uint32_t high, uint32_t low) {
 }
 
 size_t get_key_count(MatchRule rule) {
-  if (rule == MatchRule::equal) return 1;
-  return rule == MatchRule::related ? 2 : 4;
+  return rule == MatchRule::equal ? 1 : 4;
 }
 
 /// Returns for each row whether another has its reference.
@@ -68,7 +66,6 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
 inline RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) const {
   const auto [recipient, amount, reference] = fingerprint;
   if (rule_ == MatchRule::equal) return {join_words(recipient ^ amount, reference)};
-  if (rule_ == MatchRule::related) return {join_words(0, recipient), join_words(1, amount)};
   return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference),
           join_words(UINT32_MAX, reference)};
 }

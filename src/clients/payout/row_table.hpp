@@ -11,8 +11,6 @@ enum class MatchRule : uint8_t {
   /// Two of recipient, amount and reference are equal, where a missing reference equals none; or the reference is
   /// equal, and no other row or transaction has it. A transfer matches any number of rows.
   similar,
-  /// The recipient or the amount is equal. A transfer matches any number of rows.
-  related,
   /// All three are equal. A transfer matches one row: the first that has no match yet.
   equal,
 };
