@@ -10,6 +10,10 @@ first must be refused and the second paid, and no function of that input does bo
 **Fix.** None exists. Refusing every known recipient would refuse ordinary new invoices, and still pay a row whose recipient and
 reference were edited. With `--amend` or the payout's name the input differs, and the edit is refused.
 
+Two narrower rules were considered. Refusing a file with the same recipients in the same order as an earlier one refuses the next month's invoices
+of those suppliers, and misses an edit that also adds a row. Remembering the file's path fails on another machine, and refuses every export that
+reuses its name.
+
 **Test.** `test_unnamed_file_with_two_edited_fields_in_every_row_is_refused`, an expected failure.
 
 **Cost.** None.

@@ -316,6 +316,14 @@ MUTATIONS = [
     *(unbind_field("header", field, "src/light_node/chain/block_header.cpp",
                    Test("chain_tests", "BlockHeaderTest.HashCoversEveryField"))
       for field in HEADER_FIELDS),
+    Mutation("outcomes-from-two-producers", "src/clients/wallet/confirmed_outcomes.cpp",
+             "PROOFLEDGER_RETURN_IF_ERROR(pages);", "if (!pages) return {};",
+             [Test("payout_tests", "CosignedLegs.RefusesAHistoryThatOnlyOneProducerServes")]),
+    Mutation("old-entry-records-no-skips", "src/clients/payout/payout_log.cpp", ".records_skips = records_skips",
+             ".records_skips = true", [Test("payout_tests", "PayoutLog.ExpiryShowsWhetherAnEntryRecordsItsSkips")]),
+    Mutation("title-states-no-other-unit", "src/clients/payout/payout_table.cpp",
+             'check_unit_text("the title row", join_title(fields), unit_)', "Status()",
+             [Test("payout_tests", "PayoutFile.NoSurroundingTextHidesAWordForAnotherUnit")]),
     # Last, because a changed header file rebuilds the most.
     Mutation("commit-within-one-view", "src/light_node/chain/certificate.hpp",
              " && vote.justify_rank.view == vote.rank.view", "",
