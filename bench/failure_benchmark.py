@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the failure scenarios of tests/cluster at full size, and prints one line of JSON for each.
 
-`ok` says that the scenario's assertions and its audit passed. `missed_targets` lists the figures that missed a target;
-those depend on the machine. The exit code is 1 if a scenario is not ok.
+`correct` says that the scenario's assertions and its audit passed. `missed_targets` lists the figures that missed a
+target; those depend on the machine. A scenario is `ok` if it is correct and missed none. Otherwise the exit code is 1.
 """
 
 import argparse
@@ -137,9 +137,10 @@ def run_scenario(name, scenario):
     missed_targets = [figure for name_part, targets in TARGETS.items() if name_part in name
                       for figure, (minimum, maximum) in targets.items()
                       if figure not in figures or not minimum <= figures[figure] <= maximum]
-    print(json.dumps({"scenario": name, "ok": result.wasSuccessful(), **figures, "missed_targets": missed_targets}),
-          flush=True)
-    return result.wasSuccessful()
+    is_ok = result.wasSuccessful() and not missed_targets
+    print(json.dumps({"scenario": name, "ok": is_ok, "correct": result.wasSuccessful(), **figures,
+                      "missed_targets": missed_targets}), flush=True)
+    return is_ok
 
 
 def parse_options():

@@ -1,5 +1,4 @@
 #include "ingress/ingress_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -91,8 +90,7 @@ TEST_F(SenderFairnessTest, ClientWithManyWalletsLeavesAShareToAnotherClient) {
   run_for(5s);
   ASSERT_THAT(lane, SizeIs(window_size));
   const std::vector<RefusalReason> reasons = take_refusal_reasons(second_client);
-  expect_known_failure("one client's overload refuses the single transfer of another",
-                       [&] { EXPECT_THAT(reasons, IsEmpty()); });
+  EXPECT_THAT(reasons, IsEmpty());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "admission/admission.hpp"
 
 #include "admission/state_refusal.hpp"
+#include "base/overloaded.hpp"
 
 namespace proofledger {
 namespace {
@@ -24,6 +25,8 @@ constexpr size_t unconfirmed_change_cost = 1024;
 constexpr size_t reserved_lane_capacity = 256;
 constexpr size_t reserved_count_per_client = 64;
 
+/// A change that the governance keys have signed passes the backlog, but anyone can submit copies of it.
+constexpr Duration priority_interval = 1s;
 constexpr Duration release_interval = 5ms;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
 
@@ -110,6 +113,8 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
                     duplicate_queue_.push_item(client, candidate);
     } else if (is_large && reason) {
       refuse_skipped_candidate(client, candidate, *reason);
+    } else if (has_priority(candidate, now)) {
+      is_accepted = queue_.push_item(client, candidate, /*has_priority=*/true);
     } else {
       is_accepted = available_count > 0 && try_start_verification(client, candidate, usage_keys[index]);
       if (is_accepted) available_count = subtract_saturating(available_count, candidate.get_weight());
@@ -143,13 +148,26 @@ uint64_t Admission::get_usage_key(const Transaction& transaction) const {
   return is_paying ? transaction.sender : failing_usage_key;
 }
 
-bool Admission::can_wait(uint64_t usage_key, TimePoint now) {
-  return waiting_.get_size() == 0 || waiting_.can_accept(sender_usage_.get_rank(usage_key, now), now);
+uint64_t Admission::get_client_key(NodeId client) const {
+  return std::visit(
+      Overloaded{[](NodeId session) -> uint64_t { return session.index; },
+                 [](const TokenId& token_id) -> uint64_t { return XXH3_64bits(&token_id, sizeof(token_id)); }},
+      sessions_.get_owner_lookup()(client));
+}
+
+bool Admission::can_wait(NodeId client, uint64_t usage_key, TimePoint now) {
+  if (waiting_.get_size() == 0) return true;
+  const uint32_t client_rank = client_usage_.get_rank(get_client_key(client), now);
+  return waiting_.can_accept(compute_queue_rank(client_rank, sender_usage_.get_rank(usage_key, now)), now);
+}
+
+bool Admission::has_priority(const Candidate& candidate, TimePoint now) const {
+  return is_governance_change(candidate.transaction.operation) && now >= next_priority_time_;
 }
 
 bool Admission::try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key) {
   const TimePoint now = candidate.arrival_time;
-  if (!can_wait(usage_key, now)) return false;
+  if (!can_wait(client, usage_key, now)) return false;
   // A burst that fills the client's share of the queue must not exclude its other senders.
   const uint64_t session_key = usage_key ^ (uint64_t{client.index} << 32);
   const bool is_light = unverified_usage_.count_transaction(session_key, now) <= light_sender_rank_max;
@@ -291,17 +309,24 @@ void Admission::order_batch(NodeId client, const VerifiedBatch& batch, size_t la
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   AcceptedBatch accepted;
   accepted.transactions.reserve(batch.candidates.size());
+  const uint64_t client_key = get_client_key(client);
   const auto pause = host.get_executor().pause_execution();
   for (uint32_t index = 0; index < batch.candidates.size(); ++index) {
     const Candidate& candidate = batch.candidates[index];
     if (!check_state(client, candidate, batch.refusal_reasons[index], is_ready)) continue;
+    if (has_priority(candidate, now)) {
+      next_priority_time_ = now + priority_interval;
+      accept_candidate(client, candidate, SIZE_MAX, accepted);
+      continue;
+    }
     const uint64_t usage_key = get_usage_key(candidate.transaction);
-    if (!can_wait(usage_key, now)) {
+    if (!can_wait(client, usage_key, now)) {
       sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::overloaded);
       continue;
     }
-    const uint32_t rank = sender_usage_.count_transaction(usage_key, now);
-    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank <= light_sender_rank_max)) {
+    const uint32_t rank = compute_queue_rank(client_usage_.count_transaction(client_key, now),
+                                             sender_usage_.count_transaction(usage_key, now));
+    if (!waiting_.has_item_ahead(rank) && accepted.weight < host.get_window_capacity(rank <= light_queue_rank_max)) {
       accept_candidate(client, candidate, lane_capacity, accepted);
     } else {
       if (waiting_.get_size() == 0) schedule_release();
@@ -325,7 +350,7 @@ void Admission::release_waiting_candidates() {
       dependencies_.runtime.scheduler.get_time(),
       [&](uint32_t rank) {
         return !is_ready ||
-               accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank <= light_sender_rank_max));
+               accepted.weight < std::min(lane_capacity, host.get_window_capacity(rank <= light_queue_rank_max));
       },
       [&](const WaitingCandidate& waiting) {
         if (!check_state(waiting.client, waiting.candidate, std::nullopt, is_ready)) return;

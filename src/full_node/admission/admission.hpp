@@ -51,7 +51,11 @@ class Admission {
   size_t get_lane_share(NodeId client) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
   uint64_t get_usage_key(const Transaction& transaction) const;
-  bool can_wait(uint64_t usage_key, TimePoint now);
+  /// Returns the key under which the client counts in client_usage_. The sessions of a token share one.
+  uint64_t get_client_key(NodeId client) const;
+  bool can_wait(NodeId client, uint64_t usage_key, TimePoint now);
+  /// Returns true if the candidate may exceed the limits of the lane and the window, provided that it would execute.
+  bool has_priority(const Candidate& candidate, TimePoint now) const;
   bool try_start_verification(NodeId client, const Candidate& candidate, uint64_t usage_key);
   void enqueue_transactions(NodeId client, const SubmitRequest& request, bool is_state_confirmed);
   /// If the refusal depends on a current state, confirms the state first and checks the candidate again.
@@ -79,6 +83,9 @@ class Admission {
   VerifiedHashCache verified_hashes_;
   /// Of verified transactions, so that nobody can raise another sender's rank.
   SenderUsage sender_usage_{dependencies_.runtime.random.draw_uint64()};
+  /// Clients do not choose these keys, so the seed need not be secret.
+  SenderUsage client_usage_{0};
+  TimePoint next_priority_time_ = TimePoint::min();
   /// Of transactions that entered verification, by session and sender.
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
   RankQueue<WaitingCandidate> waiting_;

@@ -95,7 +95,7 @@ TEST(GovernanceUnderOverloadTest, ChangeFromTheHeaviestSenderIsFinalWithinTenSec
     const Submission& change = cluster.change_membership({.validators = {{4, cluster.get_plan().create_validator(1)}}});
     is_final = cluster.get_simulator().run_until([&] { return change.record.has_value(); }, 10s);
   }
-  expect_known_failure("a membership change starves under overload", [&] { EXPECT_TRUE(is_final); });
+  EXPECT_TRUE(is_final);
 }
 
 /// Random scenarios with similar settings can miss the timeout of SimulatedCluster::finish().
