@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "simulation/copy_checks.hpp"
+#include "simulation/delta_generator.hpp"
 #include "simulation/recovery_operator.hpp"
 
 namespace proofledger {
@@ -188,22 +189,41 @@ void roll_back_failure_domain(SimulatedCluster& cluster, SeededRandom& random) {
   cluster.wait_until_ready();
   const BackupMap images = back_up_disks(rolled_back_members);
   if (!restarted_members.empty() && random.draw_chance(50)) restarted_members.front()->host.crash();
+  const size_t member_count = cluster.get_members().size();
+  const bool has_change = random.draw_chance(50) && !cluster.get_plan().is_last_change_withdrawn();
+  if (has_change) {
+    cluster.change_membership(draw_membership_delta(cluster.get_plan(), {}, random));
+    // This holder may attest the change, and then miss its certificate.
+    cluster.run_for(random.draw_duration({0s, 500ms}));
+    if (!restarted_members.empty() && random.draw_chance(70)) restarted_members.back()->host.crash();
+  }
+  for (ClusterMember& added : cluster.get_members() | std::views::drop(member_count))
+    unreachable_members.push_back(&added);
   cluster.run_for(random.draw_duration({200ms, 3s}));
   // RollbackTest.UnreleasedFinalBlockIsKept has the case of a final block that no holder has released.
   const TimePoint load_end_time = cluster.get_simulator().get_time() + 2s;
   cluster.wait_until("every final block is released", [&] {
-    if (cluster.get_simulator().get_time() >= load_end_time) cluster.stop_load();
-    return holders.front()->get_number("finalized_height") >= cluster.get_finalized_height();
+    if (cluster.get_simulator().get_time() >= load_end_time) {
+      cluster.stop_load();
+      if (has_change) start_members(restarted_members);
+    }
+    return std::ranges::any_of(holders, [&](const ClusterMember* holder) {
+      return holder->host.is_running() && holder->get_status().is_ready &&
+             holder->get_number("finalized_height") >= cluster.get_finalized_height();
+    });
   });
 
   for (const MemberList* members : {&rolled_back_members, &unreachable_members, &restarted_members}) {
     for (const ClusterMember* member : *members) member->host.lose_power();
   }
-  for (const auto& [id, image] : images) cluster.get_member(id).restore_disk(image);
+  for (ClusterMember* member : rolled_back_members) member->restore_disk(images.at(member->get_id()));
   start_members(rolled_back_members);
   start_members(restarted_members);
   cluster.run_for(random.draw_duration({1s, 6s}));
   start_members(unreachable_members);
+  if (!has_change) return;
+  recover_from_unused_records(cluster);
+  cancel_refused_removal(cluster);
 }
 
 void lose_voting_records(SimulatedCluster& cluster, SeededRandom& random) {

@@ -45,6 +45,7 @@ class EpochPlan {
   Result<MembershipChange> add_change(MembershipDelta delta);
   /// Records that the last change will never apply. Its epoch stays readable for the checkers.
   void withdraw_last_change() { is_last_change_withdrawn_ = true; }
+  bool is_last_change_withdrawn() const { return is_last_change_withdrawn_; }
 
  private:
   std::deque<PlannedEpoch> epochs_;

@@ -10,8 +10,9 @@ namespace proofledger {
 /// final blocks with too few copies. Admission refuses it too, but a faulty producer skips admission, and a holder can
 /// fail after it. See journal/custody.md.
 ///
-/// A refusal never lapses. Holders judge by heartbeats, so they can disagree. A change that has stalled finality
-/// through the view of an honest leader is therefore suspended: leaders drop it for a time, even if they find it safe.
+/// A refusal lapses only after a restart. Holders judge by heartbeats, so they can disagree. A change that has stalled
+/// finality through the view of an honest leader is therefore suspended: leaders drop it for a time, even if they find
+/// it safe.
 class ChangeGuard {
  public:
   using DeltaPredicate = std::function<bool(const MembershipDelta&)>;

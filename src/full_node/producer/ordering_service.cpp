@@ -123,6 +123,12 @@ Height OrderingService::find_settled_height() const {
   return std::max(find_certified_height(), failed_view_count_ > faulty_count_max ? find_inherited_tip_height() : 0);
 }
 
+// After a restart of all holders, none can count copies before the chain finalizes, and the custody certificate of a
+// locked change is lost. A refusal would then halt the chain permanently.
+Height OrderingService::find_unguarded_height() const {
+  return is_recovered_ ? find_certified_height() : find_settled_height();
+}
+
 Height OrderingService::find_inherited_tip_height() const {
   Height height = 0;
   for (const BlockKey& tip : inherited_tips_) {
@@ -167,7 +173,7 @@ void OrderingService::update_tip() {
     const std::optional<Height> height =
         clock_.find_acceptable_height(find_certified_height(), settled_height, is_leading());
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
-    const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
+    const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_unguarded_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
     if (const auto change_height = change_guard_.find_suspended_height();
         change_height && *change_height > settled_height) {
@@ -197,7 +203,7 @@ void OrderingService::update_data() {
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
                   missing_manifest_);
   const Height accepted_height =
-      change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height;
+      change_guard_.check_chain(find_unguarded_height(), view_ ? view_->view : 0).accepted_height;
   custody_.set_attested_height_max(std::min(accepted_height, timely_height.value_or(0)));
   custody_.update();
   releases_.update_stored_height();

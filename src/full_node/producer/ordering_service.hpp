@@ -36,6 +36,8 @@ class OrderingService {
   void start_view(const ActiveView& view);
   /// Moves the tip of the tree's chain to the leader's head. The chain must end with all blocks known to be final.
   void update_tip();
+  /// Notes that the chain has finalized since this process started.
+  void mark_recovered() { is_recovered_ = true; }
   /// Fetches the data of the blocks that follow the executed ones, and attests those that are durable.
   void update_data();
   /// As leader, orders the next block if one is due. Returns true if it did.
@@ -107,6 +109,8 @@ class OrderingService {
   std::optional<BlockKey> find_leader_head() const;
   /// Returns the height up to which blocks are certified, or validators seem locked on them.
   Height find_settled_height() const;
+  /// Returns the height above which the ChangeGuard checks blocks.
+  Height find_unguarded_height() const;
   /// Returns the height up to which the chain has custody, or lies below the view's base.
   Height find_certified_height() const;
   /// Returns the height of the highest inherited block on the chain, or 0.
@@ -141,6 +145,7 @@ class OrderingService {
   std::vector<BlockKey> inherited_tips_;
   /// Consecutive earlier views that started with inherited blocks, and got no quorum certificate.
   size_t failed_view_count_ = 0;
+  bool is_recovered_ = false;
   /// At most one of these two exists.
   std::optional<LeaderRole> leader_;
   std::optional<LeaderMonitor> monitor_;

@@ -247,6 +247,7 @@ void ProducerNode::on_finalized(const FinalityProof& proof) {
 
 void ProducerNode::on_challenge_covered(Height height) {
   catch_up_height_ = height;
+  ordering_.mark_recovered();
   request_update();
 }
 
@@ -355,6 +356,7 @@ void ProducerNode::update() {
     proving_.start_leading();
     consensus_->notify_extension_available();
   }
+  consensus_->notify_finality_synced();
   finalize_blocks();
   recovery_.update();
   if (can_attest()) ordering_.get_custody().start_attesting();

@@ -2,6 +2,7 @@
 
 #include "consensus/epoch_switch.hpp"
 #include "consensus/producer_engine.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 namespace {
@@ -39,6 +40,8 @@ class EngineSequence final : public ProducerConsensus {
     submit_handover();
   }
 
+  void notify_finality_synced() override { submit_handover(); }
+
   void add_status(NodeStatus& status) const override {
     NodeStatus own_status = epochs_.get_status();
     status.numbers.merge(own_status.numbers);
@@ -58,6 +61,13 @@ class EngineSequence final : public ProducerConsensus {
     return *engine_;
   }
 
+  // The holders of this epoch endorse its Joins, so they must be unable to forget its end before the next one begins.
+  // A later final header shows that the hand-over has existed.
+  bool is_end_of_epoch_synced(const BlockHeader& last_header) const {
+    return dependencies_.host.get_quorum_synced_height() >= last_header.height ||
+           get_stored_finality(dependencies_.header_store).epoch > last_header.epoch;
+  }
+
   void submit_handover() {
     if (!unfinalized_handover_) return;
     const BlockHeader& header = unfinalized_handover_->finality.headers.front();
@@ -65,6 +75,7 @@ class EngineSequence final : public ProducerConsensus {
         header.height > dependencies_.header_store.get_last_header().height) {
       return;
     }
+    if (!is_end_of_epoch_synced(header)) return;
     // A store that has caught up under a later epoch's certificate has none for this header; the peers then have it.
     auto proof = dependencies_.header_store.read_finality_proof(header.height, 1);
     if (!proof || proof->headers != std::vector{header}) return;

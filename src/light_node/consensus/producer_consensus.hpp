@@ -70,6 +70,8 @@ class ConsensusHost {
   virtual bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
   virtual Height get_durable_height() const = 0;
+  /// Returns the highest height whose finality certificate a release quorum of the current epoch's holders has synced.
+  virtual Height get_quorum_synced_height() const = 0;
 };
 
 class ProducerConsensus : public TransportHandler {
@@ -94,9 +96,11 @@ class ProducerConsensus : public TransportHandler {
   /// Supplies a header that this producer computed, so that it can link certificates and serve validators even if every
   /// copy of the proposal was lost.
   virtual void add_executed_header(const BlockHeader& header) = 0;
-  /// Supplies the delta of an epoch's last block, each time that block is executed. Once `header` is final, consensus
-  /// assembles the hand-over.
+  /// Supplies the delta of an epoch's last block, each time that block is executed. Once `header` is final and a
+  /// release quorum has synced its certificate, consensus assembles the hand-over.
   virtual void add_membership_delta(const BlockHeader& header, MembershipDelta delta) = 0;
+  /// Tells consensus that ConsensusHost::get_quorum_synced_height() may have risen.
+  virtual void notify_finality_synced() = 0;
   /// Requests a view change. The request lapses unless it is repeated at least every 250 ms. Consensus itself detects a
   /// silent or disconnected leader, invalid or conflicting proposals, and finality that stalls despite an extension.
   virtual void suspect_leader(std::string_view reason) = 0;

@@ -1,5 +1,6 @@
 #include "availability/messages.hpp"
 #include "chain/vote_tips.hpp"
+#include "simulation/scenarios/early_handover.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 #include "support/known_failure.hpp"
 
@@ -195,7 +196,7 @@ TEST_F(CurrentReadTest, LaggingHoldersOfAnEndedEpochDoNotConfirmEachOther) {
       cluster.get_network().partition({&producer->host}, {&cluster.get_member(make_producer_id(update.index)).host});
     }
   }
-  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return liar.get_number("epoch") == 1; }, 10s));
+  ASSERT_TRUE(run_until_early_handover(cluster, liar));
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {60s, 60s};
   const ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
   const Height height = cluster.get_finalized_height();

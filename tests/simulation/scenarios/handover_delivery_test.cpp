@@ -1,6 +1,7 @@
 // Hand-overs that only nodes have whose keys the other members do not accept.
 
 #include "membership/messages.hpp"
+#include "simulation/scenarios/early_handover.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 
 namespace proofledger {
@@ -34,6 +35,8 @@ TEST_F(HandoverDeliveryTest, RemovedMembersDeliverTheHandoverThatOnlyTheyHave) {
     member.host.crash();
   }
   cluster.get_network().set_delay_rule({});
+  ASSERT_FALSE(cluster.get_simulator().run_until([&] { return !leader.is_admitted(); }, 3s));
+  ASSERT_TRUE(run_until_early_handover(cluster, leader));
   cluster.run_for(3s);
   ASSERT_FALSE(leader.is_admitted() || get_validator(0).is_admitted());
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();

@@ -60,9 +60,13 @@ TEST_F(HolderChangeTest, OfflineProducerLoadsASnapshotOfALaterEpoch) {
   const Height height = cluster.get_finalized_height();
   for (const uint32_t index : {0, 1, 3}) wait_until_pruned(cluster.get_member(make_producer_id(index)), height);
   apply_change({.validators = {{.index = 0}}});
+  // Otherwise the replay of the archives' blocks could finish before the download.
+  for (uint32_t index = first_archive_index; index < 8; ++index)
+    cluster.get_network().partition({&producer.host}, {&cluster.get_member(make_producer_id(index)).host});
   producer.restart();
+  cluster.wait_until("a snapshot is loaded", [&] { return producer.get_number("snapshot_syncs_total") > 0; });
+  cluster.get_network().heal();
   cluster.wait_for_last_epoch();
-  EXPECT_GT(producer.get_number("snapshot_syncs_total"), 0);
   cluster.finish();
 }
 

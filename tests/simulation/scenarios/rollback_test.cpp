@@ -172,57 +172,135 @@ TEST(LateValidatorTest, FirstStartRestoresTheQuorum) {
   expect_known_failure("an unused voting record counts as lost", [&] { EXPECT_TRUE(submission.record); });
 }
 
-class HandoverRollbackTest : public LoadedClusterTest {
- protected:
-  HandoverRollbackTest() : LoadedClusterTest({.chain = {.governance_key_count = 1}}) {}
-
-  ClusterMember& get_holder(uint32_t index) { return cluster.get_member(make_producer_id(index)); }
+struct HolderChange {
+  std::string name;
+  uint32_t holder_count;
+  std::function<MembershipDelta(EpochPlan&)> create_delta;
 };
 
-TEST_F(HandoverRollbackTest, ReceiptOfTheNextEpochIsKept) {
-  get_holder(3).host.crash();
-  wait_for_progress();
-  std::map<NodeId, DiskBackup> images;
-  for (const ClusterMember& member : cluster.get_members()) {
-    images[member.get_id()] = member.back_up_disk();
-    // Without provers, the change gets custody but no finality.
-    if (member.get_id().role == NodeRole::prover) member.host.crash();
+/// Holder 2 attests the change, and crashes before it is final. Holders 3 and 5 of epoch 0 miss all of it.
+class HandoverRollbackTest : public LoadedClusterTest, public testing::WithParamInterface<HolderChange> {
+ protected:
+  HandoverRollbackTest()
+      : LoadedClusterTest({.chain = {.producer_count = GetParam().holder_count, .governance_key_count = 1}}) {
+    for (uint32_t index = 0; index < GetParam().holder_count; ++index)
+      holders.push_back(&cluster.get_member(make_producer_id(index)));
   }
-  EpochPlan& plan = cluster.get_plan();
-  ProducerMember colocated_holder = plan.create_producer(4);
-  colocated_holder.failure_domain = cluster.get_chain().membership.producers[0].failure_domain;
-  CustodyPolicy policy = cluster.get_chain().membership.custody_policy;
-  policy.signer_count_min = 4;
-  cluster.change_membership(
-      {.producers = {{4, colocated_holder}, {5, plan.create_producer(5)}}, .custody_policy = policy});
-  cluster.run_for(2s);
-  const Height change_height = cluster.get_leader().get_number("available_height");
-  for (ClusterMember& member : cluster.get_members()) {
-    if (member.get_id().role == NodeRole::prover) member.restart();
-  }
-  // Holder 2 has attested the change, and crashes at the first vote for its finality.
-  const auto has_voted = [&](const ClusterMember& member) {
-    return member.get_id().role == NodeRole::validator && member.get_number("last_vote_height") >= change_height;
-  };
-  ASSERT_TRUE(
-      cluster.get_simulator().run_until([&] { return std::ranges::any_of(cluster.get_members(), has_voted); }, 10s));
-  get_holder(2).host.crash();
-  cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; });
-  wait_for_progress(30s);
-  const Height released_height = get_holder(1).get_number("finalized_height");
 
+  /// Runs until `voter_count` validators have locked the change. Returns its submission.
+  const Submission& lock_change(ptrdiff_t voter_count) {
+    for (size_t index = 3; index < holders.size(); index += 2) holders[index]->host.crash();
+    wait_for_progress();
+    for (ClusterMember& member : cluster.get_members()) {
+      images[&member] = member.back_up_disk();
+      // Without provers, the change gets custody but no finality.
+      if (member.get_id().role == NodeRole::prover) member.host.crash();
+    }
+    const Submission& submission = cluster.change_membership(GetParam().create_delta(cluster.get_plan()));
+    cluster.run_for(2s);
+    const Height change_height = cluster.get_leader().get_number("available_height");
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) member.restart();
+    }
+    const auto has_voted = [&](const ClusterMember& member) {
+      return member.get_id().role == NodeRole::validator && member.get_number("last_vote_height") >= change_height;
+    };
+    const auto is_locked = [&] { return std::ranges::count_if(cluster.get_members(), has_voted) >= voter_count; };
+    EXPECT_TRUE(cluster.get_simulator().run_until(is_locked, 10s));
+    return submission;
+  }
+
+  /// Makes the change final while less than a release quorum of its epoch runs. Returns its submission.
+  const Submission& finalize_change_without_release_quorum() {
+    const Submission& submission = lock_change(1);
+    holders[2]->host.crash();
+    cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; });
+    return submission;
+  }
+
+  void cut_all_power() {
+    for (const ClusterMember& member : cluster.get_members()) member.host.lose_power(PowerLossMode::drop_all);
+  }
+
+  /// Those of epoch 0.
+  MemberList holders;
+  std::map<ClusterMember*, DiskBackup> images;
+};
+
+TEST_P(HandoverRollbackTest, NextEpochWaitsForAReleaseQuorumOfThePreviousOne) {
+  const Submission& change = finalize_change_without_release_quorum();
+  cluster.run_for(20s);
+  EXPECT_FALSE(change.record);
+  EXPECT_EQ(holders[0]->get_number("epoch"), 0);
+  EXPECT_EQ(get_validator(0).get_number("epoch"), 0);
+  holders[3]->restart();
+  cluster.wait_until("the change has a receipt", [&] { return change.record.has_value(); });
+  holders[2]->restart();
+  cluster.finish();
+}
+
+TEST_P(HandoverRollbackTest, PowerLossBeforeTheHandoverNeedsNoOperator) {
+  finalize_change_without_release_quorum();
+  cut_all_power();
+  for (ClusterMember& member : cluster.get_members()) member.restart();
+  cluster.finish();
+}
+
+TEST_P(HandoverRollbackTest, PowerLossWhileTheChangeIsLockedNeedsNoOperator) {
+  lock_change(2);
+  for (const ClusterMember* holder : holders) holder->host.lose_power(PowerLossMode::drop_all);
+  cluster.run_for(1s);
+  cut_all_power();
+  for (ClusterMember& member : cluster.get_members()) member.restart();
+  cluster.finish();
+}
+
+TEST_P(HandoverRollbackTest, ReceiptOfTheNextEpochIsKept) {
+  const Submission& change = finalize_change_without_release_quorum();
+  cluster.stop_load();
+  cluster.run_for(20s);
+  // Holder 3 returns only if the receipt needs it.
+  if (!change.record) holders[3]->restart();
+  cluster.wait_until("the change has a receipt", [&] { return change.record.has_value(); });
+  cluster.run_for(5s);
+
+  cut_all_power();
+  MemberList unreachable_holders;
   for (ClusterMember& member : cluster.get_members()) {
-    member.host.lose_power(PowerLossMode::drop_all);
-    if (&member == &get_holder(1) || &member == &get_holder(5)) continue;
-    if (&member != &get_holder(2) && &member != &get_holder(3)) member.restore_disk(images[member.get_id()]);
+    const auto [role, index] = member.get_id();
+    const bool is_added = !images.contains(&member);
+    if (role == NodeRole::producer && (is_added ? index != 4 : index == 1)) {
+      unreachable_holders.push_back(&member);
+      continue;
+    }
+    if (&member != holders[2] && &member != holders[3]) member.restore_disk(images[&member]);
     member.restart();
   }
-  const bool has_forked = detect_fork("voted in epoch 1 .* for two different proposals|but another node had",
-                                      [&] { cluster.run_for(30s); });
-  ASSERT_LE(get_holder(2).get_number("finalized_height"), released_height);
-  expect_known_failure("a receipt does not wait for the previous epoch's holders to sync the hand-over",
-                       [&] { EXPECT_FALSE(has_forked); });
+  cluster.start_load({.transactions_per_second = 20});
+  cluster.run_for(30s);
+  for (ClusterMember* holder : unreachable_holders) holder->restart();
+  cluster.finish();
 }
+
+MembershipDelta add_two_holders(EpochPlan& plan) {
+  CustodyPolicy policy = plan.get_chain(0).membership.custody_policy;
+  policy.signer_count_min = 4;
+  return {.producers = {{4, plan.create_producer(0)}, {5, plan.create_producer(5)}}, .custody_policy = policy};
+}
+
+MembershipDelta remove_absent_holders(EpochPlan& /*plan*/) {
+  return {.producers = {{.index = 3}, {.index = 5}}, .provers = {{.index = 3}}};
+}
+
+MembershipDelta replace_absent_holder(EpochPlan& plan) {
+  return {.producers = {{3, plan.create_producer(3)}}};
+}
+
+INSTANTIATE_TEST_SUITE_P(Changes, HandoverRollbackTest,
+                         testing::Values(HolderChange{"Added", 4, add_two_holders},
+                                         HolderChange{"Removed", 6, remove_absent_holders},
+                                         HolderChange{"Replaced", 4, replace_absent_holder}),
+                         [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace
 }  // namespace proofledger

@@ -1,3 +1,4 @@
+#include "simulation/scenarios/early_handover.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 #include "support/known_failure.hpp"
 
@@ -39,7 +40,7 @@ bool run_slow_handover(uint64_t seed, bool restarts_new_holder) {
   ClusterMember& leader = cluster.get_member(make_producer_id(0));
   const std::array slow_producers{&cluster.get_member(make_producer_id(2)), &cluster.get_member(make_producer_id(3))};
   cluster.change_membership({.producers = {{4, cluster.get_plan().create_producer(4)}}});
-  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return leader.get_number("epoch") == 1; }, 10s));
+  EXPECT_TRUE(run_until_early_handover(cluster, leader));
   // Delays the jobs that store the final header and the hand-over. Probes are still answered.
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {5s, 5s};
   // The leader needs the new holder, which asks one random producer for the hand-over after each start.
