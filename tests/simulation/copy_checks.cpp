@@ -17,8 +17,6 @@ void cancel_refused_removal(SimulatedCluster& cluster) {
            (member.get_number("pruned_height") != 0 || cluster.get_settings().producer.unsharded_block_count != 0);
   };
   if (!is_pending() || std::ranges::none_of(cluster.get_members(), is_removed_holder)) return;
-  // The load can exceed the capacity, so it ends with the faults, as it does without a pending removal.
-  cluster.stop_load();
   cluster.run_for(5s);
   // After a halt, the first pruning can precede the admission of the change.
   cluster.wait_until("the change is final or may be refused",
@@ -35,10 +33,8 @@ void check_member_copies(SimulatedCluster& cluster, Height last_height) {
   std::erase_if(holders, [](NodeId node) { return node.role != NodeRole::producer; });
   for (Height height = 1; height <= last_height; ++height) {
     const BlockKey key{height, cluster.get_checker().get_ledger().get_header(height).ordering_id};
-    const auto count = static_cast<size_t>(std::ranges::count_if(holders, [&](NodeId node) {
-      // Only scrubbing finds a flipped bit.
-      return cluster.get_member(node).has_durable_block(key) || cluster.get_member(node).has_flipped_bits();
-    }));
+    const auto count = static_cast<size_t>(
+        std::ranges::count_if(holders, [&](NodeId node) { return cluster.get_member(node).has_durable_block(key); }));
     PROOFLEDGER_CHECK(count >= ClusterChecker::copy_count_min, "the members have {} copies of the block at height {}",
                       count, height);
   }

@@ -55,10 +55,7 @@ void check_copies(const SimulatedCluster& cluster, const MemberList& holders, He
                   ClusterMember& restored_holder, std::string_view event) {
   for (Height height = 1; height <= last_height; ++height) {
     const BlockKey key{height, cluster.get_checker().get_ledger().get_header(height).ordering_id};
-    // Only scrubbing finds a flipped bit, so readiness cannot depend on it.
-    const auto has_copy = [&](ClusterMember* holder) {
-      return holder->has_durable_block(key) || holder->has_flipped_bits();
-    };
+    const auto has_copy = [&](ClusterMember* holder) { return holder->has_durable_block(key); };
     const auto count = static_cast<size_t>(std::ranges::count_if(holders, has_copy));
     PROOFLEDGER_CHECK(count >= count_min || has_copy(&restored_holder),
                       "the final block at height {} is on {} disks when {} {}, expected {}", height, count,

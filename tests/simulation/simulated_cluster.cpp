@@ -38,19 +38,7 @@ void SimulatedCluster::wait_until(std::string_view description, const std::funct
 
 void SimulatedCluster::wait_until_ready(Duration timeout) {
   const auto is_ready = [](const ClusterMember& member) { return member.get_status().is_ready; };
-  const auto are_all_ready = [&] { return is_true_for_running_members(is_ready); };
-  // A holder that the leader misleads gets each block late, and rightly stays degraded for as long as that lasts.
-  const std::set<std::string> misleading_faults{"mislead-one-holder", "order-private-forks"};
-  const auto is_degraded_by_leader = [&] {
-    return misleading_faults.contains(get_leader().get_fault_name()) &&
-           is_true_for_running_members(
-               [&](const ClusterMember& member) { return is_ready(member) || member.get_number("degraded") != 0; });
-  };
-  const TimePoint deadline = simulator_.get_time() + timeout;
-  wait_until("every running node is ready", [&] { return are_all_ready() || is_degraded_by_leader(); }, timeout);
-  if (are_all_ready()) return;
-  get_leader().restart();
-  wait_until("the misled holder is ready under an honest leader", are_all_ready, deadline - simulator_.get_time());
+  wait_until("every running node is ready", [&] { return is_true_for_running_members(is_ready); }, timeout);
 }
 
 void SimulatedCluster::schedule_after_message(MessageFilter filter, Callback callback) {
