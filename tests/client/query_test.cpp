@@ -60,6 +60,22 @@ TEST(ClientQueries, WaitsForAQuotaUntilTheSubmissionTimeout) {
   EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "quota_exceeded");
 }
 
+TEST(ClientQueries, WaitsForTheDebtOfItsOwnBulkQuery) {
+  SimulatedClient client;
+  size_t refusal_count = 0;
+  // At one attempt in 50 ms, they outlast the submission_timeout of 60 s, and not the debt of at most 90 s.
+  size_t refusal_count_max = 1400;
+  for (uint32_t index = 0; index < SimulatedClient::producer_count; ++index) {
+    client.behaviors[index].modify_response = make_answer_modifier<AccountProofAnswer>([&](Answer& answer) {
+      if (refusal_count++ < refusal_count_max) answer = QueryError{"quota_exceeded", "in debt", true};
+    });
+  }
+  EXPECT_EQ(get_error_code(client.run_query(AccountsQuery{std::vector<AccountId>(90, 5)})), "ok");
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "ok");
+  refusal_count_max = SIZE_MAX;
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "quota_exceeded");
+}
+
 TEST(ClientQueries, RejectsAForgedBalance) {
   SimulatedClient client;
   client.behaviors[2].modify_response = make_answer_modifier<AccountProofAnswer>(

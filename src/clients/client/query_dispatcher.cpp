@@ -34,6 +34,13 @@ Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& ve
   return verifier.verify_outcomes(receipts.proof);
 }
 
+/// Returns the time in which a quota of one query a second repays `query`, if that is a bulk query.
+Duration compute_debt_duration_max(const Query& query) {
+  if (const auto* accounts = std::get_if<AccountsQuery>(&query)) return std::ssize(accounts->account_ids) * 1s;
+  if (const auto* lookup = std::get_if<BulkLookupQuery>(&query)) return std::ssize(lookup->keys) * 1s;
+  return {};
+}
+
 Status verify_statement(const StatementQuery& query, const StatementAnswer& answer) {
   using enum RangeBound::Unit;
   if (query.to && query.to->unit == height) {
@@ -191,6 +198,7 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
   } else if (is_negative(response.answer)) {
     handle_negative_answer(entry, producer_index, std::move(response.answer));
   } else {
+    debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
     finish_query(entry, std::move(response.answer));
   }
   return {};
@@ -223,9 +231,9 @@ void QueryDispatcher::handle_tick() {
     const Duration age = now - pending.start_time;
     const bool is_unconfirmable = pending.find_refusal() && age >= settings_.attempt_timeout &&
                                   pending.asked_producers.empty() && list_targets(pending).empty();
-    // A token's debt from one large query can outlast query_timeout.
-    const bool is_throttled =
-        pending.last_error && pending.last_error->code == "quota_exceeded" && age < settings_.submission_timeout;
+    // A token's debt from one large query can outlast query_timeout, and that from an own one any timeout.
+    const bool is_throttled = pending.last_error && pending.last_error->code == "quota_exceeded" &&
+                              (age < settings_.submission_timeout || now < debt_end_time_);
     if ((age >= settings_.query_timeout && !is_throttled) || is_unconfirmable) {
       finish_query(entry, make_timeout_result(pending));
     } else if (now >= pending.next_attempt_time) {

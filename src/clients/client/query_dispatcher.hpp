@@ -67,6 +67,8 @@ class QueryDispatcher {
   uint64_t next_request_id_ = status_poll_request_id + 1;
   /// Spreads the first queries of different clients over the producers.
   uint32_t rotation_offset_;
+  /// Under the smallest quota, the answered queries leave the token in debt until then.
+  TimePoint debt_end_time_;
 };
 
 }  // namespace proofledger

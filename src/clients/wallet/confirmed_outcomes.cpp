@@ -64,8 +64,9 @@ Result<Pages> fetch_pages(Client& client, const OutcomesQuery& query, const Page
                              responses->pages.size() == producer_count)) {
       return responses->pages;
     }
-    const bool is_exhausted = responses->pending_count == 0 && responses->asked_indexes.size() == producer_count;
-    if (ends.size() < 2 && (age >= timeout || is_exhausted)) {
+    // A pending query has its own timeout, which allows for a quota.
+    const bool may_ask = age < timeout && responses->asked_indexes.size() < producer_count;
+    if (ends.size() < 2 && responses->pending_count == 0 && !may_ask) {
       return make_error("answer_unconfirmed",
                         "fewer than two producers list the outcomes of wallet {} at height {} ({}), and one could omit "
                         "a payment; repeat the command when two producers or archives with that block are reachable",
@@ -73,7 +74,7 @@ Result<Pages> fetch_pages(Client& client, const OutcomesQuery& query, const Page
     }
     const bool asks_all =
         previous_pages.empty() || age >= agreement_timeout || (age > retry_delay && responses->pending_count == 0);
-    for (uint32_t index = 0; index < producer_count; ++index) {
+    for (uint32_t index = 0; may_ask && index < producer_count; ++index) {
       if (!(asks_all || previous_pages.contains(index)) || !responses->asked_indexes.insert(index).second) continue;
       ++responses->pending_count;
       client.start_query(query, index, [responses, index, position = query.first_position](Result<Answer> answer) {

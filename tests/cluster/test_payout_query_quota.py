@@ -1,0 +1,24 @@
+"""Bulk queries of `payout` whose cost exceeds what a token's query quota grants within --timeout."""
+
+from payout_case import PayoutTestCase, make_rows
+
+
+class QueryQuotaTest(PayoutTestCase):
+    def issue_token(self, accounts, queries_per_second):
+        token_file = self.get_path(f"{self.sender}.token")
+        self.cluster.run_command("token", "issue", accounts=accounts, queries_per_second=queries_per_second,
+                                 output=token_file)
+        return token_file
+
+    def test_recipients_are_checked_on_a_chain_with_two_currencies(self):
+        self.cluster.run_command("registry", "apply", add_currency="PHP:2")
+        rows = make_rows(15_000)
+        self.run_payout(self.write_rows(rows), token_file=self.issue_token("all", 20), timeout=60)
+        self.assert_paid_exactly(rows)
+
+    def test_repetition_outlasts_the_debt_of_its_own_queries(self):
+        file = self.write_rows(make_rows(6000))
+        self.run_payout(file)
+        # A look-up of 1,024 nonces leaves a debt of 20 s at a producer.
+        report = self.run_payout(file, token_file=self.issue_token(self.sender, 50), timeout=10)
+        self.assertTrue(report["is_already_paid"])
