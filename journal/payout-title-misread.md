@@ -17,6 +17,8 @@ those are still a list.
 Context matters in two places. A name of several currencies, such as "dollars", is refused after an unknown word, or if another of its
 countries is named. A homonym such as "real", "Mark" or "m" counts only where a unit stands.
 
+A model tester of the operators' tools found "in dollars" above the minor units of a genesis. There, a currency's name or symbol refuses too, and its code does not.
+
 The message quotes the word, and `--ignore-word WORD` states that it is no unit. A blanket option was rejected, because a script would always pass it.
 
 **What stays open.** "Payroll, with the last three zeros left out" is paid unscaled. Only its meaning distinguishes it from "Payroll, with the

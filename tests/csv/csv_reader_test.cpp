@@ -58,6 +58,23 @@ TEST(CsvReader, SkipsTitleRowsAndCountsEveryLine) {
             "6:1/2/a\nb \"c\"; 9:3/4,5/");
 }
 
+TEST(CsvReader, TitleOfMinorUnitsStatesNoOtherScale) {
+  const TemporaryDirectory directory;
+  const auto is_accepted = [&](const std::string& title, const std::string& currency_code) {
+    std::ofstream(directory.get_path() / "balances.csv") << title << "\nwallet,balance\n1,5\n";
+    const CsvColumns columns{.required = {"wallet", "balance"}, .amount = "balance", .currency_code = currency_code};
+    return read_csv_file(directory.get_path() / "balances.csv", columns, [](const CsvRow&) { return Status(); })
+        .has_value();
+  };
+  for (const char* currency_code : {"USD", ""}) {
+    for (const char* title : {"Opening balances", "Balances (USD)", "Balances in US cents", "USD, minor units"})
+      EXPECT_TRUE(is_accepted(title, currency_code)) << title;
+    for (const char* title : {"Opening balances (USD thousands)", "Balances in dollars", "Balances ($)"})
+      EXPECT_FALSE(is_accepted(title, currency_code)) << title;
+  }
+  EXPECT_FALSE(is_accepted("Balances (EUR)", "USD"));
+}
+
 TEST(CsvReader, DecodesUtf16AcrossBlockBoundaries) {
   std::u16string text = u"\uFEFFid\tvalue\r\n";
   for (int index = 0; index < 20'000; ++index) text += u"7\t\U0001F600\r\n\n";

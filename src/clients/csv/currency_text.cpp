@@ -139,8 +139,10 @@ Status check_unit_text(std::string_view subject, std::string_view text, const Am
     const auto is_named = [&](const std::string& code) { return mention.includes_currency(code); };
     const auto is_mention = [&](const std::string& word) { return fold_case(word) == fold_case(mention.word); };
     if (mention.kind == UnitKind::fraction && unit.is_minor_unit) continue;
-    if (mention.kind == UnitKind::currency && unit.currency_codes.empty()) continue;
-    if (std::ranges::any_of(unit.currency_codes, is_named)) continue;
+    // A name or a symbol, unlike a code, is that of the whole unit.
+    const bool has_scale = !unit.is_minor_unit || boost::iequals(mention.word, mention.codes, std::locale::classic());
+    const bool has_currency = unit.currency_codes.empty() || std::ranges::any_of(unit.currency_codes, is_named);
+    if (mention.kind == UnitKind::currency && has_scale && has_currency) continue;
     if (unit.ignored_words && std::ranges::any_of(*unit.ignored_words, is_mention)) continue;
     return make_error(
         "currency_mismatch",
