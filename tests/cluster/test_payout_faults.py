@@ -72,6 +72,19 @@ class PayoutFaultTest(PayoutTestCase):
         self.assertTrue(self.run_payout(file)["is_already_paid"])
         self.assert_paid_exactly(rows + list(others.values()))
 
+    def test_conflict_does_not_retry_a_failed_row(self):
+        rows = [(1, 500, "a"), (2, 5000, "b"), (3, 100, "c")]
+        file = self.write_rows(rows)
+        self.register_file(file)
+        self.cluster.transfer(self.sender, 9, "9.99", nonce=ROW_FIRST_NONCE)
+        self.cluster.run_command("wallet", "freeze", wallet=2)
+        self.run_payout(file, 1)
+        self.cluster.run_command("wallet", "unfreeze", wallet=2)
+        self.assert_error(self.run_payout(file, 1, results=self.results_file), "rows_failed", "2 of 3")
+        self.assertEqual(self.list_outcomes(), ["conflict", "recipient_frozen", "applied"])
+        self.run_payout(file, retry_failed=True, payout_nonce=read_csv(self.results_file)[0]["nonce"])
+        self.assert_paid_exactly(rows + [(9, 999, "")])
+
     def test_failed_rows_are_paid_only_on_request(self):
         rows = [(1, 500, "a"), (2, 5000, "b"), (3, 100, "c")]
         file = self.write_rows(rows)

@@ -108,7 +108,8 @@ class PayoutRun {
     PROOFLEDGER_RETURN_IF_ERROR(results);
     if (results->unpaid_row_count == 0) return Progress::done;
     if (!is_open(batch)) {
-      if (may_retry_failures_ || (results->conflict_count != 0 && results->cancelled_row_count == 0))
+      // A batch has all unpaid rows, so the conflicts move on their own only if no other row has failed.
+      if (may_retry_failures_ || results->conflict_count == results->unpaid_row_count)
         return start_batch({.may_retry = true});
       if (!options_.skips_paid_rows) return Progress::done;
     }

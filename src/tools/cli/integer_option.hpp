@@ -18,4 +18,9 @@ inline CLI::Validator make_decimal_range(uint64_t minimum, uint64_t maximum) {
   return {normalize, ""};
 }
 
+/// For CLI::Option::transform(). A payout's results file has an apostrophe before each nonce.
+inline std::string remove_apostrophe(const std::string& text) {
+  return text.starts_with('\'') ? text.substr(1) : text;
+}
+
 }  // namespace proofledger

@@ -153,7 +153,10 @@ void add_identity_options(CLI::App& command, PayoutOptions& options) {
         ->type_name("TEXT");
   };
   const auto add_nonce = [&](const std::string& option, std::optional<Nonce>& nonce, const std::string& description) {
-    return command.add_option(option, nonce, description)->transform(make_decimal_range(0, nonce_max))->type_name("N");
+    return command.add_option(option, nonce, description)
+        ->transform(make_decimal_range(0, nonce_max))
+        ->transform(remove_apostrophe)
+        ->type_name("N");
   };
   CLI::Option* name = add_name("--name", options.name, "Identifies the payout instead of its rows");
   CLI::Option* predecessor_name = add_name("--after", options.predecessor_name,

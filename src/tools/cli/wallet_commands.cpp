@@ -197,9 +197,8 @@ void add_status_command(CommandLine& command_line, CLI::App& group) {
   CLI::App& command = command_line.add_command(group, "status", "Look up a transaction by its sender and nonce",
                                                [options] { return run_status(*options); });
   add_wallet_options(command, options->wallet);
-  // A payout's results file has an apostrophe before each nonce.
   add_nonce_option(command, "--nonce", options->nonce, "The transaction's nonce")
-      .transform([](const std::string& text) { return text.starts_with('\'') ? text.substr(1) : text; })
+      .transform(remove_apostrophe)
       ->required();
   command.add_option("--receipt", options->receipt_file, "Write the receipt to this file")->type_name("FILE");
 }
