@@ -14,7 +14,7 @@ column's name, and a name above an empty column, in payout, legs and genesis fil
 Unicode CLDR through ICU, in eight languages, and our tables of them are deleted. The CLDR has no names of subunits or plurals of scales, so
 those are still a list.
 
-Context matters in two places. A name of several currencies, such as "dollars", is refused after an unknown word, or if another of its
+Context matters in three places. After "Amounts in" or "Currency:", an unknown word refuses too. A name of several currencies, such as "dollars", is refused after an unknown word, or if another of its
 countries is named. A homonym such as "real", "Mark" or "m" counts only where a unit stands.
 
 A model tester of the operators' tools found "in dollars" above the minor units of a genesis. There, a currency's name or symbol refuses too, and its code does not.

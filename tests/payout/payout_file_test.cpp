@@ -215,6 +215,15 @@ TEST(PayoutFile, RefusesAbbreviatedScalesAndOtherCountries) {
   }
 }
 
+TEST(PayoutFile, RefusesADeclaredUnitThatIsUnknown) {
+  for (const char* title : {"Amounts in RM", "All figures are in satoshi", "Amounts in local currency", "Currency: XYZ",
+                            "Payroll in USD, amounts in dimes", "Payroll - Can$"}) {
+    EXPECT_THAT(read_below_title("USD", title), HasSubstr("--ignore-word")) << title;
+  }
+  for (const char* title : {"Amounts in United States dollars", "Currency: US$", "Page 1 of 100", "Paid in March"})
+    EXPECT_EQ(read_below_title("USD", title), "5600") << title;
+}
+
 TEST(PayoutFile, OrdinaryTitlesDoNotChangeTheAmounts) {
   for (const char* title : {"Salaries paid in March (Sterling)",
                             "Salaries paid in March (pounds)",

@@ -17,6 +17,8 @@ constexpr std::string_view introducers = "amount amounts ccy currency em en in u
 /// These may precede a name that several currencies have. Any other word may be a country that the CLDR lacks.
 constexpr std::string_view neutral_words =
     "actual all are bonus current decimal exact full gross nearest net nominal of rounded tax total whole";
+constexpr std::string_view amount_labels =
+    "amount amounts balances beträge figures importes montants sums valores values";
 constexpr std::string_view surnames = "dong franc lira pound rand sterling taka won yen yuan";
 constexpr size_t unit_name_size_max = 32;
 /// Bounds the recursion of std::regex.
@@ -30,15 +32,38 @@ struct Word : TextToken {
   bool is_code() const { return meaning.codes.size() == 3 && boost::iequals(text, meaning.codes); }
 };
 
+Word look_up_token(const TextToken& token) {
+  Word word{token, fold_case(token.text)};
+  if (token.kind == TokenKind::word) word.meaning = look_up_unit_word(token.text);
+  if (token.kind == TokenKind::symbol)
+    word.meaning = {UnitKind::currency, std::string(look_up_currency_symbol(token.text))};
+  return word;
+}
+
 std::vector<Word> look_up_words(std::string_view text) {
   std::vector<Word> words;
-  for (const TextToken& token : split_tokens(text)) {
-    Word& word = words.emplace_back(Word{token, fold_case(token.text)});
-    if (token.kind == TokenKind::word) word.meaning = look_up_unit_word(token.text);
-    if (token.kind == TokenKind::symbol)
-      word.meaning = {UnitKind::currency, std::string(look_up_currency_symbol(token.text))};
-  }
+  std::ranges::transform(split_tokens(text), std::back_inserter(words), look_up_token);
   return words;
+}
+
+bool may_be_in_unit_name(const Word& word) {
+  return word.kind == TokenKind::number || word.meaning.kind != UnitKind::none || !word.meaning.country_codes.empty() ||
+         word.is_in(introducers) || word.is_in(neutral_words) || word.is_in("islands new south sri united");
+}
+
+/// Adds what follows "Amounts in" or "Currency:", unless that phrase has a known unit. It is then an unknown one.
+void add_unknown_units(std::span<const Word> words, std::vector<UnitMention>& mentions) {
+  bool follows_amounts = false;
+  for (auto word = words.begin(); words.end() - word >= 2; ++word) {
+    follows_amounts = (follows_amounts && !word->starts_phrase) || word->is_in(amount_labels);
+    const bool is_declaration =
+        word[1].starts_phrase ? word->is_in("ccy currency währung") : follows_amounts && word->is_in("em en in");
+    if (!is_declaration) continue;
+    follows_amounts = false;
+    const auto end = std::ranges::find_if(word + 2, words.end(), &Word::starts_phrase);
+    if (std::all_of(word + 1, end, [](const Word& other) { return other.meaning.kind == UnitKind::none; }))
+      mentions.push_back({word[1].text});
+  }
 }
 
 bool share_currency(std::string_view left_codes, std::string_view right_codes) {
@@ -53,7 +78,7 @@ bool is_factor(const Word& previous, const Word& number, const Word& next) {
   if (number.text.size() > factor_size_max) return false;
   return std::regex_match(number.text, zeros) ||
          (std::regex_match(number.text, power_of_ten) &&
-          (previous.is_in("1 em en in of per unit units x") || next.is_in("s er")));
+          (previous.is_in("1 em en in per unit units x") || next.is_in("s er")));
 }
 
 /// Returns true if the homonym `word` stands where a unit does.
@@ -112,11 +137,20 @@ std::vector<UnitMention> list_unit_mentions(std::string_view text, bool is_unit_
       add_qualifiers(qualified_codes.insert(word.meaning.codes).second ? words : std::span<const Word>(), previous,
                      word, mentions);
   }
+  add_unknown_units(words, mentions);
   return mentions;
 }
 
 bool is_unit_name(std::string_view field) {
   if (field.size() > unit_name_size_max || field.find_first_of("123456789") != std::string_view::npos) return false;
+  // This runs for every field of a file, and the last word excludes most.
+  const std::string_view last_word = field.substr(field.find_last_of(' ') + 1);
+  const auto is_lower_case = [](char byte) { return byte >= 'a' && byte <= 'z'; };
+  if (last_word.size() > 1 && std::isalpha(static_cast<uint8_t>(last_word.front())) != 0 &&
+      std::ranges::all_of(last_word.substr(1), is_lower_case) &&
+      !may_be_in_unit_name(look_up_token({.text = std::string(last_word)}))) {
+    return false;
+  }
   const std::vector<Word> words = look_up_words(field);
   const auto is_unit = [&](const Word& word) {
     if (word.kind == TokenKind::number) return is_factor({}, word, {});
@@ -124,13 +158,8 @@ bool is_unit_name(std::string_view field) {
            (!word.meaning.is_homonym || word.text == word.meaning.codes || word.is_in("minor won") ||
             (words.size() > 1 && share_currency(words.front().meaning.country_codes, word.meaning.codes)));
   };
-  const auto is_known = [](const Word& word) {
-    return word.kind == TokenKind::number || word.meaning.kind != UnitKind::none ||
-           !word.meaning.country_codes.empty() || word.is_in(introducers) || word.is_in(neutral_words) ||
-           word.is_in("islands new south sri united");
-  };
   if (std::ranges::none_of(words, is_unit)) return false;
-  return std::ranges::all_of(words, is_known) ||
+  return std::ranges::all_of(words, may_be_in_unit_name) ||
          (words.size() == 2 && is_unit(words.back()) && !words.back().is_code() && !words.back().is_in(surnames));
 }
 

@@ -50,7 +50,7 @@ std::vector<TextToken> split_tokens(std::string_view utf8_text) {
     TextToken token{.starts_phrase = starts_phrase};
     if (u_isalpha(character)) {
       end = find_word_end(text, begin);
-      if (text[end] == u'$' && end - begin <= 3 && u_isupper(text[end - 1])) {
+      if (text[end] == u'$' && end - begin <= 3 && u_isupper(character)) {
         token.kind = TokenKind::symbol;
         ++end;
       }

@@ -200,7 +200,9 @@ std::string_view look_up_currency_symbol(std::string_view symbol) {
 
 UnitWord look_up_unit_word(std::string_view word) {
   if (is_listed_word("GBp ILa USc ZAc", word)) return {UnitKind::fraction};
-  const std::string upper_case_word = boost::to_upper_copy(std::string(word), std::locale::classic());
+  // Longer words are no codes, even with a scale.
+  const std::string upper_case_word =
+      word.size() <= 5 ? boost::to_upper_copy(std::string(word), std::locale::classic()) : "";
   if (is_currency_code(upper_case_word))
     return {UnitKind::currency, upper_case_word, is_listed_word(homonym_codes, upper_case_word)};
   static const Vocabulary vocabulary = load_vocabulary();
@@ -213,7 +215,12 @@ UnitWord look_up_unit_word(std::string_view word) {
 }
 
 std::string fold_case(std::string_view text) {
-  std::string result;
+  std::string result(text);
+  if (std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; })) {
+    for (char& byte : result) byte = byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
+    return result;
+  }
+  result.clear();
   return icu::UnicodeString::fromUTF8(text).foldCase().toUTF8String(result);
 }
 
