@@ -154,7 +154,13 @@ void SimulatedTransport::dial(NodeId peer) {
     return;
   }
   SeededRandom& random = simulator_.get_random();
-  SimulatedHost* target = random.draw_element(targets);
+  size_t target_index = random.draw_index(targets.size());
+  if (peer == bootstrap_peer) {
+    // As the real transport does, it starts with a random endpoint and then dials them in turn.
+    bootstrap_target_index_ = bootstrap_target_index_ ? *bootstrap_target_index_ + 1 : target_index;
+    target_index = *bootstrap_target_index_ % targets.size();
+  }
+  SimulatedHost* target = targets[target_index];
   const Duration latency = random.draw_duration(network_.get_link_settings(host_, *target).latency);
   scheduler_.schedule(handshake_message_count * latency, [this, peer, target] { complete_handshake(peer, *target); });
 }

@@ -67,6 +67,7 @@ class SimulatedTransport final : public Transport {
   std::shared_ptr<const ChainContext> chain_;
   std::map<NodeId, SocketPointer> sockets_;
   std::map<NodeId, Dialer> dialers_;
+  std::optional<size_t> bootstrap_target_index_;
   std::deque<LinkEvent> link_events_;
 };
 

@@ -1,5 +1,7 @@
 #include "membership/bootstrap_dialler.hpp"
 
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
@@ -9,15 +11,29 @@ constexpr Duration stall_timeout = 15s;
 // An endpoint may be outdated or lie, so each attempt ends and the next one dials another.
 constexpr Duration member_attempt_duration = 3s;
 constexpr Duration admission_attempt_duration = 10s;
+constexpr Duration response_timeout_min = 1s;
 
 }  // namespace
 
 BootstrapDialler::BootstrapDialler(const Runtime& runtime, bool is_member)
-    : runtime_(runtime), is_member_(is_member), link_time_(runtime.scheduler.get_time()) {}
+    : runtime_(runtime),
+      is_member_(is_member),
+      link_time_(runtime.scheduler.get_time()),
+      response_timeout_(response_timeout_min) {}
+
+void BootstrapDialler::note_response() {
+  if (!dial_time_) return;
+  response_timeout_ = std::max(response_timeout_min, 2 * (runtime_.scheduler.get_time() - *dial_time_));
+  dial_time_.reset();
+}
 
 void BootstrapDialler::update_attempt(bool has_member_link) {
   const TimePoint now = runtime_.scheduler.get_time();
   if (has_member_link) link_time_ = now;
+  if (dial_time_ && now >= *dial_time_ + response_timeout_) {
+    response_timeout_ *= 2;
+    expire_attempt();
+  }
   if (attempt_end_) {
     if (now < *attempt_end_) return;
     attempt_end_.reset();
@@ -27,6 +43,7 @@ void BootstrapDialler::update_attempt(bool has_member_link) {
   if (is_member_ && now < link_time_ + isolation_timeout && !is_stalled) return;
   if (is_stalled) progress_time_ = now;
   attempt_end_ = now + (is_member_ ? member_attempt_duration : admission_attempt_duration);
+  if (!is_member_) dial_time_ = now;
   runtime_.transport.connect(bootstrap_peer);
 }
 

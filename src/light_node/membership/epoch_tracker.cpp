@@ -71,6 +71,7 @@ Status EpochTracker::on_message(NodeId peer, Channel, ByteSpan message) {
   }
   auto decoded = decode<MembershipMessage>(message);
   PROOFLEDGER_RETURN_IF_ERROR(decoded);
+  if (peer == bootstrap_peer) bootstrap_.note_response();
   if (const auto* status = std::get_if<EpochStatus>(&*decoded)) return handle_status(peer, *status);
   if (const auto* recovery = std::get_if<HaltMessage>(&*decoded)) {
     return dependencies_.on_halt_message ? dependencies_.on_halt_message(peer, *recovery) : Status();
@@ -105,7 +106,10 @@ Status EpochTracker::handle_status(NodeId peer, const EpochStatus& status) {
   if (status.epoch == state.epoch) return {};
   state.epoch = status.epoch;
   state.has_batch = false;
-  if (!state.has_own_status && status.epoch > running_epoch_) send_status(peer);
+  // An equal status tells a node that awaits admission to ask another endpoint.
+  const bool needs_status =
+      status.epoch > running_epoch_ || (status.epoch == running_epoch_ && !is_member_role(peer.role));
+  if (!state.has_own_status && needs_status) send_status(peer);
   push_handovers();
   if (dependencies_.on_peer_epoch) dependencies_.on_peer_epoch(peer);
   return {};
@@ -225,8 +229,9 @@ void EpochTracker::run_tick() {
   }
   const bool is_delivery_in_doubt = is_handover_delivery_in_doubt();
   const bool needs_repair = dependencies_.store.find_damaged_epoch().has_value();
-  if (const auto entry = peers_.find(bootstrap_peer);
-      is_delivery_in_doubt && !needs_repair && entry != peers_.end() && entry->second.epoch == stored_epoch_) {
+  // Another endpoint may have the hand-over that this one lacks, or lack one that it has.
+  if (const auto entry = peers_.find(bootstrap_peer); (is_delivery_in_doubt || !slot_) && !needs_repair &&
+                                                      entry != peers_.end() && entry->second.epoch == stored_epoch_) {
     bootstrap_.expire_attempt();
   }
   const bool has_member_link = !peers_.empty() && is_member_role(peers_.begin()->first.role);

@@ -1,6 +1,5 @@
 #include "simulation/scenarios/early_handover.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -43,7 +42,7 @@ bool run_slow_handover(uint64_t seed, bool restarts_new_holder) {
   EXPECT_TRUE(run_until_early_handover(cluster, leader));
   // Delays the jobs that store the final header and the hand-over. Probes are still answered.
   for (ClusterMember* producer : slow_producers) producer->host.settings.job_duration = {5s, 5s};
-  // The leader needs the new holder, which asks one random producer for the hand-over after each start.
+  // The leader needs the new holder, which asks a random producer for the hand-over first.
   ClusterMember& new_holder = cluster.get_member(make_producer_id(4));
   for (Duration elapsed{}; elapsed < 3s; elapsed += 200ms) {
     cluster.run_for(200ms);
@@ -66,9 +65,7 @@ TEST(StaleEpochTest, HalfOfThePreviousHoldersDoNotConfirmEachOther) {
 
 TEST(StaleEpochTest, SlowBootstrapPeerDoesNotDelayANewHolder) {
   // The seed selects the bootstrap peer.
-  bool is_leader_ready = true;
-  for (uint64_t seed = 1; seed <= 16 && is_leader_ready; ++seed) is_leader_ready = run_slow_handover(seed, false);
-  expect_known_failure("a new holder waits for one slow bootstrap peer", [&] { EXPECT_TRUE(is_leader_ready); });
+  for (uint64_t seed = 1; seed <= 16; ++seed) EXPECT_TRUE(run_slow_handover(seed, false)) << seed;
 }
 
 class StaleMinorityTest : public LoadedClusterTest {
