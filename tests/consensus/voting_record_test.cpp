@@ -37,6 +37,16 @@ TEST_F(VotingRecordTest, WrittenRecordSurvivesPowerLossInBoundedSpace) {
   EXPECT_EQ(file_system.get_used_size(), 16384);
 }
 
+TEST_F(VotingRecordTest, ViewRequestsAreKeptIfTheyFit) {
+  const std::vector<ViewRequest> view_requests{{.producer_index = 1, .view = 7}, {.producer_index = 2, .view = 8}};
+  open_file()->write_record(make_record(7), view_requests);
+  file_system.lose_power(PowerLossMode::drop_all);
+  EXPECT_EQ(open_file()->get_view_requests(), view_requests);
+  open_file()->write_record(make_record(8), std::vector<ViewRequest>(100));
+  EXPECT_EQ(open_file()->get_loaded_record(), make_record(8));
+  EXPECT_TRUE(open_file()->get_view_requests().empty());
+}
+
 TEST_F(VotingRecordTest, RepeatedTornWritesKeepTheLastCompletedRecordOrANewerOne) {
   open_file()->write_record(make_record(1));
   View completed_view = 1;

@@ -40,6 +40,8 @@ class FollowerListener {
   /// A path of this node's own challenge has arrived.
   virtual void on_challenge_path() {}
   virtual void on_challenge_paths(NodeId /*peer*/, const ChallengePaths& /*paths*/) {}
+  /// A validator has joined `view` or below, and no longer votes in the certified view. `view_requests` are verified.
+  virtual void on_view_reported(View /*view*/, const std::vector<ViewRequest>& /*view_requests*/) {}
   virtual Status on_producer_status(NodeId peer, const ProducerStatus& status);
 };
 
@@ -120,6 +122,7 @@ class Follower {
   Status handle_join_request(NodeId peer, JoinRequest request);
   Status handle_join_refusal(NodeId peer, const JoinRefusal& refusal);
   Status handle_lock_report(NodeId peer, const LockReport& report);
+  Status handle_view_report(NodeId peer, const ViewReport& report);
   Status handle_view_certificate(NodeId peer, const ViewCertificate& certificate);
   Status handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_heartbeat);
   Status handle_sync_request(NodeId peer, const SyncRequest& request);
@@ -168,6 +171,9 @@ class Follower {
   HeartbeatCursor pending_heartbeat_;
   HubList hubs_;
   TimePoint next_lock_report_time_ = TimePoint::min();
+  /// Reports up to this view are ignored until next_view_report_time_.
+  View reported_view_ = 0;
+  TimePoint next_view_report_time_ = TimePoint::min();
   bool is_updating_ = false;
   bool needs_update_ = false;
 };

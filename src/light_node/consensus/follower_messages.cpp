@@ -12,6 +12,7 @@ namespace {
 /// Bounds a proposal that is held before its signature is checked, beyond the proofs themselves.
 constexpr size_t message_overhead_max = size_t{4} << 20;
 constexpr Duration lock_report_interval_min = 200ms;
+constexpr Duration view_report_interval_min = 500ms;
 
 Status check_sync_state(const SyncState& state) {
   if (state.ballots.size() <= sync_ballot_count_max) return {};
@@ -98,6 +99,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
           [&](LockReport& report) { return is_downstream ? handle_lock_report(peer, report) : Status(); },
+          [&](ViewReport& report) { return is_downstream ? handle_view_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);
             return Status();
@@ -205,6 +207,24 @@ Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
     next_lock_report_time_ = context_.get_time() + lock_report_interval_min;
     context_.links.send_to_upstreams(encode_consensus_message(LockReport{*verified}));
   });
+  return {};
+}
+
+// The lowest request counts, and not the sender's view, so that one set of requests causes at most one view change.
+Status Follower::handle_view_report(NodeId peer, const ViewReport& report) {
+  if (report.view_requests.empty()) return make_error("view_requests_invalid", "the report has no view_requests");
+  const View view = std::ranges::min(report.view_requests, {}, &ViewRequest::view).view;
+  const TimePoint now = context_.get_time();
+  if (view <= std::max(get_certified_view(), certificates_.get_highest_rank().view) ||
+      (view <= reported_view_ && now < next_view_report_time_) || !guard_.try_admit(peer)) {
+    return {};
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(verify_view_requests(context_.chain, view, report.view_requests));
+  if (view_limiter_.limit_view(view, now) != view) return {};
+  reported_view_ = view;
+  next_view_report_time_ = now + view_report_interval_min;
+  if (peer.role == NodeRole::validator) context_.links.send_to_upstreams(encode_consensus_message(report));
+  listener_.on_view_reported(view, report.view_requests);
   return {};
 }
 

@@ -15,21 +15,6 @@ Hash hash_view_request(const ChainContext& chain, View view) {
   return hash_values(view_request_domain, chain.chain_id, chain.membership.epoch, view);
 }
 
-Status verify_view_requests(const ChainContext& chain, View view, std::span<const ViewRequest> requests) {
-  if (requests.size() != get_view_request_threshold(chain)) {
-    return make_error("view_requests_invalid", "view {} has {} requests, expected {}", view, requests.size(),
-                      get_view_request_threshold(chain));
-  }
-  for (size_t index = 0; index < requests.size(); ++index) {
-    const ViewRequest& request = requests[index];
-    if (request.view < view || (index > 0 && request.producer_index <= requests[index - 1].producer_index)) {
-      return make_error("view_requests_invalid", "request {} is out of order or below view {}", index, view);
-    }
-    PROOFLEDGER_RETURN_IF_ERROR(verify_view_request(chain, request));
-  }
-  return {};
-}
-
 }  // namespace
 
 std::vector<BlockKey> list_ordered_keys(const Proposal& proposal) {
@@ -91,6 +76,21 @@ Status verify_view_request(const ChainContext& chain, const ViewRequest& request
                         hash_view_request(chain, request.view).bytes, request.signature)) {
     return make_error("view_request_invalid", "request for view {} is not signed by leader candidate {}", request.view,
                       request.producer_index);
+  }
+  return {};
+}
+
+Status verify_view_requests(const ChainContext& chain, View view, std::span<const ViewRequest> requests) {
+  if (requests.size() != get_view_request_threshold(chain)) {
+    return make_error("view_requests_invalid", "view {} has {} requests, expected {}", view, requests.size(),
+                      get_view_request_threshold(chain));
+  }
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const ViewRequest& request = requests[index];
+    if (request.view < view || (index > 0 && request.producer_index <= requests[index - 1].producer_index)) {
+      return make_error("view_requests_invalid", "request {} is out of order or below view {}", index, view);
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(verify_view_request(chain, request));
   }
   return {};
 }

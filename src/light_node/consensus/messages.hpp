@@ -86,6 +86,12 @@ struct LockReport {
   QuorumCertificate lock;
 };
 
+/// From a validator that has joined a view which never started, and so refuses the proposals of the running one. The
+/// requests of that Join prove that an honest candidate has asked for the lowest view among them.
+struct ViewReport {
+  std::vector<ViewRequest> view_requests;
+};
+
 /// A Join signed by over two-thirds of the stake.
 struct ViewCertificate {
   Join join;
@@ -194,7 +200,7 @@ struct FinalityRequest {
 using ConsensusMessage = std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal,
                                       ViewCertificate, SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport,
                                       ChallengePaths, HeaderRequest, HeaderResponse, FinalityRequest, FinalityProof,
-                                      ProposalAnnouncement, Ping, Pong, RoundTripReport, LockReport>;
+                                      ProposalAnnouncement, Ping, Pong, RoundTripReport, LockReport, ViewReport>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);
@@ -223,6 +229,8 @@ Status verify_leader_signature(const ChainContext& chain, View view, const Hash&
 size_t get_view_request_threshold(const ChainContext& chain);
 ViewRequest sign_view_request(const ChainContext& chain, uint32_t producer_index, const SigningKey& key, View view);
 Status verify_view_request(const ChainContext& chain, const ViewRequest& request);
+/// Checks that `requests` are get_view_request_threshold() distinct candidates' requests for `view` or above.
+Status verify_view_requests(const ChainContext& chain, View view, std::span<const ViewRequest> requests);
 
 /// Checks everything but the aggregate signature of request.base.
 Status verify_join_request(const ChainContext& chain, const JoinRequest& request);

@@ -176,6 +176,11 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (peer == make_producer_id(context_.chain.get_leader(entered_view_))) challenge_monitor_.add_paths(paths);
   }
 
+  void on_view_reported(View view, const std::vector<ViewRequest>& view_requests) override {
+    pacemaker_.raise_view(view, view_requests);
+    schedule_update(0ms);
+  }
+
   Status on_producer_status(NodeId peer, const ProducerStatus& status) override {
     if (peer.role != NodeRole::producer) return FollowerListener::on_producer_status(peer, status);
     if (!status.overdue_challenges.empty() && status.overdue_challenges.size() != peer_states_.size()) {

@@ -112,6 +112,15 @@ std::optional<Payload> decode_payload(const Slot& slot) {
   return reader.has_failed() ? std::nullopt : std::optional(std::move(payload));
 }
 
+/// They follow the payload, where the zero padding reads as an empty list.
+std::vector<ViewRequest> decode_view_requests(const Slot& slot) {
+  Reader reader(*slot.data);
+  reader.read<Payload>();
+  auto view_requests = reader.read<std::vector<ViewRequest>>();
+  if (reader.has_failed() || slot.data_format_version == unmarked_format_version) return {};
+  return view_requests;
+}
+
 void append_slot(Writer& writer, ByteSpan data, uint64_t sequence) {
   std::vector<Sector> sectors(data.size() / sizeof(SectorData),
                               {.format_version = format_version, .sequence = sequence});
@@ -190,6 +199,7 @@ Status VotingRecordFile::load_record() {
       continue;
     }
     loaded_record_ = std::move(payload->record);
+    view_requests_ = decode_view_requests(slots[index]);
     newest_slot_index_ = index;
     loaded_slot_bytes_ = std::move(slot_bytes[index]);
   }
@@ -211,8 +221,9 @@ void VotingRecordFile::write_slot(size_t index, ByteSpan bytes) {
   file_->sync();
 }
 
-void VotingRecordFile::write_record(const VotingRecord& record) {
+void VotingRecordFile::write_record(const VotingRecord& record, const std::vector<ViewRequest>& view_requests) {
   written_record_ = record;
+  view_requests_ = view_requests;
   if (!newest_slot_index_) discard_file();
   // Only now, because a superseded record must be gone before its directory is current again.
   if (start_id_) std::exchange(start_id_, std::nullopt)->store_next_id();
@@ -225,6 +236,9 @@ void VotingRecordFile::write_record(const VotingRecord& record) {
     data = encode(payload);
   }
   PROOFLEDGER_ASSERT(data.size() <= size_max, "voting record of {} bytes exceeds {}", data.size(), size_max);
+  if (const Bytes suffix = encode(view_requests); data.size() + suffix.size() <= size_max) {
+    data.insert(data.end(), suffix.begin(), suffix.end());
+  }
   data.resize(size_max);
   Writer writer(slot_size);
   append_slot(writer, data, ++sequence_);

@@ -3,8 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "chain/block_link.hpp"
-#include "chain/certificate.hpp"
+#include "consensus/messages.hpp"
 #include "consensus/sequence_marker.hpp"
 #include "consensus/start_id.hpp"
 
@@ -52,8 +51,11 @@ class VotingRecordFile {
   const std::optional<VotingRecord>& get_newest_record() const {
     return written_record_ ? written_record_ : loaded_record_;
   }
-  /// Returns once `record` is durable.
-  void write_record(const VotingRecord& record);
+  /// Returns those that were stored with get_newest_record().
+  const std::vector<ViewRequest>& get_view_requests() const { return view_requests_; }
+  /// Returns once `record` is durable. `view_requests` are those of the Join of record.view. Safety does not depend on
+  /// them, so the file omits them if they do not fit.
+  void write_record(const VotingRecord& record, const std::vector<ViewRequest>& view_requests = {});
 
  private:
   VotingRecordFile(FileSystem& file_system, std::filesystem::path directory, const ChainContext& chain,
@@ -74,6 +76,7 @@ class VotingRecordFile {
   std::optional<VotingRecord> restored_record_;
   std::optional<VotingRecord> loaded_record_;
   std::optional<VotingRecord> written_record_;
+  std::vector<ViewRequest> view_requests_;
   /// The slot of `loaded_record_`, until write_record() has written it again.
   Bytes loaded_slot_bytes_;
   /// The highest sequence number on disk, including those of torn writes.

@@ -15,6 +15,8 @@ constexpr size_t sent_signature_count_max = 2 * pipeline_depth;
 constexpr Duration resend_age = 200ms;
 /// If sending again has not helped by then, the upstreams are at fault.
 constexpr Duration omission_age = 600ms;
+/// Also the delay after a Join, in which proposals of the previous view may still arrive.
+constexpr Duration view_report_interval = 1s;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
     dependencies_.follower.restore_state(restored->view, restored->lock);
   }
   if (is_past_first_ballot()) rules_.discard_unused_record();
+  if (record_file.get_newest_record() == rules_.get_record()) view_requests_ = record_file.get_view_requests();
 }
 
 void Voter::advance() {
@@ -80,6 +83,7 @@ void Voter::consider_proposals() {
                                              follower.get_view_certificate()->join, follower.get_headers());
     if (status) {
       ++vote_count_;
+      view_requests_.clear();
       write_and_sign(entry->digest);
     } else if (const auto oldest = follower.get_headers().find_oldest_link(HeaderTree::get_key(vote.justify_tip), 0);
                status.error().code == "lock_not_extended" &&
@@ -90,12 +94,20 @@ void Voter::consider_proposals() {
       continue;
     } else {
       dependencies_.on_refused(status.error());
+      if (status.error().code == "view_left") report_joined_view();
       if (status.error().code == "lock_not_extended") {
         dependencies_.context.links.send_to_upstreams(encode_consensus_message(LockReport{rules_.get_record().lock}));
       }
     }
     decided_rank_ = vote.rank;
   }
+}
+
+void Voter::report_joined_view() {
+  ConsensusContext& context = dependencies_.context;
+  if (view_requests_.empty() || context.get_time() < next_view_report_time_) return;
+  next_view_report_time_ = context.get_time() + view_report_interval;
+  context.links.send_to_upstreams(encode_consensus_message(ViewReport{view_requests_}));
 }
 
 bool Voter::is_stalled() {
@@ -130,6 +142,8 @@ void Voter::consider_join() {
   decided_join_ = attempt;
   if (status) {
     ++join_count_;
+    view_requests_ = pending->request.view_requests;
+    next_view_report_time_ = dependencies_.context.get_time() + view_report_interval;
     rules_.adopt_endorsed_base(pending->request.base);
     write_and_sign(pending->digest);
   } else {
@@ -145,8 +159,8 @@ void Voter::write_and_sign(std::optional<Hash> digest) {
   // The queue has one thread, so a job without a write of its own still follows the write that covers it.
   run_job(
       record_queue_,
-      [this, record = std::move(record), digest] {
-        if (record) record_file_.write_record(*record);
+      [this, record = std::move(record), view_requests = view_requests_, digest] {
+        if (record) record_file_.write_record(*record, view_requests);
         return digest ? voting_key_.sign_uncompressed(digest->bytes) : BlsUncompressedSignature{};
       },
       [this, digest](const BlsUncompressedSignature& signature) {

@@ -45,6 +45,8 @@ class Voter {
   bool is_stalled();
   void consider_proposals();
   void consider_join();
+  /// Asks the producers to move to the view of the record, which is above the running one.
+  void report_joined_view();
   void write_and_sign(std::optional<Hash> digest);
   void send_signature(const SentSignature& sent, bool is_individual);
   VoteBatch make_batch(const SentSignature& sent, bool is_individual) const;
@@ -74,6 +76,9 @@ class Voter {
   View stall_view_ = 0;
   /// The last Join that this validator left unsigned lacked only the holders' endorsements.
   bool awaits_endorsements_ = false;
+  /// Of the last signed Join, until a vote follows it.
+  std::vector<ViewRequest> view_requests_;
+  TimePoint next_view_report_time_ = TimePoint::min();
   uint64_t vote_count_ = 0;
   uint64_t join_count_ = 0;
 };

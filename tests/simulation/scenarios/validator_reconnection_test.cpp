@@ -1,7 +1,6 @@
 // Validators after an absence, a partition, a halt or the loss of their relays.
 
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -37,8 +36,31 @@ TEST_F(ValidatorReconnectionTest, MinorityVotesAgainAfterAPartitionAndARestart) 
   wait_for_progress(60s);
   const uint64_t vote_count = validator.get_number("votes_total");
   cluster.run_for(60s);
-  expect_known_failure("a validator that joined a higher view in a partition never votes again",
-                       [&] { EXPECT_GT(validator.get_number("votes_total"), vote_count); });
+  EXPECT_GT(validator.get_number("votes_total"), vote_count);
+}
+
+TEST_F(ValidatorReconnectionTest, ReportedViewNeedsTheRequestsOfEnoughCandidatesAndCountsOnce) {
+  const View view = cluster.get_view();
+  const auto sign_request = [&](uint32_t index) {
+    const ChainContext& chain = cluster.get_chain();
+    return sign_view_request(chain, index, SigningKey(make_test_key_seed(make_producer_id(index))), view + 9);
+  };
+  const auto send_report = [&](uint32_t relay_index, std::vector<ViewRequest> view_requests) {
+    const SharedBytes report = encode_consensus_message(ViewReport{std::move(view_requests)});
+    std::set<std::string> codes;
+    for (uint32_t index = 0; index < 4; ++index) {
+      auto& producer = cluster.get_member(make_producer_id(index)).host.get_node<Node>();
+      codes.insert(get_error_code(producer.on_message(make_validator_id(relay_index), Channel::consensus, *report)));
+    }
+    cluster.run_for(6s);
+    return codes;
+  };
+  EXPECT_THAT(send_report(0, {sign_request(1)}), testing::Contains("view_requests_invalid"));
+  EXPECT_EQ(cluster.get_view(), view);
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_THAT(send_report(1, {sign_request(1), sign_request(2)}), testing::ElementsAre("ok"));
+    EXPECT_EQ(cluster.get_view(), view + 9);
+  }
 }
 
 class RelayedHaltTest : public LoadedClusterTest {

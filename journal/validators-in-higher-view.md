@@ -1,0 +1,21 @@
+# Validators stayed in a higher view and stopped voting
+
+**Found by** a model tester of the validators. Two of four producers and two of seven validators were cut off, and restarted as the partition ended.
+Those validators never voted again, while they reported ready.
+
+**Cause.** The two producers are f + 1, so they started Joins, which the two validators signed. A Join forbids votes in lower views. Without the
+restart, the pending Join moves the other producers to its view. With it, the signed requests were gone, and a bare claim of a view is not followed while the chain runs.
+
+**Fix.** The voting record keeps the view requests of the last Join, in its padding, so the format version stays. A validator that refuses a proposal of a
+lower view sends them upward once a second, and the producers enter the lowest requested view. One set of requests thus causes at most one view change.
+
+| Rejected | Why |
+|---|---|
+| Return to the lower view | The restart rule relies on a signer's views only rising (`no_view_promise` in the model) |
+| Follow the bare claim, at a limited rate | One lying validator could change the view for ever |
+
+**Cost.** One more member message, and one view change after such a partition. A record of an earlier version has no requests, so a validator that is
+in this state already stays there until the views pass it. Deleting its `voting-record` ends that.
+
+**Tests.** `ValidatorReconnectionTest.MinorityVotesAgainAfterAPartitionAndARestart`, `ReportedViewNeedsTheRequestsOfEnoughCandidatesAndCountsOnce` and
+`VotingRecordTest.ViewRequestsAreKeptIfTheyFit`.
