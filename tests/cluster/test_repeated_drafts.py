@@ -3,10 +3,11 @@
 import json
 import shutil
 
-from api_client import sign_transactions
+from api_client import call_operation, sign_transactions
 from deal_case import DealCase, make_old_exchange, make_old_redemption, post_transaction
-from harness import SMALL_CLUSTER, run_command
+from harness import SMALL_CLUSTER, run_command, send_http_request, wait_until
 from known_failure import expect_known_failure
+from payout_case import pause_finality
 
 
 class RepeatedDraftTest(DealCase):
@@ -83,6 +84,26 @@ class RepeatedDraftTest(DealCase):
                 self.assertEqual(self.get_balance(wallet), "999996.00")
         for command in self.make_exchange(30, "old"), self.make_redemption(34, "old"):
             self.assertEqual(self.run_command(*command, nonce=900)["outcome"], "applied")
+
+    def test_pending_deal_without_a_net_change_is_not_repeated(self):
+        path = self.try_signed_draft(("transfer", "--legs", self.write_legs([(53, 52, 1), (52, 54, 1)]),
+                                      "--reference", "old"))
+        legs = [{"sender": 53, "recipient": 52, "amount": "100"}, {"sender": 52, "recipient": 54, "amount": "100"}]
+        transaction, = sign_transactions(self.cluster, [(53, 900, make_old_exchange(52, 53) | {"legs": legs})])
+        final_deal = self.make_exchange(56, "old")
+        final_nonce = self.run_command(*final_deal, draft=self.create_path("json"))["nonce"]
+        post_transaction(self.cluster, *sign_transactions(self.cluster, [(57, 900, make_old_exchange(56, 57))]))
+        with pause_finality(self.cluster):
+            urls = [node["url"] for node in self.cluster.list_nodes("producer")]
+            wait_until("a producer accepts the deal",
+                       lambda: call_operation(urls[0], "submitTransaction", transaction)[0] < 300)
+            wait_until("every producer has executed the deal", lambda: all(
+                send_http_request(f"{url}/v1/transactions/53/900")[1].get("status") == "pending" for url in urls))
+            self.try_command("transaction", "submit", path, timeout=2)
+            # The confirmation accepts the unsearched pending blocks, and not a deal in a final one.
+            self.try_command(*final_deal, nonce=final_nonce, timeout=2)
+        self.assert_refused("possible_duplicate", "transaction", "submit", path)
+        self.assertEqual([self.get_balance(wallet) for wallet in (54, 56)], ["1000001.00", "999996.00"])
 
     def test_draft_with_another_sender_or_nonce_cannot_be_signed(self):
         for field, value in ("sender", 37), ("nonce", "7"):

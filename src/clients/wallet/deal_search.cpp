@@ -54,8 +54,18 @@ bool search_issuer_receipts(Client& client, const Operation& deal, Height height
 }
 
 DealSearch search_statement(Wallet& party, const Transaction& transaction, Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
   DealSearch search;
+  const auto set_failure = [&](const Error& error) {
+    search.failure = {error.code,
+                      fmt::format("cannot search the statement of wallet {} for this operation and reference: {}",
+                                  party.get_id(), error.message)};
+  };
+  if (const Status status = party.wait_for_executed_blocks(); !status) {
+    set_failure(status.error());
+    // While finality stalls, the final blocks can still show the deal to a caller that accepts an incomplete search.
+    if (status.error().code != "timeout") return search;
+  }
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   // The producers that list each fact. One alone can only cause a refusal.
   using Witnesses = std::set<uint32_t>;
   std::map<Nonce, Witnesses> nonce_witnesses;
@@ -85,9 +95,8 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   };
   // The scan does not report lost or pruned blocks as such, so a query for one entry comes first.
   const OutcomesQuery probe{.account_id = party.get_id(), .entry_count_max = 1};
-  const Status status = party.wait_for_executed_transactions()
-                            .and_then([&] { return party.get_client().fetch_outcomes(probe); })
-                            .and_then([&](const OutcomesAnswer&) { return scan_from(1); });
+  const Status status =
+      party.get_client().fetch_outcomes(probe).and_then([&](const OutcomesAnswer&) { return scan_from(1); });
   if (status) return search;
   const Height height = party.get_observed_height();
   const std::optional<Height> missing_height = parse_last_missing_height(status.error());
@@ -97,9 +106,7 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   if (missing_height && find_kind<Redeem>(transaction.operation) != nullptr &&
       search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
     return search;
-  search.failure = {status.error().code,
-                    fmt::format("cannot search the statement of wallet {} for this operation and reference: {}",
-                                party.get_id(), status.error().message)};
+  set_failure(status.error());
   return search;
 }
 
