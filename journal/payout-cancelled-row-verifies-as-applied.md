@@ -9,6 +9,8 @@ paid.
 
 **Fix.** Both print `cancelled`, as the results file does. The receipt and the HTTP API keep the ledger's outcome.
 
-**Test.** `test_receipt_of_a_cancelled_row_says_so`.
+A later model tester of the clients found the same in the explorer, and in the SDK's `getStatus` and `verifyReceipt`. They now report `cancelled` too.
 
-**Cost.** A new value in the output of two commands.
+**Test.** `test_receipt_of_a_cancelled_row_says_so`, and `sdk/test/cluster/cancelled-nonces.test.ts`.
+
+**Cost.** A new value in the output of two commands, and in the SDK's `FinalOutcome`.

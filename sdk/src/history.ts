@@ -251,16 +251,17 @@ function matchesOutcome(entry: OutcomeEntry, outcome: FinalOutcome): boolean {
   return (
     entry.height === outcome.height &&
     entry.index === outcome.index &&
-    entry.outcome === outcome.outcome &&
+    entry.outcome === outcome.receipt.proof.records[0]?.outcome &&
     entry.opened_account === outcome.openedAccount &&
     entry.nonce === outcome.transaction.nonce &&
-    entry.transaction_hash === outcome.receipt.proof.records[0]?.transaction_hash &&
+    entry.transaction_hash === outcome.receipt.proof.records[0].transaction_hash &&
     isDeepStrictEqual(entry.operation, outcome.transaction.operation)
   );
 }
 
 function involvesAccount({ transaction, outcome, openedAccount }: FinalOutcome, account?: number): boolean {
-  return account === undefined || listStatementAccounts(transaction, outcome, openedAccount).includes(account);
+  const ledgerOutcome = outcome === "cancelled" ? "applied" : outcome;
+  return account === undefined || listStatementAccounts(transaction, ledgerOutcome, openedAccount).includes(account);
 }
 
 function comparePositions(left: Position, right: Position): number {

@@ -21,7 +21,8 @@ import { verifyNonceTree } from "./nonce-tree.js";
 /** A final outcome whose receipt was verified. Only `applied` means that the operation took effect. */
 export interface FinalOutcome {
   status: "final";
-  outcome: Outcome;
+  /** `cancelled` if `cancel_nonces` used the nonce, where the receipt's `applied` would read as a payment. */
+  outcome: Outcome | "cancelled";
   height: number;
   /** The position among the block's outcomes. */
   index: number;
@@ -91,7 +92,7 @@ export class VerifiedRecords {
     const isOpening = transaction.operation.kind === "open_account" && record.outcome === "applied";
     return {
       status: "final",
-      outcome: record.outcome,
+      outcome: transaction.operation.kind === "cancel_nonces" ? "cancelled" : record.outcome,
       height: Number(this.header.height),
       index,
       transaction,

@@ -25,6 +25,8 @@ export interface ReservationResult {
   external: ExternalTransaction | undefined;
   /** Whether the request may be signed with the reserved nonce. */
   isSignable: boolean;
+  /** Whether a verified account has used the reserved nonce. */
+  isUsed: boolean;
 }
 
 const skipExponentMax = 6;
@@ -60,15 +62,15 @@ export class NonceAllocator {
     const counterValue = await fenceCounter.readValue();
     const [fenceRecord] = await findDependentValues(view, [`fenced/${counterValue}`]);
     const fencedWindowEnd = fenceRecord === undefined ? 0n : counterValue;
-    let results = await this.#readResults(view, intents);
+    let results = await this.#readResults(view, intents, usedRanges);
 
     const unassigned = attempts.filter((attempt, index) =>
-      needsAssignment(attempt, results[index] as ReservationResult, usedRanges),
+      needsAssignment(attempt, results[index] as ReservationResult),
     );
     if (unassigned.length > 0) {
       // Assigning precedes the fence, so that a worker that starts meanwhile does not cancel these nonces.
       await this.#assignNonces(view, unassigned, usedRanges, retryState);
-      results = await this.#readResults(view, intents);
+      results = await this.#readResults(view, intents, usedRanges);
     }
 
     const nonces = results.flatMap(({ reservation, isSignable }) =>
@@ -81,10 +83,10 @@ export class NonceAllocator {
     await this.externalHistory.synchronizeStore(view);
     await insertDependentRecords(view, [[`fenced/${endWindow}`]]);
     await fenceCounter.raiseValue(counterValue, endWindow);
-    return this.#readResults(view, intents);
+    return this.#readResults(view, intents, usedRanges);
   }
 
-  async #readResults(view: StoreView, intents: Intent[]): Promise<ReservationResult[]> {
+  async #readResults(view: StoreView, intents: Intent[], usedRanges: UsedRange[]): Promise<ReservationResult[]> {
     const keys = intents.map(({ idempotencyKey }) => idempotencyKey);
     const [reservations, matches] = await Promise.all([
       view.findReservations(view.walletId, keys),
@@ -99,7 +101,8 @@ export class NonceAllocator {
         reservation !== undefined &&
         reservation.nonce >= this.dependencies.firstNonce &&
         assignments.get(reservation.nonce) === reservation.operation;
-      return { view, reservation, external, isSignable };
+      const isUsed = reservation !== undefined && findRange(usedRanges, reservation.nonce) !== undefined;
+      return { view, reservation, external, isSignable, isUsed };
     });
   }
 
@@ -137,15 +140,12 @@ export class NonceAllocator {
 
 function needsAssignment(
   { intent, conflict }: ReservationAttempt,
-  { reservation, external, isSignable }: ReservationResult,
-  usedRanges: UsedRange[],
+  { reservation, external, isSignable, isUsed }: ReservationResult,
 ): boolean {
   if (external !== undefined) return false;
   if (reservation === undefined) return true;
   if (!matchesStoredOperation(reservation.operation, intent.operation, intent.keyTag)) return false;
-  return (
-    reservation.nonce === conflict?.nonce || (!isSignable && findRange(usedRanges, reservation.nonce) === undefined)
-  );
+  return reservation.nonce === conflict?.nonce || (!isSignable && !isUsed);
 }
 
 /** A sender that takes the lowest unused nonce wins each race for it, so repeated losers leave it a growing gap. */

@@ -12,6 +12,7 @@ import type { Signer } from "../signer.js";
 import { Hedger } from "../transport/hedger.js";
 import type { Producer } from "../transport/producer.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
+import { SubmissionLimit } from "../transport/submission-limit.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import { type Intent, keyTagModulus } from "./intent.js";
@@ -50,16 +51,8 @@ export class Submitter {
     { batchSizeMax: 64, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
     (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
   );
-  /** Each batch costs a pairing or two, so few slots make batches grow when verification falls behind. */
-  readonly #submissionBatcher = new Batcher(
-    { batchSizeMax: 2048, activeBatchCountMax: 8, delayPerActiveBatchMs: 15 },
-    (transactions: Transaction[]) => this.#submitBatch(transactions),
-  );
-  /** An atomic transfer has up to 12 times the fields of a plain one, and a producer limits those of a request. */
-  readonly #atomicBatcher = new Batcher(
-    { batchSizeMax: 512, activeBatchCountMax: 8, delayPerActiveBatchMs: 15 },
-    (transactions: Transaction[]) => this.#submitBatch(transactions),
-  );
+  readonly #submissionBatcher: Batcher<Transaction, Attempt>;
+  readonly #atomicBatcher: Batcher<Transaction, Attempt>;
 
   constructor(
     private readonly session: Session,
@@ -68,6 +61,22 @@ export class Submitter {
   ) {
     this.#publicKey = encodePublicKey("signer.publicKey", signer.publicKey);
     this.#hedger = new Hedger(session.pool);
+    this.#submissionBatcher = this.#createSubmissionBatcher(2048);
+    // An atomic transfer has up to 12 times the fields of a plain one, and a producer limits those of a request.
+    this.#atomicBatcher = this.#createSubmissionBatcher(512);
+  }
+
+  /** Each batch costs a pairing or two, so few slots make batches grow when verification falls behind. */
+  #createSubmissionBatcher(rowCountMax: number): Batcher<Transaction, Attempt> {
+    const limit = new SubmissionLimit(rowCountMax, this.session.timeouts.attemptTimeoutMs);
+    const limits = {
+      get batchSizeMax() {
+        return limit.rowCount;
+      },
+      activeBatchCountMax: 8,
+      delayPerActiveBatchMs: 15,
+    };
+    return new Batcher(limits, (transactions) => this.#submitBatch(transactions, limit));
   }
 
   /** Returns the account as of the first call, or of the last `refreshAccount`. */
@@ -223,10 +232,10 @@ export class Submitter {
     return limitTime(Promise.all(results), timeoutMs, createError);
   }
 
-  async #submitBatch(transactions: Transaction[]): Promise<Attempt[]> {
+  async #submitBatch(transactions: Transaction[], limit: SubmissionLimit): Promise<Attempt[]> {
     const { producer, results } = await this.#hedger.sendBatch((target) =>
-      this.session
-        .submitTransactions(target, transactions)
+      limit
+        .sendRows(transactions.length, () => this.session.submitTransactions(target, transactions))
         .catch((error: unknown) => new Array<Error>(transactions.length).fill(toError(error))),
     );
     if (results.some((result) => result instanceof Error)) this.session.pool.reportFailure(producer);

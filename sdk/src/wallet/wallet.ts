@@ -352,7 +352,7 @@ export class Wallet {
   /** Returns the key's outcome or its refusal, or undefined once it has no nonce that can still execute. */
   async #consumeReservation(
     attempt: ReservationAttempt,
-    { view, reservation, isSignable }: ReservationResult,
+    { view, reservation, isSignable, isUsed }: ReservationResult,
     retryState: RetryState,
   ): Promise<FinalOutcome | LedgerError | undefined> {
     if (reservation === undefined || reservation.nonce === attempt.conflict?.nonce) return undefined;
@@ -365,11 +365,10 @@ export class Wallet {
     };
     const request = intent.keyTag === undefined ? intent : { ...intent, recordTransaction };
     // A cancellation returns the key's earlier receipt, or frees the key for a new nonce.
-    const outcome = await this.#submitter.consumeNonce(
-      nonce,
-      isSignable ? request : createCancellation(nonce),
-      retryState,
-    );
+    const content = isSignable ? request : createCancellation(nonce);
+    const outcome = await (isUsed
+      ? this.#fetchOutcome(nonce)
+      : this.#submitter.consumeNonce(nonce, content, retryState));
     const { transaction } = outcome;
     const origin =
       transaction.signature === signature

@@ -102,6 +102,8 @@ void describe("a lying producer", { concurrency: true }, () => {
   test("if every producer denies a payment that it made, the result is unresolved until an honest one answers", async (context) => {
     const [realUrl] = cluster.listUrls();
     const url = await startMockProducer(context, async (request) => {
+      if (request.path === "/v1/transactions/status")
+        return { results: [{ status: "unknown", resubmit: true }], proofs: [] };
       const response = await request.forward(realUrl);
       return request.transactions[0]?.operation.kind !== "transfer"
         ? response
@@ -110,8 +112,9 @@ void describe("a lying producer", { concurrency: true }, () => {
     const request = { idempotencyKey: "a", recipient: 1, minorUnits: 1n };
     const deceived = await cluster.createWallet(100, cluster.createClient({ urls: [url] }));
     await assert.rejects(deceived.pay(request), { name: "UnresolvedError", code: "invalid_fields" });
+    const repeating = await cluster.createWallet(100, cluster.createClient({ urls: [url], timeoutMs: 10_000 }));
     assert.deepEqual(
-      (await deceived.payBatch([request])).map(({ status }) => status),
+      (await repeating.payBatch([request])).map(({ status }) => status),
       ["unresolved"],
     );
     const wallet = await cluster.createWallet(100);

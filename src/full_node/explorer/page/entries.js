@@ -23,6 +23,8 @@ export function describeEntry(entry) {
   return {
     ...entry,
     kind,
+    // The outcome of a cancellation would read as that of the payment whose nonce it took.
+    outcome: kind === "cancel_nonces" ? "cancelled" : entry.outcome,
     recipient,
     account,
     amount,
@@ -56,5 +58,9 @@ export function createBlockLink(height) {
 
 /** @param {string} outcome A final one. */
 export function createOutcome(outcome) {
-  return createElement("span", { applied: "good", recorded: "" }[outcome] ?? "error", formatName(outcome));
+  return createElement(
+    "span",
+    { applied: "good", recorded: "", cancelled: "" }[outcome] ?? "error",
+    formatName(outcome),
+  );
 }
