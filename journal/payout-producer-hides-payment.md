@@ -18,7 +18,7 @@ the same messages in both, and the second must be paid. Cancelling the wallet's 
 may have any nonce, and its sender would move it to a new one on seeing the cancellation. A `transfer` that has not returned a receipt must
 therefore be finished or cancelled before its row is paid by a file.
 
-**Test.** `CosignedLegs.FindsALegAtAnySecondProducer` and `RefusesAHistoryThatOnlyOneProducerServes`. The latter replaces a test that required
+**Test.** `test_payout_pruned_history.py`, `CosignedLegs.FindsALegAtAnySecondProducer` and `RefusesAHistoryThatOnlyOneProducerServes`. The latter replaces a test that required
 the leg to be found although no reachable node listed it. `test_row_is_not_paid_beside_a_transfer_that_a_producer_withholds` is an expected failure.
 
 **Cost.** Each uncached statement entry is fetched from several producers instead of one. A payout needs two reachable producers with the uncached blocks.
