@@ -14,3 +14,8 @@ A later model tester of the clients found the same in the explorer, and in the S
 **Test.** `test_receipt_of_a_cancelled_row_says_so`, and `sdk/test/cluster/cancelled-nonces.test.ts`.
 
 **Cost.** A new value in the output of two commands, and in the SDK's `FinalOutcome`.
+
+**Cost.** A new value in the output of two commands.
+
+A model tester of the clients later saw `wallet status` print `pending_outcome: applied` for a pending cancellation. It now shares the final outcome's
+wording: `test_pending_cancellation_is_not_shown_as_applied`.

@@ -156,6 +156,14 @@ class PayoutFaultTest(PayoutTestCase):
         self.run_payout(file)
         self.assert_paid_exactly(rows)
 
+    def test_pending_cancellation_is_not_shown_as_applied(self):
+        with self.pause_finality():
+            cancellation = self.cluster.start_command("wallet", "cancel-nonces", wallet=self.sender, first=5, last=6)
+            outcome = wait_until("the cancellation is pending",
+                                 lambda: self.run_wallet_command("status", nonce=5).get("pending_outcome"))
+        cancellation.wait_for_json()
+        self.assertEqual(outcome, "cancelled")
+
     def test_rows_paid_separately_are_neither_continued_nor_retried(self):
         rows = [(1, 100, "a"), (2, 200, "b"), (3, 300, "c")]
         file = self.write_rows(rows)

@@ -19,12 +19,14 @@ boost::json::object summarize_transaction(const Transaction& transaction) {
   return summary;
 }
 
+const char* get_displayed_outcome(const Transaction& transaction, Outcome outcome) {
+  return std::holds_alternative<CancelNonces>(transaction.operation) ? "cancelled" : get_outcome_name(outcome);
+}
+
 boost::json::object summarize_receipt(const Receipt& receipt) {
   const OutcomeRecord& record = receipt.proof.records.front();
-  // The outcome of a cancellation would read as that of the payment whose nonce it took.
-  const bool is_cancelled = std::holds_alternative<CancelNonces>(receipt.transaction.operation);
   boost::json::object summary{{"status", get_submission_status_name(SubmissionStatus::finalized)},
-                              {"outcome", is_cancelled ? "cancelled" : get_outcome_name(record.outcome)},
+                              {"outcome", get_displayed_outcome(receipt.transaction, record.outcome)},
                               {"height", receipt.proof.finality.headers.front().height}};
   const boost::json::object transaction = summarize_transaction(receipt.transaction);
   summary.insert(transaction.begin(), transaction.end());

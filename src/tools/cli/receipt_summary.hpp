@@ -10,6 +10,9 @@ namespace proofledger {
 /// Other kinds, apart from a membership change, have their operation without its signatures.
 boost::json::object summarize_transaction(const Transaction& transaction);
 
+/// Returns "cancelled" for a cancellation, whose own outcome would read as that of the payment whose nonce it took.
+const char* get_displayed_outcome(const Transaction& transaction, Outcome outcome);
+
 /// Returns the status, outcome and height of a verified receipt, followed by the summary of its transaction.
 boost::json::object summarize_receipt(const Receipt& receipt);
 

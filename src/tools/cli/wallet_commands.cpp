@@ -150,7 +150,8 @@ Result<CommandOutput> run_status(const StatusOptions& options) {
   boost::json::object summary{{"status", answer->pending ? "pending" : "unknown"},
                               {"nonce", std::to_string(options.nonce)},
                               {"unused_at_height", session->state.height}};
-  if (answer->pending) summary["pending_outcome"] = get_outcome_name(answer->pending->outcome);
+  if (answer->pending)
+    summary["pending_outcome"] = get_displayed_outcome(answer->pending->transaction, answer->pending->outcome);
   if (options.receipt_file.empty()) return CommandOutput{.json = std::move(summary)};
   return make_failure(std::move(summary), {"receipt_not_found", "--receipt: the nonce has no final outcome"});
 }
