@@ -15,7 +15,5 @@ A later model tester of the clients found the same in the explorer, and in the S
 
 **Cost.** A new value in the output of two commands, and in the SDK's `FinalOutcome`.
 
-**Cost.** A new value in the output of two commands.
-
 A model tester of the clients later saw `wallet status` print `pending_outcome: applied` for a pending cancellation. It now shares the final outcome's
 wording: `test_pending_cancellation_is_not_shown_as_applied`.
