@@ -27,7 +27,7 @@ import {
 import type { StoreView } from "./store-view.js";
 import type { PaymentStore } from "./store.js";
 import type { Submitter } from "./submitter.js";
-import { claimNonces, getWindowRange } from "./window-owner.js";
+import { claimNonces, getWindowRange, windowSize } from "./window-owner.js";
 
 export interface WalletDependencies {
   session: Session;
@@ -87,7 +87,7 @@ export class ExternalHistory {
     try {
       while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
         this.#importingRanges = ranges;
-        await this.#importPage(view, listNonces(ranges, statusRowCountMax), legacyNonceEnd);
+        await this.#importPage(view, selectPage(ranges), legacyNonceEnd);
       }
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
@@ -156,6 +156,13 @@ export class ExternalHistory {
       keys.map((key): StoreRecord => [key]),
     );
   }
+}
+
+/** One receipt covers a fence, and a query quota counts rows, so the last nonce of a used-up window is queried first. */
+function selectPage(ranges: readonly UsedRange[]): bigint[] {
+  const { first, last } = ranges[0] as UsedRange;
+  const lastWindowNonce = getWindowRange(first / windowSize).last;
+  return lastWindowNonce <= last ? [lastWindowNonce] : listNonces(ranges, statusRowCountMax);
 }
 
 /** Returns the nonces that the store has allocated in the view's window, and those of claims. */

@@ -123,6 +123,23 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     assert.equal((await wallet.pay(request)).outcome, "applied");
   });
 
+  test("in six successive processes, under a quota of 10 queries a second", async () => {
+    const token = await cluster.issueToken("55", "--queries-per-second", "10");
+    await waitUntil(() =>
+      cluster
+        .createClient({ token })
+        .getAccount(55)
+        .then(Boolean, () => false),
+    );
+    const { tables } = new MemoryStore();
+    for (const payment of createPayments(6, 1)) {
+      const wallet = await cluster.createWallet(55, cluster.createClient({ token, timeoutMs: 60_000 }), {
+        store: new MemoryStore(tables),
+      });
+      assert.equal((await wallet.pay(payment)).outcome, "applied");
+    }
+  });
+
   test("at producers that have pruned its history: after a restart, and with a new store and firstNonce", async (context) => {
     const store = new MemoryStore();
     const { height } = await (await cluster.createWallet(60, undefined, { store })).pay(request);
