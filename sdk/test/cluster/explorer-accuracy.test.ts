@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 
-import { formatAddress } from "../../src/index.js";
+import { createSigner, formatAddress } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, submitForm, waitForResult } from "../support/browser.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 
@@ -64,6 +65,30 @@ void describe("the explorer's answers", () => {
     await sendTransfer(10, "--reference", "followed");
     await waitForResult(page, /Final balance999,999\.00 USD.*followed/s);
     assert.equal(await filterInput.inputValue(), "unsent");
+  });
+
+  test("a leg between two currencies is shown in its sender's, although the recipient's is read first", async (context) => {
+    await cluster.runCommand("registry", "apply", "--add-currency=KWD:3");
+    const opening = {
+      idempotencyKey: "dinars",
+      ownerKey: createSigner(Buffer.alloc(32, 1)).publicKey,
+      currency: "KWD",
+    };
+    const recipient = (await (await cluster.createWallet(0)).openAccount(opening)).openedAccount ?? assert.fail();
+    const legs = [{ sender: 77, recipient, minorUnits: 1250n }];
+    const { outcome, transaction } = await (
+      await cluster.createWallet(77)
+    ).payAtomically({ idempotencyKey: "a", legs });
+    assert.equal(outcome, "currency_mismatch");
+    await cluster.waitForProducers();
+    const page = await openRoute(context, "");
+    await page.route("**/v1/accounts/77", async (route) => {
+      await sleep(1000);
+      await route.continue();
+    });
+    await page.goto(`${cluster.listUrls()[0]}/#/transfer/77/${transaction.nonce}`);
+    await waitForResult(page, /USD|KWD/);
+    assert.match(await page.locator("#result").innerText(), /12\.50 USD/);
   });
 
   test("the latest blocks advance while the pointer rests on one", async (context) => {

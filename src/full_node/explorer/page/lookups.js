@@ -37,13 +37,14 @@ async function fetchMoneyFormatter(accountId) {
 }
 
 /**
- * An account may not exist, and a scoped token may be unable to read its currency.
+ * Uses the currency of the first readable account. An account may not exist, and a scoped token may be unable to read it.
  *
  * @param {number[]} accountIds
  */
-function fetchAmountFormatter(accountIds) {
+async function fetchAmountFormatter(accountIds) {
   const formatMinorUnits = (/** @type {string} */ minorUnits) => `${minorUnits} minor units`;
-  return Promise.any(accountIds.map(fetchMoneyFormatter)).catch(() => formatMinorUnits);
+  const results = await Promise.allSettled(accountIds.map(fetchMoneyFormatter));
+  return results.find((result) => result.status === "fulfilled")?.value ?? formatMinorUnits;
 }
 
 /**
