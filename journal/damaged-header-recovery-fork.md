@@ -20,5 +20,21 @@ Separating torn from damaged records by the last synced height was rejected: a v
 **Cost.** A start reads the newest segment twice. If no node or receipt has the certificate of a stored header,
 the recovery is refused while that node runs. No format changed.
 
-**Still open.** A block whose header and certificate are both lost looks like a pending one, and a recovery without witnesses can replace it.
-A snapshot would show some of those blocks as final, but is not consulted. The expected failure is in the same test file.
+## Headers and certificates both lost
+
+The same recovery replaced final blocks if the survivor had lost all of `headers/`: nothing else on its disk was consulted, and a block
+does not show whether it is final.
+
+**Fix.** `stored_final_height` is the maximum over all evidence on the disk: headers, certificates, snapshots, the index and the pruned height.
+The first two were all that a short chain had, so a holder now also writes its newest certificate to `blocks/final-certificate`, and syncs it
+with the headers. That raises the lock, and the headers are computed again. If that file is missing too, as on a disk of 0.2.0, and the headers
+are gone or below other evidence, every stored block counts as final, and a lower lock is refused. That height is stored, so a restart keeps it.
+
+**Rejected.** Always counting stored blocks as final would refuse nearly every recovery, because a halted chain has pending blocks. A final
+height in each commit of the block log would miss the blocks that became final after the last commit.
+
+**Tests.** Six more in `test_damaged_survivor.py`, and `FinalityCopyTest`. `test_headers_without_certificates_stop_the_recovery` now also
+deletes the copy, with which that recovery succeeds and keeps the payment.
+
+**Cost.** A third `fdatasync`, of one overwritten page, before a holder confirms a certificate; its latency was not measured. One new file.
+A disk of 0.2.0 that has lost only its newest headers, above its snapshots and index, still has no evidence of those heights.

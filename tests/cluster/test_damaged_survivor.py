@@ -4,7 +4,6 @@ import contextlib
 import shutil
 
 from harness import flip_bit, wait_until
-from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 
 SURVIVOR = "producer-3"
@@ -13,15 +12,19 @@ HEADER_RECORD_SIZE = 256
 
 
 class DamagedSurvivorTest(RestoreTestCase):
-    def restore_all_but_survivor(self):
+    def restore_all_but_survivor(self, needs_snapshot=False, **options):
         """Leaves a stopped cluster, and returns the path of the survivor's header file."""
-        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1)
+        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, **options)
         while cluster.fetch_node_status("producer-0")["finalized_height"] < 3:
             self.assert_payment_applies(cluster)
         cluster.run_command("backup", node="producer-0", output=self.get_path("backup"))
         self.payment = self.assert_payment_applies(cluster, nonce=20)
         wait_until("the survivor has the payment",
                    lambda: cluster.fetch_node_status(SURVIVOR)["finalized_height"] >= int(self.payment["height"]))
+        if needs_snapshot:
+            directory = self.get_data_directory(SURVIVOR) / "snapshots"
+            wait_until("a snapshot has the payment", lambda: any(
+                int(path.stem) >= int(self.payment["height"]) for path in directory.glob("*.snapshot")))
         cluster.stop()
         for node in cluster.list_nodes():
             if node["name"] != SURVIVOR:
@@ -48,17 +51,50 @@ class DamagedSurvivorTest(RestoreTestCase):
         self.restore_all_but_survivor().unlink()
         self.assert_recovery_keeps_payment()
 
-    def test_headers_without_certificates_stop_the_recovery(self):
-        self.restore_all_but_survivor().with_suffix(".certificates").unlink()
+    def remove_certificate_copy(self):
+        (self.get_data_directory(SURVIVOR) / "blocks/final-certificate").unlink()
+
+    def assert_survivor_stops_recovery(self):
         self.assert_error(self.recover_cluster(survey_seconds=2, expected_exit_code=1), "recovery_outdated", SURVIVOR)
         self.cluster.kill_node(SURVIVOR)
         self.assert_error(self.recover_cluster(survey_seconds=2, expected_exit_code=1), "recovery_outdated", SURVIVOR)
 
+    def test_headers_without_certificates_stop_the_recovery(self):
+        self.restore_all_but_survivor().with_suffix(".certificates").unlink()
+        self.remove_certificate_copy()
+        self.assert_survivor_stops_recovery()
+
+    def test_certificate_copy_replaces_lost_certificates(self):
+        self.restore_all_but_survivor().with_suffix(".certificates").unlink()
+        self.assert_recovery_keeps_payment()
+
+    def test_blocks_without_any_evidence_of_finality_stop_the_recovery(self):
+        shutil.rmtree(self.restore_all_but_survivor().parent)
+        self.remove_certificate_copy()
+        self.assert_survivor_stops_recovery()
+
+    def test_snapshot_alone_stops_the_recovery(self):
+        self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)
+        for name in ("headers", "blocks", "index"):
+            shutil.rmtree(self.get_data_directory(SURVIVOR) / name)
+        self.assert_survivor_stops_recovery()
+
+    def test_index_alone_stops_the_recovery(self):
+        self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)
+        for name in ("headers", "blocks", "snapshots"):
+            shutil.rmtree(self.get_data_directory(SURVIVOR) / name)
+        self.assert_survivor_stops_recovery()
+
+    def test_backup_of_blocks_without_headers_is_incomplete(self):
+        self.restore_all_but_survivor().with_suffix(".certificates").unlink()
+        max(self.get_data_directory(SURVIVOR).rglob("*.headers")).unlink()
+        backup = self.cluster.run_command("backup", node=SURVIVOR, output=self.get_path("second-backup"))
+        self.assertGreaterEqual(backup["final_height"], int(self.payment["height"]))
+        self.assertFalse(backup["complete"])
+
     def test_blocks_without_headers_and_certificates_are_locked(self):
         shutil.rmtree(self.restore_all_but_survivor().parent)
-        recovery = self.recover_cluster(survey_seconds=200)
-        with expect_known_failure("a final block without its header and certificate is taken for a pending one"):
-            self.assertGreaterEqual(recovery["lock_height"], int(self.payment["height"]))
+        self.assert_recovery_keeps_payment()
 
     def is_survivor_halted(self):
         with contextlib.suppress(OSError):

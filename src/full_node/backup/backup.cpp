@@ -110,12 +110,14 @@ class BackupWriter {
 
  private:
   // A node makes the index and the headers durable before a snapshot, a block before its offset, a certificate before
-  // its header, a hand-over before the headers of its next epoch, and the pruned height before a removal. Each is
-  // copied after what depends on it, and the blocks after all that shows them as final.
+  // its header, a header before its FinalityCopy, a hand-over before the headers of its next epoch, and the pruned
+  // height before a removal. Each is copied after what depends on it, and the blocks after all that shows them as
+  // final.
   bool run_pass() {
     current_paths_.clear();
     report_.excluded_paths.clear();
     if (!copy_snapshot() || !copy_index()) return false;
+    copy_file(finality_copy_path);
     copy_segments("headers", ".headers", ".certificates");
     copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");

@@ -43,6 +43,11 @@ class InventoryReader {
     // Certificates are copied after the headers of their segment, so those of a running node can be ahead.
     inventory_.final_height =
         std::max(inventory_.final_height, requires_certified_headers() ? finality.height : finality.header_height);
+    if (const auto copy = read_finality_copy(file_system_, data_directory_)) {
+      inventory_.final_height = std::max(inventory_.final_height, copy->height);
+    }
+    // Its slots are overwritten in place, so they can have torn and leftover frames. A start writes the file again.
+    unread_files_.erase(backup_data_name / std::filesystem::path(finality_copy_path));
     inventory_.missing_handover_count = finality.epoch - std::min(finality.epoch, inventory_.epoch);
     inventory_.pruned_height = read_stored_pruned_height(data_directory_ / "headers");
     for (const Height height : list_snapshots(file_system_, data_directory_ / "snapshots")) {

@@ -1,5 +1,6 @@
 #include "producer/producer.hpp"
 
+#include "producer/finality_evidence.hpp"
 #include "producer/producer_node.hpp"
 #include "producer/state_loader.hpp"
 #include "storage/pruned_height_file.hpp"
@@ -90,6 +91,8 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   auto header_store =
       HeaderStore::open(runtime.file_system, header_directory, chain, options.consensus.header_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
+  PROOFLEDGER_RETURN_IF_ERROR(attach_finality_evidence(runtime.file_system, options.data_directory, chain.chain_id,
+                                                       **block_store, outcome_index, **header_store));
   // If the pruned height has fallen, queries would take the index's missing rows for an absence of transactions.
   outcome_index.discard_if_pruned_above((*header_store)->get_pruned_height());
   auto state = load_ledger_state(runtime, *epochs, options, **header_store);

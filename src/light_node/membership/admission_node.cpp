@@ -7,7 +7,7 @@ namespace proofledger {
 AdmissionNode::AdmissionNode(const Runtime& runtime, std::unique_ptr<HandoverStore> store, NodeRole role,
                              const PublicKey& identity_key, std::optional<Duration> timeout)
     : store_(std::move(store)),
-      finality_(scan_stored_finality(runtime.file_system, store_->get_data_directory() / "headers")),
+      finality_(scan_node_finality(runtime.file_system, store_->get_data_directory())),
       tracker_({.runtime = runtime,
                 .store = *store_,
                 .role = role,

@@ -84,6 +84,7 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (&header == &proof.headers.back()) entry.certificate = std::make_shared<QuorumCertificate>(proof.certificate);
       entry.record = active_segment_->write_header(header, entry.certificate.get());
     }
+    if (finality_copy_) finality_copy_->write_certificate(proof.certificate);
     if (is_skip) record_damage(last_header.height + 1, {});
     const std::lock_guard lock(recent_mutex_);
     if (is_skip) recent_entries_.clear();
@@ -100,6 +101,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     // Receipts wait for append(), which must therefore not wait for the disk.
     write_lock.unlock();
     segment->sync();
+    if (finality_copy_) finality_copy_->sync();
   }
 
   void prune_through(Height height) override {
@@ -207,6 +209,14 @@ class SegmentedHeaderStore final : public HeaderStore {
       check_heights({&next_height, 1});
     }
     return repaired_count;
+  }
+
+  void attach_finality_copy(std::unique_ptr<FinalityCopyFile> file, Height height_min) {
+    finality_copy_ = std::move(file);
+    if (initial_finality_.certificate) finality_copy_->write_certificate(*initial_finality_.certificate);
+    finality_copy_->sync();
+    initial_finality_.merge_copy(finality_copy_->get_value());
+    initial_finality_.height = std::max(initial_finality_.height, height_min);
   }
 
   StoredFinality get_stored_finality() const {
@@ -360,6 +370,8 @@ class SegmentedHeaderStore final : public HeaderStore {
   const BlockHeader genesis_header_;
   mutable SegmentCache<HeaderSegment> segments_{directory_, open_segment_count_max};
   StoredFinality initial_finality_;
+  /// Null on a validator, whose voting record has its lock.
+  std::unique_ptr<FinalityCopyFile> finality_copy_;
 
   mutable std::mutex hint_mutex_;
   std::string pruned_hint_;
@@ -398,6 +410,10 @@ Result<std::unique_ptr<HeaderStore>> HeaderStore::open(FileSystem& file_system, 
 
 std::optional<FinalityProof> find_retained_proof(const HeaderStore& store) {
   return dynamic_cast<const SegmentedHeaderStore&>(store).find_retained_proof();
+}
+
+void attach_finality_copy(HeaderStore& store, std::unique_ptr<FinalityCopyFile> file, Height height_min) {
+  dynamic_cast<SegmentedHeaderStore&>(store).attach_finality_copy(std::move(file), height_min);
 }
 
 StoredFinality get_stored_finality(const HeaderStore& store) {

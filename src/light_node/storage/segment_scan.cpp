@@ -4,6 +4,7 @@
 
 #include "storage/header_segment.hpp"
 #include "storage/height_name.hpp"
+#include "storage/pruned_height_file.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
@@ -63,6 +64,26 @@ StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesyst
     finality.epoch = std::max(finality.epoch, record.header.epoch);
   });
   finality.height = std::max(finality.height, finality.header_height);
+  return finality;
+}
+
+void StoredFinality::merge_copy(const FinalityCopy& copy) {
+  height = std::max(height, copy.height);
+  if (!copy.certificate) return;
+  const Vote& vote = copy.certificate->vote;
+  epoch = std::max(epoch, vote.epoch);
+  if (!certificate || vote.justify_tip.height > certificate->vote.justify_tip.height) certificate = copy.certificate;
+}
+
+StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory) {
+  StoredFinality finality = scan_stored_finality(file_system, data_directory / "headers");
+  finality.merge_copy(read_finality_copy(file_system, data_directory).value_or(FinalityCopy()));
+  for (const Height height : list_height_names(file_system, data_directory / "snapshots", ".snapshot")) {
+    finality.height = std::max(finality.height, height);
+  }
+  if (const auto log = open_record_file(file_system, data_directory / pruned_height_file_name)) {
+    finality.height = std::max(finality.height, read_value<Height>(*log, RecordLog::first_record_offset).value_or(0));
+  }
   return finality;
 }
 

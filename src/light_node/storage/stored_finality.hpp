@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/finality_copy.hpp"
 #include "storage/header_store.hpp"
 
 namespace proofledger {
@@ -13,10 +14,21 @@ struct StoredFinality {
   Height header_height = 0;
   /// The intact certificate that finalizes the highest height.
   std::optional<QuorumCertificate> certificate;
+
+  /// Raises the fields to what `copy` shows.
+  void merge_copy(const FinalityCopy& copy);
 };
 
 /// Reads the header store in `directory` without changing it. Blocking.
 StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory);
+
+/// Like scan_stored_finality() for the headers of `data_directory`, but also covers a holder's FinalityCopy, snapshots
+/// and pruned height.
+StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory);
+
+/// Makes `store` write and sync its newest certificate to `file` too, and get_stored_finality() cover `file` and
+/// `height_min`. Call it before any other thread uses `store`.
+void attach_finality_copy(HeaderStore& store, std::unique_ptr<FinalityCopyFile> file, Height height_min);
 
 /// Returns what HeaderStore::open() found, with the heights and epoch of later appends. Never waits for I/O.
 StoredFinality get_stored_finality(const HeaderStore& store);
