@@ -33,7 +33,7 @@ stop_cluster() {
 trap stop_cluster EXIT
 trap 'exit 1' INT TERM HUP PIPE
 
-print_heading "Starting 4 producers, 4 provers and 32 validators"
+print_heading "Starting 5 producers, 4 provers and 32 validators"
 run_command proofledger cluster up --cluster "$cluster"
 
 print_heading "Paying, and verifying the receipt offline"

@@ -11,13 +11,13 @@ class PaymentTest(ClusterTestCase):
 
     def test_default_cluster_has_one_ready_process_per_node(self):
         nodes = self.cluster.list_nodes()
-        self.assertEqual(Counter(node["role"] for node in nodes), {"producer": 4, "prover": 4, "validator": 32})
+        self.assertEqual(Counter(node["role"] for node in nodes), {"producer": 5, "prover": 4, "validator": 32})
         for key in ("name", "pid", "url", "data_directory"):
-            self.assertEqual(len({node[key] for node in nodes}), 40, key)
+            self.assertEqual(len({node[key] for node in nodes}), 41, key)
         wait_until("all nodes report ready", lambda: set(self.cluster.get_states().values()) == {"ready"})
         status = self.cluster.get_status()
         self.assertGreater(status["finalized_height"], 0)
-        self.assertRegex(self.cluster.wait_for_leader(), r"^producer-[0-3]$")
+        self.assertRegex(self.cluster.wait_for_leader(), r"^producer-[0-4]$")
 
     def test_payment_moves_the_amount_and_has_a_valid_receipt(self):
         receipt_file = self.get_path("payment.json")

@@ -86,7 +86,7 @@ TEST_F(CreationTest, ReopensWithMatchingOptionsOnly) {
   const std::string chain_id = open(request).value().cluster.chain_id;
   EXPECT_FALSE(open(request).value().is_new);
   EXPECT_EQ(open().value().cluster.chain_id, chain_id);
-  EXPECT_THAT(get_error_message(open({.producer_count = 5})), HasSubstr("--producers is 5, but the cluster has 4"));
+  EXPECT_THAT(get_error_message(open({.producer_count = 4})), HasSubstr("--producers is 4, but the cluster has 5"));
   EXPECT_THAT(get_error_message(open({.proof_profile = "dev"})), HasSubstr("--proof-profile is dev"));
   EXPECT_THAT(get_error_message(open({.setting_overrides = {"producer.segment_size=64"}})), HasSubstr("--set"));
   EXPECT_THAT(get_error_message(open({.balances_file = write_file("other.csv", "wallet,balance\n9,8\n")})),

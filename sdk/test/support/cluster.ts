@@ -56,7 +56,8 @@ export class Cluster {
   readonly store = new FileStore(this.storeDirectory);
 
   async start(...options: string[]): Promise<void> {
-    await this.runCommand("cluster", "up", "--provers", "4", "--validators", "4", "--wallets", "1000", ...options);
+    const counts = ["--producers", "4", "--provers", "4", "--validators", "4", "--wallets", "1000"];
+    await this.runCommand("cluster", "up", ...counts, ...options);
   }
 
   async stop(): Promise<void> {

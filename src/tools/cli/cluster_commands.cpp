@@ -154,7 +154,7 @@ void add_creation_options(CLI::App& command, ClusterRequest& request) {
         ->type_name("N")
         ->excludes(topology);
   };
-  add_count("--producers", request.producer_count, "Number of producers (default: 4)");
+  add_count("--producers", request.producer_count, "Number of producers (default: 5)");
   add_count("--archives", request.archive_count, "Number of archives (default: 0)");
   add_count("--provers", request.prover_count, "Number of provers (default: 4)");
   add_count("--validators", request.validator_count, "Number of validators (default: 32)");

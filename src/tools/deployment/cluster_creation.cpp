@@ -35,7 +35,7 @@ KeySeed create_key_file(const fs::path& path) {
 
 Result<std::vector<HostPlan>> plan_hosts(const ClusterRequest& request) {
   if (!request.topology_file.empty()) return read_topology_file(request.topology_file);
-  return std::vector<HostPlan>{{.producer_count = request.producer_count.value_or(4),
+  return std::vector<HostPlan>{{.producer_count = request.producer_count.value_or(5),
                                 .archive_count = request.archive_count.value_or(0),
                                 .prover_count = request.prover_count.value_or(4),
                                 .validator_count = request.validator_count.value_or(32)}};

@@ -11,7 +11,6 @@ namespace proofledger {
 namespace {
 
 constexpr ErrorCode error_code = "topology_invalid";
-constexpr uint32_t default_failure_domain_count = 4;
 constexpr size_t holder_count_min = 3;
 
 /// Lists each host once for each of its `count` nodes, alternating between hosts. Consecutive leaders are then on
@@ -42,13 +41,15 @@ uint32_t get_host_core_count(const HostPlan& host) {
 
 void append_holders(const std::vector<HostPlan>& hosts, bool is_archive, std::vector<NodePlan>& nodes) {
   const NodeCount count = is_archive ? &HostPlan::archive_count : &HostPlan::producer_count;
+  const uint32_t failure_domain_count = count_default_failure_domains(count_nodes(hosts, &HostPlan::producer_count) +
+                                                                      count_nodes(hosts, &HostPlan::archive_count));
   for (const HostPlan* host : interleave_hosts(hosts, count)) {
     const auto index = static_cast<uint32_t>(nodes.size());
     const uint32_t core_share = get_host_core_count(*host) / (host->producer_count + host->archive_count);
     nodes.push_back({.id = make_producer_id(index),
                      .host = *host,
                      .is_archive = is_archive,
-                     .failure_domain = host->failure_domain < 0 ? index % default_failure_domain_count
+                     .failure_domain = host->failure_domain < 0 ? index % failure_domain_count
                                                                 : static_cast<uint32_t>(host->failure_domain),
                      .network_thread_count = std::clamp(core_share / 4, 1U, 8U),
                      .worker_thread_count = std::max(1U, core_share * (host->prover_count > 0 ? 2 : 3) / 4)});
@@ -169,6 +170,10 @@ uint32_t count_nodes(const std::vector<HostPlan>& hosts, NodeCount count) {
   uint32_t total = 0;
   for (const HostPlan& host : hosts) total += host.*count;
   return total;
+}
+
+uint32_t count_default_failure_domains(uint32_t holder_count) {
+  return holder_count == 5 ? 5 : 4;
 }
 
 uint32_t count_ports(const std::vector<HostPlan>& hosts) {

@@ -14,7 +14,7 @@ struct HostPlan {
   std::string name = "local";
   /// The host name or IPv4 address that other hosts dial.
   std::string address = "127.0.0.1";
-  /// Negative: producer i is in failure domain i mod 4.
+  /// Negative: holder i is in failure domain i mod count_default_failure_domains().
   int32_t failure_domain = -1;
   /// 0: as many as the machine that creates the cluster has.
   uint32_t core_count = 0;
@@ -78,6 +78,8 @@ Status validate_topology(const std::vector<HostPlan>& hosts);
 using NodeCount = uint32_t HostPlan::*;
 
 uint32_t count_nodes(const std::vector<HostPlan>& hosts, NodeCount count);
+/// Returns 4, but 5 for five holders: four of those must be up, so the loss of a domain with two would stop finality.
+uint32_t count_default_failure_domains(uint32_t holder_count);
 uint32_t count_ports(const std::vector<HostPlan>& hosts);
 
 /// Returns the producers, archives, provers and validators of a valid topology, in this order, using the

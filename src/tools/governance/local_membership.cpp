@@ -1,5 +1,6 @@
 #include "governance/local_membership.hpp"
 
+#include "chain/copy_guarantee.hpp"
 #include "deployment/added_nodes.hpp"
 #include "deployment/launcher.hpp"
 #include "deployment/port_range.hpp"
@@ -11,7 +12,7 @@ namespace {
 
 uint32_t choose_failure_domain(const Membership& membership, const HostPlan& host) {
   if (host.failure_domain >= 0) return static_cast<uint32_t>(host.failure_domain);
-  std::array<size_t, 4> holder_counts{};
+  std::vector<size_t> holder_counts(count_default_failure_domains(count_holders(membership) + 1));
   for (const ProducerMember& holder : membership.producers) {
     if (!holder.is_vacant() && holder.failure_domain < holder_counts.size()) ++holder_counts.at(holder.failure_domain);
   }
