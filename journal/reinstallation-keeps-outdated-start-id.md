@@ -8,9 +8,10 @@ was loaded, or the current one ignored.
 **Cause.** The [first fix](lost-start-id.md) always preferred the installed start id.
 
 **Fix.** An installation keeps a copy of the start id that it was given. If the next one is given another, the key has been used outside
-the installation since, and that one wins. If both were used, neither is known to be newer, and a current record can be voided:
-`test_installed_node_that_ran_last_keeps_its_record` is an expected failure.
+the installation since, and that one wins. If both were used, that voided a current record. So an id now contains the time of
+its process's start, and the later one wins. File times would not do, because a copy changes them. The times in one file ascend even if the
+clock does not, and ids without a time keep the first rule.
 
-**Tests.** `test_reinstalled_validator.py`; both failed before.
+**Tests.** `test_reinstalled_validator.py`; all three failed before.
 
 **Cost.** One more small file for each installed validator.

@@ -1,11 +1,13 @@
 """Runs real clusters through the `proofledger` command and HTTP."""
 
 import atexit
+import contextlib
 import csv
 import http.client
 import io
 import json
 import os
+import pwd
 import shutil
 import signal
 import subprocess
@@ -19,6 +21,7 @@ from pathlib import Path
 BIN_DIRECTORY = Path(os.environ.get("PROOFLEDGER_BIN_DIRECTORY", Path(__file__).parents[2] / "build/release/bin"))
 # Only a hung test reaches it: no test depends on how fast the machine is.
 TIMEOUT_SECONDS = 300
+FALLBACK_START_ID_ROOT = Path(pwd.getpwuid(os.geteuid()).pw_dir) / ".local/state/proofledger/start-ids"
 DEFAULT_BALANCE = 100_000_000
 SMALL_CLUSTER = {"producers": 4, "provers": 2, "validators": 7, "wallets": 100}
 
@@ -134,6 +137,11 @@ class Cluster:
         if (self.directory / "deployment.json").exists():
             self.run_command("cluster", "down")
 
+    def remove_fallback_start_ids(self):
+        with contextlib.suppress(OSError, KeyError, ValueError):
+            chain_id = json.loads((self.directory / "deployment.json").read_text())["chain_id"]
+            shutil.rmtree(FALLBACK_START_ID_ROOT / chain_id)
+
     def get_status(self):
         return self.run_command("cluster", "status")
 
@@ -201,7 +209,9 @@ class Workspace:
 
     def stop_clusters(self):
         while self.clusters:
-            self.clusters.pop().stop()
+            cluster = self.clusters.pop()
+            cluster.stop()
+            cluster.remove_fallback_start_ids()
 
     def close(self):
         self.stop_clusters()

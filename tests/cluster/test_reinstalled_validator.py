@@ -6,7 +6,6 @@ import subprocess
 
 from daemon_case import DaemonTestCase
 from harness import BIN_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from known_failure import expect_known_failure
 
 NAME = "validator-0"
 
@@ -72,5 +71,4 @@ class ReinstalledValidatorTest(DaemonTestCase):
         # A run of the original configuration before that of the installed node leaves a changed, older id.
         (self.cluster.directory / f"keys/{NAME}.key.start-id").write_bytes(self.outdated_start_id)
         status = self.reinstall_and_fetch_status()
-        with expect_known_failure("--install takes any changed start id for the newer one"):
-            self.assertEqual(status["has_voting_record"], 1)
+        self.assertEqual(status["has_voting_record"], 1)

@@ -48,6 +48,10 @@ class VotingRecordTest(ClusterTestCase):
 
         swap_directories("new", "old")
         self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
+        cluster.stop()
+        for name in names:
+            (cluster.directory / f"keys/{name}.key.start-id").unlink()
+        self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
         swap_directories("old", "new")
         cluster.start()
 
@@ -88,9 +92,15 @@ class VotingRecordTest(ClusterTestCase):
         cluster.stop()
         (cluster.directory / "keys/validator-0.key.start-id").unlink()
         cluster.start(no_wait=True)
-        has_record = cluster.fetch_node_status("validator-0")["has_voting_record"]
-        with expect_known_failure("an intact voting record without its start id counts as lost"):
-            self.assertEqual(has_record, 1)
+        self.assertEqual(cluster.fetch_node_status("validator-0")["has_voting_record"], 1)
+        self.assert_payment_applies(cluster)
+
+    def test_record_without_any_start_id_file_is_ignored(self):
+        cluster = self.workspace.start_cluster(validators=1, provers=1)
+        cluster.stop()
+        (cluster.directory / "keys/validator-0.key.start-id").unlink()
+        cluster.remove_fallback_start_ids()
+        self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
 
     def test_interrupted_initialization_is_repeated(self):
         cluster = self.workspace.add_cluster()

@@ -13,7 +13,8 @@ class StartIdTest : public testing::Test {
 
   std::unique_ptr<VotingRecordFile> open_file(const std::filesystem::path& directory) {
     const ChainContext& context = chain.get_context();
-    const StartId::Options options{directory, "/keys/id", context.chain_id, key, make_test_hash(++start_count)};
+    const StartId::Options options{directory, "/keys/id",   context.chain_id, key, make_test_hash(++start_count),
+                                   0,         fallback_file};
     return VotingRecordFile::open(disk, directory, context, key, StartId::load(disk, options).value()).value();
   }
 
@@ -38,6 +39,7 @@ class StartIdTest : public testing::Test {
   PublicKey key{{1}};
   SimulatedFileSystem disk;
   uint64_t start_count = 0;
+  std::filesystem::path fallback_file;
 };
 
 TEST_F(StartIdTest, SupersededDirectoryHasNoRecordUntilItIsWritten) {
@@ -66,6 +68,44 @@ TEST_F(StartIdTest, PowerLossKeepsACurrentRecord) {
 TEST_F(StartIdTest, PowerLossNeverRevivesASupersededRecord) {
   open_file("/second")->write_record({.view = 2});
   interrupt_writes([&] { EXPECT_NE(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1}); });
+}
+
+class FallbackStartIdTest : public StartIdTest {
+ protected:
+  void SetUp() override {
+    disk.create_directories("/home");
+    fallback_file = "/home/id";
+    StartIdTest::SetUp();
+  }
+
+  void remove_external_file() {
+    if (disk.exists("/keys/id")) disk.remove_file("/keys/id");
+    disk.sync_directory("/keys");
+  }
+};
+
+TEST_F(FallbackStartIdTest, PowerLossKeepsACurrentRecordWithoutItsExternalFile) {
+  remove_external_file();
+  interrupt_writes([&] {
+    remove_external_file();
+    EXPECT_TRUE(open_file("/first")->get_loaded_record());
+  });
+}
+
+TEST_F(FallbackStartIdTest, PowerLossNeverRevivesASupersededRecord) {
+  open_file("/second")->write_record({.view = 2});
+  interrupt_writes([&] {
+    remove_external_file();
+    EXPECT_NE(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
+  });
+}
+
+TEST_F(FallbackStartIdTest, OutdatedFallbackDoesNotOverrideTheExternalFile) {
+  fallback_file.clear();
+  open_file("/second")->write_record({.view = 2});
+  fallback_file = "/home/id";
+  EXPECT_FALSE(open_file("/first")->get_loaded_record());
+  EXPECT_TRUE(open_file("/second")->get_loaded_record());
 }
 
 }  // namespace

@@ -16,13 +16,19 @@ class StartId {
     PublicKey identity_key;
     /// Random, and drawn by this process.
     Hash next_id;
+    /// Becomes part of the id, so that the ids in two external files can be ordered.
+    uint64_t wall_time_ms = 0;
+    /// Optional, in an existing directory. A second external file, which is read only if `external_file` has no id.
+    std::filesystem::path fallback_file;
   };
 
   /// A missing or corrupt file has no id, nor has one of another chain or key. Fails on an unknown format version.
   static Result<StartId> load(FileSystem& file_system, Options options);
 
-  bool has_key_signed() const { return external_id_ != Hash(); }
-  /// Returns true if the data directory has the id of the external file, or neither has one.
+  /// Returns true if the external file has an id, whatever the fallback file has.
+  bool has_key_signed() const { return has_key_signed_; }
+  /// Returns true if the data directory has the id of the external file or its fallback, or if neither it nor the
+  /// external file has one.
   bool is_directory_current() const { return is_directory_current_; }
   /// Durably makes the data directory the only current one. A current directory stays so if the call is interrupted.
   void store_next_id() const;
@@ -33,6 +39,7 @@ class StartId {
   FileSystem* file_system_;
   Options options_;
   Hash external_id_;
+  bool has_key_signed_ = false;
   bool is_directory_current_ = false;
 };
 

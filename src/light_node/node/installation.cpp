@@ -10,14 +10,16 @@
 #include <cstdio>
 #include <sstream>
 
+#include "base/hex.hpp"
 #include "files/data_directory_lock.hpp"
 #include "files/key_file.hpp"
 #include "files/text_file.hpp"
 #include "net/host.hpp"
 #include "node/config_table.hpp"
+#include "storage/start_id_file.hpp"
 
-// The node's user can write only to its data and start id directories. This code runs as root and so never opens a path
-// inside them, where a compromised node could have put a symbolic link to another node's key.
+// The node's user can write only to its data and start id directories. This code runs as root and so never writes or
+// copies a path inside them, where a compromised node could have put a symbolic link to another node's key.
 
 namespace proofledger {
 namespace {
@@ -152,15 +154,21 @@ fs::path get_default_start_id_file(const fs::path& key_file) {
          file.lexically_relative(config_root);
 }
 
-/// Copies `source`, if it exists, so that a moved data directory keeps its voting record. An existing `destination`
-/// is kept if `source` is as the last installation found it: only the installed validator has started since.
+/// Returns true if the key has signed with the installed start id file `destination` since it last did with `source`.
+bool is_installed_start_id_newer(const fs::path& source, const fs::path& previous_source, const fs::path& destination) {
+  if (!fs::is_regular_file(fs::symlink_status(destination))) return false;
+  if (read_text_file(source).value_or("") == read_text_file(previous_source).value_or("")) return true;
+  const auto source_time_ms = read_start_time_ms(get_native_file_system(), source);
+  return source_time_ms && read_start_time_ms(get_native_file_system(), destination) > source_time_ms;
+}
+
+/// Copies `source`, if it exists and is the newer one, so that a moved data directory keeps its voting record.
 void install_start_id(const fs::path& source, const fs::path& destination, const Permissions& user) {
   const fs::path directory = destination.parent_path();
   create_shared_directory(directory.parent_path());
   get_native_file_system().create_directories(directory);
   const fs::path previous_source = directory.string() + ".source";
-  if (fs::exists(source) && (!fs::exists(destination) ||
-                             read_text_file(source).value_or("") != read_text_file(previous_source).value_or(""))) {
+  if (fs::exists(source) && !is_installed_start_id_newer(source, previous_source, destination)) {
     // The copy is made outside `directory`, in which `user` can create symbolic links.
     const fs::path temporary_file = directory.string() + temporary_extension;
     install_file(source, temporary_file, {user.user_id, user.group_id, 0600});
@@ -177,6 +185,19 @@ void install_start_id(const fs::path& source, const fs::path& destination, const
 
 fs::path get_start_id_file(const NodeConfig& config) {
   return config.start_id_file.empty() ? get_default_start_id_file(config.key_file) : fs::absolute(config.start_id_file);
+}
+
+fs::path prepare_fallback_start_id_file(const Hash& chain_id, const PublicKey& identity_key) {
+  // HOME can differ between two starts, and an id that one of them did not replace would name a superseded directory.
+  passwd storage{};
+  std::array<char, 16384> line{};
+  passwd* entry = nullptr;
+  if (::getpwuid_r(::geteuid(), &storage, line.data(), line.size(), &entry) != 0 || entry == nullptr) return {};
+  const fs::path directory = fs::path(entry->pw_dir) / ".local/state/proofledger/start-ids" / format_hex(chain_id);
+  std::error_code error;
+  if (!directory.is_absolute() || !fs::is_directory(entry->pw_dir, error)) return {};
+  fs::create_directories(directory, error);
+  return ::access(directory.c_str(), W_OK) == 0 ? directory / format_hex(identity_key) : fs::path();
 }
 
 Result<InstalledNode> install_node(const fs::path& config_file, const NodeConfig& config,

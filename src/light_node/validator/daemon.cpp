@@ -17,6 +17,8 @@ int run_validator_daemon(int argc, const char* const* argv, const TransportDecor
     return options;
   };
   const auto create_node = [&](const Runtime& runtime, const NodeEnvironment& environment) {
+    options.fallback_start_id_file =
+        prepare_fallback_start_id_file(environment.chain.chain_id, SigningKey(environment.key_seed).get_public_key());
     return Validator::create(runtime, environment.chain, complete_options(environment))
         .map([](std::unique_ptr<Validator> validator) {
           const HeaderStore& header_store = validator->get_header_store();

@@ -40,9 +40,10 @@ Result<std::unique_ptr<VotingRecordFile>> open_record_file(FileSystem& file_syst
 }
 
 Result<StartId> load_start_id(FileSystem& file_system, const ChainContext& chain, const ValidatorOptions& options,
-                              const Hash& next_id) {
+                              const Hash& next_id, uint64_t wall_time_ms) {
   return StartId::load(file_system, {options.data_directory, options.start_id_file, chain.chain_id,
-                                     SigningKey(options.key_seed).get_public_key(), next_id});
+                                     SigningKey(options.key_seed).get_public_key(), next_id, wall_time_ms,
+                                     options.fallback_start_id_file});
 }
 
 /// The files of a validator, which outlive its epochs.
@@ -337,7 +338,7 @@ class ValidatorNode final : public Validator {
 
 Status Validator::initialize(FileSystem& file_system, const ChainContext& chain, const ValidatorOptions& options) {
   if (!options.start_id_file.empty()) {
-    const auto start_id = load_start_id(file_system, chain, options, {});
+    const auto start_id = load_start_id(file_system, chain, options, {}, 0);
     PROOFLEDGER_RETURN_IF_ERROR(start_id);
     if (start_id->has_key_signed()) {
       return make_error("voting_record_exists", "{} shows that the key has signed; start without --initialize",
@@ -362,7 +363,7 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   if (!options.start_id_file.empty()) {
     Hash next_id;
     runtime.random.fill_bytes(next_id.bytes);
-    auto loaded_id = load_start_id(runtime.file_system, chain, options, next_id);
+    auto loaded_id = load_start_id(runtime.file_system, chain, options, next_id, runtime.scheduler.get_wall_time_ms());
     PROOFLEDGER_RETURN_IF_ERROR(loaded_id);
     start_id = std::move(*loaded_id);
   }

@@ -15,6 +15,8 @@ struct ValidatorOptions {
   ConsensusSettings consensus;
   /// The external file of the key's StartId. If it is empty, a superseded data directory is not detected.
   std::filesystem::path start_id_file;
+  /// The fallback file of the key's StartId, or empty.
+  std::filesystem::path fallback_start_id_file;
 };
 
 class Validator : public Node {
