@@ -7,7 +7,6 @@ import subprocess
 
 from daemon_case import DaemonTestCase
 from harness import wait_until
-from known_failure import expect_known_failure
 
 
 class DiskExhaustionTest(DaemonTestCase):
@@ -26,29 +25,33 @@ class DiskExhaustionTest(DaemonTestCase):
         wait_until("the producer is ready", lambda: self.try_fetch_status().get("ready"))
         return process
 
-    def assert_waits_for_space(self, process):
+    def assert_waits_for_space(self, process, directory):
         def has_stopped_writing():
             self.cluster.run_command("bench", rate=300, seconds=1, timeout=280)
             return process.poll() is not None or self.try_fetch_status().get("disk_full")
 
         wait_until("the producer exits or reports disk_full", has_stopped_writing)
-        exit_code = process.poll()
-        if exit_code is not None:
-            with open(self.node["log_file"]) as log:
-                self.assertIn("No space left on device", log.read())
-        with expect_known_failure("ENOSPC ends a producer whose data directory has free bytes"):
-            self.assertIsNone(exit_code)
+        self.assertIsNone(process.poll())
+        for path in directory.glob("filler*"):
+            path.unlink()
+        wait_until("the producer is ready again", lambda: self.try_fetch_status().get("ready"))
+        self.assertIsNone(process.poll())
 
-    def test_full_volume_of_the_block_directory(self):
-        directory = self.data_directory / "blocks"
+    def assert_survives_full_volume(self, directory):
         process = self.start_on_own_volume(directory)
         with contextlib.suppress(OSError):
             (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).total))
-        self.assert_waits_for_space(process)
+        self.assert_waits_for_space(process, directory)
+
+    def test_full_volume_of_the_block_directory(self):
+        self.assert_survives_full_volume(self.data_directory / "blocks")
+
+    def test_full_volume_of_the_index(self):
+        self.assert_survives_full_volume(self.data_directory / "index")
 
     def test_no_free_inode(self):
         process = self.start_on_own_volume(self.data_directory)
         with contextlib.suppress(OSError):
             for index in itertools.count():
                 (self.data_directory / f"filler-{index}").touch()
-        self.assert_waits_for_space(process)
+        self.assert_waits_for_space(process, self.data_directory)

@@ -1,34 +1,56 @@
 #include "node/disk_space.hpp"
 
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
 constexpr uint64_t resume_size_min = uint64_t{128} << 20;
+constexpr uint64_t available_inode_count_min = 16;
+constexpr uint64_t resume_inode_count_min = 64;
 
-/// A file system that cannot be queried reports the largest value, which leaves the error to the node's own I/O.
-uint64_t get_available_size(const std::filesystem::path& directory) {
-  std::error_code error;
-  return std::filesystem::space(directory, error).available;
+/// Returns the file systems that the node must be able to write to. Snapshots are optional. One that cannot be queried
+/// is left out, which leaves the error to the node's own I/O.
+std::vector<struct statvfs> list_volumes(const std::filesystem::path& directory) {
+  std::vector<struct statvfs> volumes;
+  for (const char* name : {".", "blocks", "headers", "index"}) {
+    struct statvfs volume{};
+    if (::statvfs((directory / name).c_str(), &volume) == 0) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+uint64_t get_available_size(const struct statvfs& volume) {
+  return uint64_t{volume.f_bavail} * volume.f_frsize;
+}
+
+bool has_available_space(const std::filesystem::path& directory, uint64_t size, uint64_t inode_count) {
+  return std::ranges::all_of(list_volumes(directory), [&](const struct statvfs& volume) {
+    // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
+    return get_available_size(volume) >= size && (volume.f_files == 0 || volume.f_favail >= inode_count);
+  });
 }
 
 }  // namespace
 
 bool is_disk_full(const std::filesystem::path& directory) {
-  return get_available_size(directory) < available_disk_size_min;
+  return !has_available_space(directory, available_disk_size_min, available_inode_count_min);
 }
 
 bool has_disk_space_to_resume(const std::filesystem::path& directory) {
-  return get_available_size(directory) >= resume_size_min;
+  return has_available_space(directory, resume_size_min, resume_inode_count_min);
 }
 
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status) {
   status.numbers.try_emplace("disk_full", 0);
   status.numbers.try_emplace("data_deleted", 0);
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  if (error) return;
-  status.numbers["disk_available_bytes"] = space.available;
-  status.numbers["disk_size_bytes"] = space.capacity;
+  const std::vector<struct statvfs> volumes = list_volumes(directory);
+  if (volumes.empty()) return;
+  const struct statvfs& fullest = *std::ranges::min_element(volumes, {}, get_available_size);
+  status.numbers["disk_available_bytes"] = get_available_size(fullest);
+  status.numbers["disk_size_bytes"] = uint64_t{fullest.f_blocks} * fullest.f_frsize;
 }
 
 }  // namespace proofledger

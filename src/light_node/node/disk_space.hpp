@@ -8,13 +8,14 @@ namespace proofledger {
 
 inline constexpr uint64_t available_disk_size_min = uint64_t{16} << 20;
 
-/// Returns true if the file system of `directory` has too little free space for a node to run.
+/// Returns true if the file system of the data `directory`, or of a store in it, has too few free bytes or inodes for a
+/// node to run.
 bool is_disk_full(const std::filesystem::path& directory);
 
 /// Returns true if a node that stopped for a full disk can start again. The margin covers its preallocated files.
 bool has_disk_space_to_resume(const std::filesystem::path& directory);
 
-/// Adds disk_available_bytes and disk_size_bytes, unless the file system cannot be queried.
+/// Adds disk_available_bytes and disk_size_bytes of the file system with the fewest free bytes, if any can be queried.
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status);
 
 }  // namespace proofledger
