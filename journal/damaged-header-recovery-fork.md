@@ -26,8 +26,8 @@ The same recovery replaced final blocks if the survivor had lost all of `headers
 does not show whether it is final.
 
 **Fix.** `stored_final_height` is the maximum over all evidence on the disk: headers, certificates, snapshots, the index and the pruned height.
-The first two were all that a short chain had, so a holder now also writes its newest certificate to `blocks/final-certificate`, and syncs it
-with the headers. That raises the lock, and the headers are computed again. If that file is missing too, as on a disk of 0.2.0, and the headers
+The first two were all that a short chain had, so a holder now also writes its newest certificate to `blocks/final-certificate`.
+That raises the lock, and the headers are computed again. If that file is missing too, as on a disk of 0.2.0, and the headers
 are gone or below other evidence, every stored block counts as final, and a lower lock is refused. That height is stored, so a restart keeps it.
 
 **Rejected.** Always counting stored blocks as final would refuse nearly every recovery, because a halted chain has pending blocks. A final
@@ -36,5 +36,11 @@ height in each commit of the block log would miss the blocks that became final a
 **Tests.** Six more in `test_damaged_survivor.py`, and `FinalityCopyTest`. `test_headers_without_certificates_stop_the_recovery` now also
 deletes the copy, with which that recovery succeeds and keeps the payment.
 
-**Cost.** A third `fdatasync`, of one overwritten page, before a holder confirms a certificate; its latency was not measured. One new file.
-A disk of 0.2.0 that has lost only its newest headers, above its snapshots and index, still has no evidence of those heights.
+**Failed attempt.** Syncing the copy with every header put a third `fdatasync` before each receipt, and two simulations then missed their limits:
+`MisledHolderIsReadyMostOfTheTime` (5 ready seconds of 20) and `stall_relay_in_3_groups` (5,060 ms of 5,000). Whether the delay or the shifted
+random numbers did that was not traced. The copy is now synced every 1,024 heights, and otherwise left to the kernel's writeback.
+
+**Cost.** One new file, and one write to the page cache for each certificate.
+
+**Limits.** Two disks have no evidence of their newest final heights, whose blocks look pending: one that loses `headers/` in a power loss,
+for the heights since the last writeback, and one of 0.2.0 that has lost only its newest headers.
