@@ -11,4 +11,4 @@ seed, or an offset file without the unreadable records. A snapshot that looked c
 
 **Test.** `FailedReadChangesNoBlockFile`, `FailedReadChangesNoHeaderFile` and `UnreadableSnapshotIsNotReportedAsCorrupt`.
 
-**Cost.** A bad sector [ends the node](unreadable-sector-crash-loop.md), as in 0.2.0.
+**Cost.** A bad sector [ended the node](unreadable-sector-crash-loop.md), as in 0.2.0.

@@ -1,4 +1,4 @@
-# Open: an unreadable sector ends the producer after every start
+# Open: an unreadable sector outside the blocks ends the producer after every start
 
 **Found by.** A model tester of the core, on version 0.2.0.
 
@@ -9,6 +9,19 @@
 **Failed attempts.** Reading such a page as zeros let the repair of corruption handle it, but
 [destroyed intact blocks](failed-read-destroyed-blocks.md) and [hid a failed write](failed-write-zeroed-attested-block.md), so it was
 undone. Catching the error in the record log would truncate attested blocks as a torn tail. A safe repair must fetch the data first,
-and write it to a new file. Only the [index](index-ingestion-read-error.md) is rebuilt.
+and write it to a new file. The [index](index-ingestion-read-error.md) is rebuilt.
 
-**Test.** `UnreadablePageTest.BadSectorOfAnOldBlockIsNotFatal` is expected to fail.
+**Fix, for blocks.** The error is caught only where a listed block is read, never in recovery. The block then counts as missing, and its
+repair appends a copy, so no stored byte changes and a transient error loses nothing. Pruning and sharding delete a damaged block without
+asking the other holders; an unreadable one may be intact, so it fails their check instead. If the file header is unreadable, a later record
+whose checksum fits the expected chain, range and a known version stands in for it, and the header is not written again.
+
+**Tests.** `BadSectorOfAnOldBlockIsNotFatal` now fails each page of each block file, repairs the block, and compares the old bytes.
+`test_block_in_an_unreadable_sector_is_fetched_again` does so on a real producer. `FailedReadChangesNoBlockFile` accepts the error as a result
+where it expected an exception.
+
+**Cost.** Sharding stops at a segment with an unreadable block that the holder need not keep. If the only copy of a block fails one read,
+it can count as lost until a restart.
+
+**Still open.** Headers are repaired in place, which fails in a bad page, so they need a new file. Offset files and snapshots were not
+attempted. `BadSectorOfAnOldHeaderIsNotFatal` is expected to fail.

@@ -1,8 +1,10 @@
 """Nodes recover from erased and damaged disks without an operator."""
 
+import os
 import shutil
+from unittest import mock
 
-from harness import ClusterTestCase, send_http_request, wait_until
+from harness import BIN_DIRECTORY, ClusterTestCase, send_http_request, wait_until
 
 TARGET = "producer-2"
 
@@ -54,6 +56,22 @@ class RecoveryTest(ClusterTestCase):
             cluster.restart_node(name)
             cluster.wait_until_ready(name)
         self.assert_history_is_restored(cluster, payment)
+        self.assert_audit_passes(cluster)
+
+    def test_block_in_an_unreadable_sector_is_fetched_again(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        payment = self.assert_payment_applies(cluster)
+        self.assertEqual(cluster.run_command("bench", rate=500, seconds=1)["unresolved"], 0)
+        [path] = self.get_data_directory(cluster, TARGET).rglob("*.blocks")
+        for offset in (0, 4096):
+            cluster.kill_node(TARGET)
+            content = path.read_bytes()
+            with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                                 PROOFLEDGER_BAD_PAGE_FILE=str(path), PROOFLEDGER_BAD_PAGE_OFFSET=str(offset)):
+                cluster.restart_node(TARGET)
+            self.assert_history_is_restored(cluster, payment)
+            self.assertIn("Input/output error", (cluster.directory / f"logs/{TARGET}.log").read_text())
+            self.assertEqual(path.read_bytes()[:8192], content[:8192])
         self.assert_audit_passes(cluster)
 
     def test_running_producer_rebuilds_a_corrupt_index(self):

@@ -111,7 +111,11 @@ class UnreadablePageTest : public testing::Test {
 TEST_F(UnreadablePageTest, FailedReadChangesNoBlockFile) {
   const auto blocks = write_blocks(7);
   const auto read_blocks = [&] {
-    for (const auto& ordered : blocks) EXPECT_TRUE(open_blocks()->read_block(ordered->block->get_key()));
+    for (const auto& ordered : blocks) {
+      const auto block = open_blocks()->read_block(ordered->block->get_key());
+      if (!block && block.error().code == "io_error") throw IoError(block.error().message);
+      EXPECT_TRUE(block);
+    }
   };
   read_blocks();
   fail_each_page(read_blocks);
@@ -136,10 +140,43 @@ TEST_F(UnreadablePageTest, EveryFailedWriteOfABlockThrows) {
 }
 
 TEST_F(UnreadablePageTest, BadSectorOfAnOldBlockIsNotFatal) {
-  const BlockKey key = write_blocks(7).front()->block->get_key();
+  const auto blocks = write_blocks(7);
+  const DiskImage image = disk.copy_image();
+  for (const auto& [path, content] : image.files) {
+    for (uint64_t offset = 0; path.extension() == ".blocks" && offset < content.size(); offset += page_size) {
+      SCOPED_TRACE(fmt::format("offset {} of {}", offset, path.string()));
+      disk.restore_image(image);
+      bad_offsets = {{path, {offset}}};
+      EXPECT_EQ(open_blocks()->list_blocks(1).size(), blocks.size());
+      size_t repaired_count = 0;
+      for (const OrderedBlockPtr& ordered : blocks) {
+        if (open_blocks()->read_block(ordered->block->get_key())) continue;
+        open_blocks()->append_blocks({&ordered, 1});
+        ++repaired_count;
+      }
+      EXPECT_EQ(repaired_count, 1);
+      for (const OrderedBlockPtr& ordered : blocks) EXPECT_TRUE(open_blocks()->read_block(ordered->block->get_key()));
+      bad_offsets.clear();
+      EXPECT_TRUE(std::ranges::equal(content, std::span(disk.copy_image().files.at(path)).first(content.size())));
+    }
+  }
+}
+
+TEST_F(UnreadablePageTest, UnreadableFileHeaderAdoptsNoForeignSegment) {
+  write_blocks(3);
   bad_offsets["blocks/00000000000000000001/00000000000000000001.blocks"] = {0};
-  const bool has_thrown = throws_io_error([&] { EXPECT_FALSE(open_blocks()->read_block(key)); });
-  expect_known_failure("an unreadable sector ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
+  const DiskImage image = disk.copy_image();
+  EXPECT_THROW(std::ignore = BlockStore::open(file_system, "blocks", make_test_hash(1), 4), IoError);
+  EXPECT_TRUE(disk.copy_image().files == image.files);
+}
+
+TEST_F(UnreadablePageTest, BadSectorOfAnOldHeaderIsNotFatal) {
+  const TestChain chain;
+  const auto store = HeaderStore::open(file_system, "headers", chain.get_context(), 32).value();
+  store->append(chain.make_finality_proof(make_test_headers(chain.get_context().genesis_header, 60)));
+  bad_offsets["headers/00000000000000000001/00000000000000000001.headers"] = {page_size};
+  const bool has_thrown = throws_io_error([&] { store->check_heights(std::array<Height, 1>{20}); });
+  expect_known_failure("an unreadable header ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
 }
 
 TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {

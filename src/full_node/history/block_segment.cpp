@@ -116,12 +116,16 @@ Result<uint64_t> BlockSegment::find_offset(const BlockKey& key) const {
 }
 
 Result<std::vector<Transaction>> BlockSegment::read_transactions(const BlockKey& key, uint32_t begin,
-                                                                 uint32_t end) const {
+                                                                 uint32_t end) const try {
   return find_offset(key).and_then(
       [&](uint64_t offset) { return read_record_transactions(block_log_, offset, begin, end); });
+} catch (const IoError& error) {
+  return make_error("corrupt", "{}", error.what());
 }
 
-Result<OrderedBlockPtr> BlockSegment::read_block(const BlockKey& key) const {
+// The repair of an unreadable block appends a copy and changes no stored byte, so a transient error loses nothing.
+// Recovery truncates what it cannot read, and so must not catch the error.
+Result<OrderedBlockPtr> BlockSegment::read_block(const BlockKey& key) const try {
   const auto offset = find_offset(key);
   PROOFLEDGER_RETURN_IF_ERROR(offset);
   const auto record = block_log_.read_record(*offset);
@@ -132,6 +136,8 @@ Result<OrderedBlockPtr> BlockSegment::read_block(const BlockKey& key) const {
                       first_height_, format_hex(key.ordering_id), key.height);
   }
   return ordered;
+} catch (const IoError& error) {
+  return make_error("io_error", "{}", error.what());
 }
 
 bool BlockSegment::has_block(const BlockKey& key) const {

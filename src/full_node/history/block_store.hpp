@@ -32,10 +32,10 @@ class BlockStore {
   /// Removes the segment that covers `height`. A later append creates it again. One thread at a time may call it.
   virtual void remove_segment(Height height) = 0;
 
-  /// Returns a durable block, checked against `key`. Fails with "not_found" or "corrupt".
+  /// Returns a durable block, checked against `key`. Fails with "not_found", "corrupt" or "io_error".
   virtual Result<OrderedBlockPtr> read_block(const BlockKey& key) const = 0;
   /// Returns the transactions [begin, end) of a durable block that has at least `end`. They are not checked: the caller
-  /// verifies their hashes. Fails like read_block().
+  /// verifies their hashes. Fails with "not_found", or "corrupt" also if the read fails.
   virtual Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin,
                                                              uint32_t end) const = 0;
   /// Returns true if a durable copy is listed, without reading it.

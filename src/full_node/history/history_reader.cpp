@@ -49,6 +49,7 @@ Result<FinalityProof> HistoryReader::read_finality_proof(Height height) const {
 Result<OrderedBlockPtr> HistoryReader::read_block(const BlockHeader& header) const {
   const BlockKey key{header.height, header.ordering_id};
   auto block = stores_.block_store.read_block(key);
+  if (!block && block.error().code == "io_error") block = make_error("corrupt", "{}", block.error().message);
   if (block || header.height <= get_pruned_height()) return block;
   stores_.on_unreadable_block(key);
   return remote_reads_ != nullptr ? remote_reads_->read_block(key) : block;

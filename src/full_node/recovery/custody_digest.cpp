@@ -19,6 +19,9 @@ Result<CustodyDigest> compute_custody_digest(const RecoveryContext& context, con
     if (const auto block = context.block_store.read_block(key)) {
       result.digest = hash_values(domain, result.digest, *header, **block);
       result.stored_heights.push_back(height);
+    } else if (block.error().code == "io_error") {
+      // Unlike a damaged block, it may be the last intact copy, and so must not be deleted unchecked.
+      return tl::unexpected(block.error());
     } else {
       result.damaged_blocks.push_back(key);
     }

@@ -98,7 +98,16 @@ std::optional<FileIdentity> read_file_identity(const File& file) {
 Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
                                   const FileIdentity& identity, std::optional<uint32_t> oldest_version) {
   RecordLog log(file_system.open_file(path, mode), path);
-  if (const auto stored_identity = read_file_identity(*log.file_)) {
+  std::optional<FileIdentity> stored_identity;
+  try {
+    stored_identity = read_file_identity(*log.file_);
+  } catch (const IoError&) {
+    // The header may be intact, so it is not written again.
+    if (mode == OpenMode::read_only || !log.infer_identity(identity, oldest_version.value_or(identity.format.version)))
+      throw;
+    return log;
+  }
+  if (stored_identity) {
     PROOFLEDGER_RETURN_IF_ERROR(check_file_identity(*stored_identity, identity, path, oldest_version));
     log.set_identity(*stored_identity);
   } else if (mode == OpenMode::read_only) {
@@ -112,6 +121,19 @@ Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem
 void RecordLog::set_identity(const FileIdentity& identity) {
   format_version_ = identity.format.version;
   checksum_seed_ = compute_header_checksum(encode_file_header(identity));
+}
+
+bool RecordLog::infer_identity(const FileIdentity& identity, uint32_t oldest_version) {
+  const uint64_t end_offset = std::min(end_offset_, page_size + (2 * compute_record_size(payload_size_max)));
+  FileIdentity candidate = identity;
+  for (uint64_t offset = page_size; offset < end_offset; offset += frame_size) {
+    for (candidate.format.version = oldest_version; candidate.format.version <= identity.format.version;
+         ++candidate.format.version) {
+      set_identity(candidate);
+      if (try_read_record(offset)) return true;
+    }
+  }
+  return false;
 }
 
 void RecordLog::write_header(const FileIdentity& identity, uint32_t oldest_version) {

@@ -53,7 +53,8 @@ class RecordLog {
 
   /// Fails like check_file_identity(). In a writable file, a missing or corrupt header is written again, which is safe
   /// because every record's checksum binds the identity. In a read-only file it fails with "corrupt". Syncs nothing.
-  /// An existing file keeps its format version, which the caller must then read and write.
+  /// An existing file keeps its format version, which the caller must then read and write. If the header of a writable
+  /// file is unreadable, a later record that is intact under `identity` stands in for it; without one, it throws.
   static Result<RecordLog> open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
                                 const FileIdentity& identity, std::optional<uint32_t> oldest_version = {});
 
@@ -97,6 +98,8 @@ class RecordLog {
   RecordLog(std::unique_ptr<File> file, std::filesystem::path path);
 
   void set_identity(const FileIdentity& identity);
+  /// Adopts the format version under which a record after the first page is intact. Returns false if there is none.
+  bool infer_identity(const FileIdentity& identity, uint32_t oldest_version);
   /// Writes the header with the format version under which the first record is intact, or else that of `identity`.
   void write_header(const FileIdentity& identity, uint32_t oldest_version);
   uint64_t compute_checksum(uint64_t offset, ByteSpan frames) const;

@@ -123,7 +123,14 @@ std::optional<SegmentDirectory::StoredSegment> SegmentDirectory::find_last_store
 Status SegmentDirectory::check_newest_identity() const {
   for (auto segment = find_last_stored_segment(UINT64_MAX); segment;
        segment = find_last_stored_segment(segment->first_height)) {
-    if (const auto identity = read_file_identity(*file_system_->open_file(segment->path, OpenMode::read_only))) {
+    const auto file = file_system_->open_file(segment->path, OpenMode::read_only);
+    std::optional<FileIdentity> identity;
+    try {
+      identity = read_file_identity(*file);
+    } catch (const IoError&) {
+      return open_log(segment->first_height, primary_kind_).map([](const RecordLog&) {});
+    }
+    if (identity) {
       return check_file_identity(*identity, get_identity(segment->first_height, primary_kind_), segment->path,
                                  primary_kind_.oldest_version);
     }

@@ -1,11 +1,13 @@
 // A library for LD_PRELOAD. It adds PROOFLEDGER_CLOCK_OFFSET_SECONDS to the wall clock, and delays each fdatasync() by
 // one second while the file PROOFLEDGER_SYNC_DELAY_FILE exists. libfaketime cannot shift the clock, because its
 // initialization deadlocks in a daemon. If PROOFLEDGER_SYNC_STALL_NAME is set, an fdatasync() also waits while the
-// directory of its file has an entry of that name.
+// directory of its file has an entry of that name. If PROOFLEDGER_BAD_PAGE_FILE is set, a pread() of that file fails
+// if it covers the offset PROOFLEDGER_BAD_PAGE_OFFSET or one of the 4,095 bytes after it.
 
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
@@ -31,5 +33,20 @@ extern "C" int fdatasync(int descriptor) {
     while (access((path.parent_path() / stall_name).c_str(), F_OK) == 0) usleep(100'000);
   }
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  static const char* const bad_file = std::getenv("PROOFLEDGER_BAD_PAGE_FILE");
+  static const char* const bad_offset_text = std::getenv("PROOFLEDGER_BAD_PAGE_OFFSET");
+  if (bad_file != nullptr && bad_offset_text != nullptr) {
+    const off_t bad_offset = std::strtol(bad_offset_text, nullptr, 10);
+    std::error_code error;
+    if (offset < bad_offset + 4096 && bad_offset < offset + static_cast<off_t>(size) &&
+        std::filesystem::equivalent("/proc/self/fd/" + std::to_string(descriptor), bad_file, error)) {
+      errno = EIO;
+      return -1;
+    }
+  }
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name, concurrency-mt-unsafe)
