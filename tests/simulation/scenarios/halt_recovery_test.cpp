@@ -1,5 +1,6 @@
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -63,6 +64,26 @@ class HaltRecoveryTest : public LoadedClusterTest {
     resume_chain(draft);
   }
 
+  /// Halts the chain with a certificate that orders blocks which no holder has any more.
+  void lose_ordered_blocks() {
+    cluster.stop_load();
+    cluster.finish();
+    std::vector<DiskBackup> backups(4);
+    for (uint32_t index = 0; index < 4; ++index) backups[index] = get_producer(index).back_up_disk();
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) member.host.crash();
+    }
+    // Validators keep the certificate that orders the first block once they vote for the second.
+    for (int block_count = 0; block_count < 2; ++block_count) {
+      cluster.get_workload().submit_transfer(1, 2, 1);
+      cluster.run_for(300ms);
+    }
+    erase_validators(3);
+    for (uint32_t index = 0; index < 4; ++index) get_producer(index).restore_disk(backups[index]);
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    expect_finality_halt();
+  }
+
   RecoveryOperator governance{cluster};
 };
 
@@ -100,29 +121,34 @@ TEST_F(HaltRecoveryTest, SurveyFromAClockThatWasAheadBlocksNoLaterDraft) {
 }
 
 TEST_F(HaltRecoveryTest, LostBlocksThatNoValidatorHasLockedAreDropped) {
-  cluster.stop_load();
-  cluster.finish();
-  std::vector<DiskBackup> backups(4);
-  for (uint32_t index = 0; index < 4; ++index) backups[index] = get_producer(index).back_up_disk();
-  for (ClusterMember& member : cluster.get_members()) {
-    if (member.get_id().role == NodeRole::prover) member.host.crash();
-  }
-  // Validators keep the certificate that orders the first block once they vote for the second.
-  for (int block_count = 0; block_count < 2; ++block_count) {
-    cluster.get_workload().submit_transfer(1, 2, 1);
-    cluster.run_for(300ms);
-  }
-  erase_validators(3);
-  for (uint32_t index = 0; index < 4; ++index) get_producer(index).restore_disk(backups[index]);
-  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
-  expect_finality_halt();
-
+  lose_ordered_blocks();
   const RecoveryDraft draft = governance.create_draft();
   const Vote& lock = draft.get_recovery().lock.vote;
   ASSERT_GT(lock.tip.height, lock.justify_tip.height);
   EXPECT_THAT(governance.list_warnings(draft), IsEmpty());
   resume_chain(draft);
   cluster.finish();
+}
+
+TEST_F(HaltRecoveryTest, LyingValidatorDoesNotLockLostBlocks) {
+  lose_ordered_blocks();
+  const RecoveryDraft honest_draft = governance.create_draft();
+  const HaltRecovery& recovery = honest_draft.get_recovery();
+  std::vector<SignedReport> reports = honest_draft.reports;
+  StateReport lie = reports.back().report;
+  lie.state.locked_rank = {recovery.lock.vote.rank.view, recovery.lock.vote.rank.round + 1};
+  lie.state.locked_block = {get_block_key(recovery.lock.vote.tip)};
+  const ChainContext& chain = cluster.get_chain();
+  reports.back() =
+      sign_report(chain, SigningKey(cluster.get_plan().get_key_seed(chain.get_identity_key(lie.node))), lie);
+  const RecoveryDraft draft =
+      draft_recovery(EpochHistory(honest_draft.chain), {honest_draft.survey_salt, recovery.process_ids}, reports, {},
+                     recovery.view_floor)
+          .value();
+  const std::vector<std::string> warnings = governance.list_warnings(draft);
+  expect_known_failure("one validator can lock an order tip that no holder has",
+                       [&] { EXPECT_THAT(warnings, IsEmpty()); });
+  resume_chain(governance.create_draft({.excluded_validator_indexes = {lie.node.index}}));
 }
 
 TEST_F(HaltRecoveryTest, OneRecoveryResumesTheChainBelowAWithheldOrderTip) {

@@ -192,6 +192,41 @@ TEST_F(ArchiveRemovalTest, ChangeThatArchivesRefuseIsSuspended) {
   EXPECT_EQ(cluster.get_final_epoch(), 1);
 }
 
+/// Claims no block.
+class CopyDenier final : public ForwardingTransport {
+ public:
+  explicit CopyDenier(Transport& transport) : ForwardingTransport(transport) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::ordering) return ForwardingTransport::send(peer, channel, std::move(message));
+    if (auto status = decode_alternative<OrderingMessage, HolderStatus>(*message)) {
+      status->history.stored_ranges.clear();
+      message = encode_shared<OrderingMessage>(std::move(*status));
+    }
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+};
+
+class HiddenCopiesTest : public ArchiveRemovalTest {
+ protected:
+  HiddenCopiesTest() {
+    SimulatedHost& host = get_holder(first_archive_index + 1).host;
+    host.settings.decorate_transport = [](Runtime& runtime) { return std::make_unique<CopyDenier>(runtime.transport); };
+    host.restart();
+    cluster.wait_until_ready();
+  }
+};
+
+TEST_F(HiddenCopiesTest, DoNotCountForAnotherRemoval) {
+  expect_refusal(make_replacement(first_archive_index, 0));
+}
+
+TEST_F(HiddenCopiesTest, BlockNoRemovalOnceTheirHolderIsReplaced) {
+  apply_change(make_replacement(first_archive_index + 1, 1));
+  expect_complete_history(cluster, get_holder(first_archive_index + 1));
+  apply_change(make_replacement(first_archive_index, 0));
+}
+
 ClusterOptions make_options(uint32_t archive_count, bool allows_copy_loss) {
   ClusterOptions options = make_retention_options();
   options.chain.archive_count = options.settings.producer.retention_archive_count = archive_count;

@@ -1,4 +1,5 @@
 #include "availability/messages.hpp"
+#include "recovery/messages.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/record_log.hpp"
@@ -34,6 +35,39 @@ TEST_F(RetentionTest, StoppedArchiveSuspendsPruning) {
   archive.restart();
   wait_until_pruned(producer, cluster.get_finalized_height());
   cluster.finish();
+}
+
+TEST_F(RetentionTest, CustodyCheckFromBeforeAHandoverPrunesNothing) {
+  constexpr Duration answer_delay = 4s;
+  const ClusterMember& slow_archive = cluster.get_member(make_producer_id(first_archive_index + 1));
+  std::optional<TimePoint> check_time;
+  cluster.schedule_after_message(
+      [&](const SentMessage& message) {
+        if (&message.sender != &producer.host || message.channel != Channel::snapshot) return false;
+        const auto check = decode_alternative<RecoveryMessage, CustodyCheck>(*message.bytes);
+        // The check that completes a segment.
+        return check && check->heights.size() > 1 && check->heights.back() % 16 == 0;
+      },
+      [&] {
+        check_time = cluster.get_simulator().get_time();
+        cluster.get_network().set_delay_rule([&](const SentMessage& message) -> Duration {
+          const bool is_answer = &message.sender == &slow_archive.host && &message.receiver == &producer.host &&
+                                 message.channel == Channel::snapshot;
+          return is_answer ? std::max<Duration>(*check_time + answer_delay - cluster.get_simulator().get_time(), 0s)
+                           : 0s;
+        });
+      });
+  cluster.wait_until("the producer checks the archives", [&] { return check_time.has_value(); });
+  const Height pruned_height = producer.get_number("pruned_height");
+  ProducerMember member = cluster.get_chain().membership.producers[first_archive_index];
+  member.is_archive = false;
+  cluster.change_membership({.producers = {{first_archive_index, member}}});
+  cluster.wait_until("the producer has the next epoch", [&] { return producer.get_number("epoch") == 1; });
+  ASSERT_LT(cluster.get_simulator().get_time(), *check_time + answer_delay);
+  const uint64_t failure_count = producer.get_number("failed_custody_challenges_total");
+  cluster.run_for(2 * answer_delay);
+  EXPECT_EQ(producer.get_number("failed_custody_challenges_total"), failure_count);
+  EXPECT_EQ(producer.get_number("pruned_height"), pruned_height);
 }
 
 TEST_F(RetentionTest, ArchiveThatGuessesAnswersSuspendsPruning) {
