@@ -1,7 +1,5 @@
 # Receipts grow after a disk replacement
 
-**Status.** Open.
-
 **Found by.** A model tester of the storage, on version 0.2.0.
 
 **Symptom.** An erased producer's receipts have up to 510 headers (267 KiB) instead of one (2 KiB). A look-up of 3,000 transfers in
@@ -9,10 +7,15 @@ different blocks took 2.3 GiB, and failed with a retryable error.
 
 **Cause.** Catch-up and repair fetch one certificate for 512 headers, and store only that one.
 
-**Partial fix.** With the limit on responses, the tester's script now raises the peak memory from 43 to 135 MiB, and gets the permanent
-`answer_too_large`, which asks for smaller requests. The receipts are as large as before.
+**First, partial fix.** With the limit on responses, the tester's script now raises the peak memory from 43 to 135 MiB, and gets the permanent
+`answer_too_large`, which asks for smaller requests. The receipts stayed as large.
 
-**Not attempted.** The transfer needs a message with the intermediate certificates. Proofs of 16 headers would do without one, but
-would by calculation make the restoration of headers 32 times slower.
+**Fix.** The header store notes each run of 32 or more headers without a certificate, when it writes one and when its scrub reads one, so
+disks of earlier versions are completed too. The holder asks the others in turn for one certificate in 16 heights, verifies each, and adds it.
+A certificate is synced before a header names it. Catching up with proofs of 16 headers would need no new message, but would by calculation
+make the restoration of headers 32 times slower.
 
-**Test.** `ReceiptsKeepTheirSize`, as an expected failure.
+**Tests.** `ReceiptsKeepTheirSize` now waits for the short receipt, since readiness does not.
+`ForgedCertificatesAreNotStoredAndTheScrubFindsTheMissingOnes` has lying sources, two epochs and a restart.
+
+**Cost.** Two messages, so the member protocol is version 4. One signature check and one stored certificate for 16 restored headers.

@@ -8,7 +8,10 @@ took over 1 s.
 
 **Fix.** After two unanswered requests, `ProbeScheduler` subscribes to the producers and archives in turn, and keeps the link while
 headers arrive. A late answer counts. While the validator knows of a gap, `/readyz` fails and the heights answer 503 `unavailable`.
-The gap is not stored: after a restart, the validator is ready until a read or the scrub finds it again.
+
+**After a restart.** The gap is not stored, so a restarted validator was ready until a read or the scrub found it again. That was suspected from
+reading, and shows once 1,024 headers follow the gap, because a start reads that many. Such a validator now reads the last header of each
+segment at its start. `KnowsAnOldGapAfterARestart` failed before. A hole inside a segment whose end is present is still left to the scrub.
 
 **Test.** `FullHistoryValidatorTest.FetchesTheHeadersThatItsRelaysHavePruned`.
 

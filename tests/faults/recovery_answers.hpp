@@ -11,6 +11,7 @@ inline bool is_recovery_answer(Channel channel, ByteSpan message) {
   return channel == Channel::snapshot && !has_alternative_tag<RecoveryMessage, SnapshotRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, ResultsRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, BlockPartRequest>(message) &&
+         !has_alternative_tag<RecoveryMessage, CertificateRequest>(message) &&
          !has_alternative_tag<RecoveryMessage, CustodyCheck>(message);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "chain/certificate.hpp"
 #include "history/remote_reads.hpp"
 #include "history/snapshot.hpp"
 #include "ledger/block.hpp"
@@ -74,7 +75,19 @@ struct BlockPartResponse {
   std::optional<Bytes> data;
 };
 
-using RecoveryMessage = std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest,
-                                     ResultsResponse, CustodyCheck, CustodyAnswer, BlockPartRequest, BlockPartResponse>;
+/// Asks for finality certificates of the heights in a range of at most certificate_range_size, both ends included.
+struct CertificateRequest {
+  Height first_height = 0;
+  Height last_height = 0;
+};
+
+struct CertificateResponse {
+  Height first_height = 0;
+  std::vector<QuorumCertificate> certificates;
+};
+
+using RecoveryMessage =
+    std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyCheck,
+                 CustodyAnswer, BlockPartRequest, BlockPartResponse, CertificateRequest, CertificateResponse>;
 
 }  // namespace proofledger

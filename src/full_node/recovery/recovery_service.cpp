@@ -38,6 +38,7 @@ void RecoveryService::update() {
   inventory_.update();
   sharder_.update(sync_.get_served_height());
   read_client_.update();
+  certificates_.update();
   // If the segment is needed again, the restorer must not take its blocks for stored just before they go.
   if (!sharder_.is_removing_segment()) restorer_.update();
   history_.update();
@@ -97,19 +98,22 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
   SnapshotDownloader& downloader = sync_.get_downloader();
   Status status;
   std::visit(
-      Overloaded{[&](SnapshotRequest& request) { snapshot_server_.handle_request(sender_index, request); },
-                 [&](SnapshotChunk& chunk) { downloader.handle_chunk(sender_index, std::move(chunk)); },
-                 [&](SnapshotUnavailable& unavailable) { downloader.handle_unavailable(sender_index, unavailable); },
-                 [&](ResultsRequest& request) { results_server_.handle_request(sender_index, request); },
-                 [&](ResultsResponse& response) { history_.handle_results(sender_index, std::move(response)); },
-                 [&](CustodyCheck& check) { status = custody_responder_.handle_check(sender_index, std::move(check)); },
-                 [&](BlockPartRequest& request) { read_server_.handle_request(sender_index, request); },
-                 [&](BlockPartResponse& response) { read_client_.handle_response(sender_index, std::move(response)); },
-                 [&](CustodyAnswer& answer) {
-                   sharder_.get_checker().handle_answer(sender_index, answer);
-                   copy_counter_.get_checker().handle_answer(sender_index, answer);
-                   pruner_.get_checker().handle_answer(sender_index, answer);
-                 }},
+      Overloaded{
+          [&](SnapshotRequest& request) { snapshot_server_.handle_request(sender_index, request); },
+          [&](SnapshotChunk& chunk) { downloader.handle_chunk(sender_index, std::move(chunk)); },
+          [&](SnapshotUnavailable& unavailable) { downloader.handle_unavailable(sender_index, unavailable); },
+          [&](ResultsRequest& request) { results_server_.handle_request(sender_index, request); },
+          [&](ResultsResponse& response) { history_.handle_results(sender_index, std::move(response)); },
+          [&](CustodyCheck& check) { status = custody_responder_.handle_check(sender_index, std::move(check)); },
+          [&](BlockPartRequest& request) { read_server_.handle_request(sender_index, request); },
+          [&](BlockPartResponse& response) { read_client_.handle_response(sender_index, std::move(response)); },
+          [&](CertificateRequest& request) { certificates_.handle_request(sender_index, request); },
+          [&](CertificateResponse& response) { certificates_.handle_response(sender_index, std::move(response)); },
+          [&](CustodyAnswer& answer) {
+            sharder_.get_checker().handle_answer(sender_index, answer);
+            copy_counter_.get_checker().handle_answer(sender_index, answer);
+            pruner_.get_checker().handle_answer(sender_index, answer);
+          }},
       *decoded);
   return status;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "recovery/block_restorer.hpp"
+#include "recovery/certificate_exchange.hpp"
 #include "recovery/copy_counter.hpp"
 #include "recovery/custody_responder.hpp"
 #include "recovery/history_cursor.hpp"
@@ -77,6 +78,7 @@ class RecoveryService {
   HistorySharder sharder_;
   RemoteReadServer read_server_{context_, restorer_};
   RemoteReadClient read_client_{context_};
+  CertificateExchange certificates_{context_};
   /// The repaired and unverified block counts and the backfill's height, and when they last changed or nothing had to
   /// be restored.
   std::tuple<uint64_t, uint64_t, Height> progress_;

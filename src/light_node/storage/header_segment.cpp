@@ -38,9 +38,17 @@ std::optional<Height> HeaderSegment::recover() {
 }
 
 HeaderRecord HeaderSegment::write_header(const BlockHeader& header, const QuorumCertificate* certificate) {
-  const HeaderRecord record{header, certificate != nullptr ? certificates_.append_record(encode(*certificate)) : 0};
-  headers_.write_record(get_header_offset(header.height), encode(record));
+  const HeaderRecord record{header, certificate != nullptr ? append_certificate(*certificate) : 0};
+  write_record(record);
   return record;
+}
+
+uint64_t HeaderSegment::append_certificate(const QuorumCertificate& certificate) {
+  return certificates_.append_record(encode(certificate));
+}
+
+void HeaderSegment::write_record(const HeaderRecord& record) {
+  headers_.write_record(get_header_offset(record.header.height), encode(record));
 }
 
 void HeaderSegment::sync() {

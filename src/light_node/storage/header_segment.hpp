@@ -31,6 +31,9 @@ class HeaderSegment {
 
   /// Replaces the record of `header`, which may be missing. `certificate` may be null.
   HeaderRecord write_header(const BlockHeader& header, const QuorumCertificate* certificate);
+  /// Returns the offset of the certificate, which write_record() must not name before it is synced.
+  uint64_t append_certificate(const QuorumCertificate& certificate);
+  void write_record(const HeaderRecord& record);
   void sync();
 
   /// Returns false if another process has deleted or replaced one of the files.

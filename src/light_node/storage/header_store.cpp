@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "storage/header_segment.hpp"
+#include "storage/missing_certificates.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_cache.hpp"
 #include "storage/stored_finality.hpp"
@@ -17,6 +18,9 @@ namespace {
 constexpr size_t open_segment_count_max = 4;
 constexpr size_t retained_proof_header_count_max = 512;
 constexpr size_t damaged_height_count_max = 1024;
+/// Under load, shorter runs of headers without a certificate are common, and no node has one for them.
+constexpr Height uncertified_run_size_min = 32;
+constexpr size_t uncertified_height_count_max = 1024;
 
 std::string format_pruned_hint(const Membership& membership) {
   std::string addresses;
@@ -87,6 +91,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     if (finality_copy_) finality_copy_->write_certificate(proof.certificate);
     if (is_skip) record_damage(last_header.height + 1, {});
     const std::lock_guard lock(recent_mutex_);
+    record_uncertified_run(first_header.height, proof.headers.back().height);
     if (is_skip) recent_entries_.clear();
     for (Entry& entry : entries) {
       recent_entries_.push_back(std::move(entry));
@@ -101,7 +106,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     // Receipts wait for append(), which must therefore not wait for the disk.
     write_lock.unlock();
     segment->sync();
-    if (finality_copy_) finality_copy_->sync();
+    if (finality_copy_) finality_copy_->sync_if_due();
   }
 
   void prune_through(Height height) override {
@@ -161,10 +166,18 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   void check_heights(std::span<const Height> heights) const override {
     Cursor cursor;
+    // The heights since the last certificate.
+    Height run_begin = 0;
+    Height run_end = 0;
     for (const Height height : heights) {
       const Height previous_first_height = cursor.first_height;
       // Both calls record what they find damaged.
-      if (auto entry = read_stored_entry(height, cursor)) std::ignore = load_certificate(*entry);
+      auto entry = read_stored_entry(height, cursor);
+      if (entry) std::ignore = load_certificate(*entry);
+      if (entry && !entry->record.has_certificate()) {
+        if (std::exchange(run_end, height + 1) != height) run_begin = height;
+        if (run_end - run_begin == uncertified_run_size_min) record_uncertified_run(run_begin, run_end);
+      }
       if (cursor.first_height != previous_first_height && !cursor.segment->is_at_path()) record_damage(height, {});
     }
   }
@@ -204,11 +217,61 @@ class SegmentedHeaderStore final : public HeaderStore {
     }
     for (const auto& [first_height, segment] : changed_segments) segment->sync();
     clear_damage(proof.headers.front().height, proof.headers.back().height);
+    if (repaired_count != 0) record_uncertified_run(proof.headers.front().height, proof.headers.back().height);
     // Damage often continues, and is then repaired without waiting for a reader.
     if (const Height next_height = proof.headers.back().height + 1; next_height <= last_height) {
       check_heights({&next_height, 1});
     }
     return repaired_count;
+  }
+
+  std::optional<Height> take_uncertified_height() {
+    const std::lock_guard lock(uncertified_mutex_);
+    if (uncertified_heights_.empty()) return std::nullopt;
+    return uncertified_heights_.extract(uncertified_heights_.begin()).value();
+  }
+
+  void add_certificates(std::span<const QuorumCertificate> certificates) {
+    std::vector<std::pair<std::shared_ptr<HeaderSegment>, std::vector<Entry>>> entries_by_segment;
+    std::unique_lock write_lock(write_mutex_);
+    for (const QuorumCertificate& certificate : certificates) {
+      const Height height = certificate.vote.justify_tip.height;
+      const auto segment = segments_.find_segment(height, "corrupt");
+      if (height <= pruned_height_ || !segment || !(*segment)->is_at_path()) continue;
+      const auto record = (*segment)->read_header(height);
+      if (!record || record->has_certificate()) continue;
+      if (entries_by_segment.empty() || entries_by_segment.back().first != *segment)
+        entries_by_segment.push_back({*segment, {}});
+      entries_by_segment.back().second.push_back({{record->header, (*segment)->append_certificate(certificate)},
+                                                  std::make_shared<QuorumCertificate>(certificate)});
+    }
+    write_lock.unlock();
+    for (auto& [segment, entries] : entries_by_segment) {
+      // Otherwise a power loss could leave intact headers that name a missing certificate.
+      segment->sync();
+      const std::lock_guard record_lock(write_mutex_);
+      if (!segment->is_at_path()) continue;
+      for (Entry& entry : entries) {
+        segment->write_record(entry.record);
+        const std::lock_guard lock(recent_mutex_);
+        const Height age = recent_entries_.back().record.header.height - entry.record.header.height;
+        if (age < recent_entries_.size()) recent_entries_[recent_entries_.size() - 1 - age] = std::move(entry);
+      }
+    }
+  }
+
+  /// A skip leaves segments without a file, or with a short one, until they are repaired.
+  void check_segment_ends() const {
+    for (Height first_height = get_segment_start(pruned_height_ + 1);
+         first_height + segment_height_count_ <= get_last_header().height; first_height += segment_height_count_) {
+      Cursor cursor;
+      const Height last_height = first_height + segment_height_count_ - 1;
+      if (read_stored_entry(last_height, cursor)) continue;
+      // The repair proceeds upwards, so it needs the first damaged height too.
+      for (Height height = std::max<Height>(first_height, pruned_height_ + 1); height < last_height; ++height) {
+        if (!read_stored_entry(height, cursor)) break;
+      }
+    }
   }
 
   void attach_finality_copy(std::unique_ptr<FinalityCopyFile> file, Height height_min) {
@@ -349,6 +412,16 @@ class SegmentedHeaderStore final : public HeaderStore {
     return error;
   }
 
+  /// No height in [begin, end) has a certificate. When the set is full, a later check_heights() finds the run again.
+  void record_uncertified_run(Height begin, Height end) const {
+    if (end - begin < uncertified_run_size_min) return;
+    const std::lock_guard lock(uncertified_mutex_);
+    for (Height height = begin; height < end && uncertified_heights_.size() < uncertified_height_count_max;
+         height += certificate_range_size) {
+      uncertified_heights_.insert(height);
+    }
+  }
+
   void clear_damage(Height first_height, Height last_height) {
     const std::lock_guard lock(damage_mutex_);
     damaged_heights_.erase(damaged_heights_.lower_bound(first_height), damaged_heights_.upper_bound(last_height));
@@ -393,6 +466,10 @@ class SegmentedHeaderStore final : public HeaderStore {
   mutable std::set<Height> damaged_heights_;
   /// The last height that read_header() found damaged, or 0. It is next after a failed repair within a damaged range.
   mutable Height demanded_height_ = 0;
+
+  /// No other mutex is acquired while it is held.
+  mutable std::mutex uncertified_mutex_;
+  mutable std::set<Height> uncertified_heights_;
 };
 
 }  // namespace
@@ -410,6 +487,18 @@ Result<std::unique_ptr<HeaderStore>> HeaderStore::open(FileSystem& file_system, 
 
 std::optional<FinalityProof> find_retained_proof(const HeaderStore& store) {
   return dynamic_cast<const SegmentedHeaderStore&>(store).find_retained_proof();
+}
+
+std::optional<Height> take_uncertified_height(HeaderStore& store) {
+  return dynamic_cast<SegmentedHeaderStore&>(store).take_uncertified_height();
+}
+
+void add_certificates(HeaderStore& store, std::span<const QuorumCertificate> certificates) {
+  dynamic_cast<SegmentedHeaderStore&>(store).add_certificates(certificates);
+}
+
+void check_segment_ends(const HeaderStore& store) {
+  dynamic_cast<const SegmentedHeaderStore&>(store).check_segment_ends();
 }
 
 void attach_finality_copy(HeaderStore& store, std::unique_ptr<FinalityCopyFile> file, Height height_min) {

@@ -26,12 +26,16 @@ StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesyst
 /// and pruned height.
 StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory);
 
-/// Makes `store` write and sync its newest certificate to `file` too, and get_stored_finality() cover `file` and
+/// Makes `store` write its newest certificate to `file` too, and get_stored_finality() cover `file` and
 /// `height_min`. Call it before any other thread uses `store`.
 void attach_finality_copy(HeaderStore& store, std::unique_ptr<FinalityCopyFile> file, Height height_min);
 
 /// Returns what HeaderStore::open() found, with the heights and epoch of later appends. Never waits for I/O.
 StoredFinality get_stored_finality(const HeaderStore& store);
+
+/// Makes find_damaged_height() report the gaps that an earlier process left, by reading the last header of each
+/// segment. Blocking.
+void check_segment_ends(const HeaderStore& store);
 
 /// Returns the proof that continues HeaderStore::get_last_header(), if it is among the intact records that
 /// HeaderStore::open() found after a damaged one. Blocking, but only while such records remain.

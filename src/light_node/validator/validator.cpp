@@ -4,6 +4,7 @@
 #include "overlay/direct_link.hpp"
 #include "overlay/probe_scheduler.hpp"
 #include "overlay/standby_selector.hpp"
+#include "storage/stored_finality.hpp"
 #include "validator/voter.hpp"
 
 namespace proofledger {
@@ -382,6 +383,7 @@ Result<std::unique_ptr<Validator>> Validator::create(const Runtime& runtime, con
   auto header_store = HeaderStore::open(runtime.file_system, options.data_directory / "headers", chain,
                                         options.consensus.header_segment_height_count);
   PROOFLEDGER_RETURN_IF_ERROR(header_store);
+  if (options.consensus.header_retention_count == 0) check_segment_ends(**header_store);
   return std::make_unique<ValidatorNode>(
       runtime, options, ValidatorStores{std::move(*handover_store), std::move(*header_store), std::move(*record_file)});
 }

@@ -1,3 +1,5 @@
+#include "faults/forwarding_transport.hpp"
+#include "recovery/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
 #include "support/known_failure.hpp"
 
@@ -21,9 +23,67 @@ TEST(ReplacedDiskTest, ReceiptsKeepTheirSize) {
   producer.restore_disk({});
   producer.restart();
   expect_complete_history(cluster, producer);
-  const size_t header_count = count_receipt_headers();
-  expect_known_failure("receipts have hundreds of headers after a disk replacement",
-                       [&] { EXPECT_LE(header_count, header_count_max); });
+  cluster.wait_until("the receipt is short", [&] { return count_receipt_headers() <= header_count_max; }, 5s);
+}
+
+/// Sends certificates with a wrong signature.
+class CertificateForger final : public ForwardingTransport {
+ public:
+  explicit CertificateForger(Transport& transport) : ForwardingTransport(transport) {}
+
+  bool send(NodeId peer, Channel channel, SharedBytes message) override {
+    if (channel != Channel::snapshot) return ForwardingTransport::send(peer, channel, std::move(message));
+    if (auto response = decode_alternative<RecoveryMessage, CertificateResponse>(*message)) {
+      for (QuorumCertificate& certificate : response->certificates) ++certificate.vote.rank.round;
+      message = encode_shared<RecoveryMessage>(std::move(*response));
+    }
+    return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+};
+
+TEST(ReplacedDiskTest, ForgedCertificatesAreNotStoredAndTheScrubFindsTheMissingOnes) {
+  ClusterOptions options{.chain = {.governance_key_count = 1}};
+  options.settings.consensus.header_segment_height_count = 128;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 40});
+  cluster.wait_until("150 blocks are final", [&] { return cluster.get_finalized_height() > 150; });
+  cluster.change_membership({.validators = {{0, cluster.get_plan().create_validator()}}});
+  cluster.wait_for_last_epoch();
+  cluster.wait_until("700 blocks are final", [&] { return cluster.get_finalized_height() > 700; }, 120s);
+  cluster.finish();
+  ClusterMember& producer = cluster.get_member(make_producer_id(3));
+  const auto restart_sources = [&](bool forges_certificates) {
+    for (uint32_t index = 0; index < 3; ++index) {
+      SimulatedHost& host = cluster.get_member(make_producer_id(index)).host;
+      host.settings.decorate_transport = [=](Runtime& runtime) -> std::unique_ptr<Transport> {
+        if (!forges_certificates) return std::make_unique<ForwardingTransport>(runtime.transport);
+        return std::make_unique<CertificateForger>(runtime.transport);
+      };
+      host.restart();
+      cluster.wait_until_ready();
+    }
+  };
+  const auto find_longest_proof_size = [&] {
+    size_t size = 0;
+    for (Height height = 1; height <= 700; ++height) {
+      const FinalityProof proof = producer.get_header_store()->read_finality_proof(height, 1).value();
+      EXPECT_TRUE(verify_finality_proof(cluster.get_plan().get_chain(proof.certificate.vote.epoch), proof));
+      size = std::max(size, proof.headers.size());
+    }
+    return size;
+  };
+  restart_sources(true);
+  producer.restore_disk({});
+  producer.restart();
+  expect_complete_history(cluster, producer);
+  cluster.run_for(5s);
+  EXPECT_GT(find_longest_proof_size(), 100);
+  restart_sources(false);
+  producer.restart();
+  cluster.wait_until_ready();
+  cluster.run_for(5s);
+  EXPECT_LE(find_longest_proof_size(), 64);
 }
 
 TEST(ReplacedDiskTest, ProducerOnASlowLinkCatchesUp) {

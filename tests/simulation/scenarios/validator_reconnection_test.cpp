@@ -112,5 +112,34 @@ TEST(FullHistoryValidatorTest, FetchesTheHeadersThatItsRelaysHavePruned) {
   cluster.wait_until("only the relays are upstreams", [&] { return validator.get_number("upstream_count") == 2; });
 }
 
+TEST(FullHistoryValidatorTest, KnowsAnOldGapAfterARestart) {
+  ClusterOptions options;
+  options.settings.consensus.header_segment_height_count = 16;
+  options.settings.consensus.header_retention_count = 0;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 40});
+  cluster.wait_until(
+      "a start no longer reads the first headers",
+      [&] { return cluster.get_finalized_height() > HeaderStore::recent_header_count + 80; }, 180s);
+  ClusterMember& validator = cluster.get_member(make_validator_id(3));
+  validator.host.crash();
+  ++validator.data_loss_count;
+  // As a skip leaves them: one short segment, and one without a file.
+  SimulatedFileSystem& disk = validator.host.get_file_system();
+  for (const auto& [path, content] : disk.copy_image().files) {
+    if (path.filename() == "00000000000000000017.headers")
+      disk.open_file(path, OpenMode::read_write_create)->truncate(640);
+    if (path.stem() == "00000000000000000033") disk.remove_file(path);
+  }
+  validator.restart();
+  // In a long history, the scrub takes hours to find the gap.
+  EXPECT_EQ(validator.get_header_store()->find_damaged_height(0), 19);
+  cluster.wait_until("the validator is ready", [&] { return validator.get_status().is_ready; }, 60s);
+  for (Height height = 1; height <= 64; ++height) {
+    ASSERT_EQ(get_error_code(validator.get_header_store()->read_header(height)), "ok") << height;
+  }
+}
+
 }  // namespace
 }  // namespace proofledger
