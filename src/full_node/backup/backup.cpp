@@ -295,6 +295,12 @@ Status check_options(const BackupOptions& options) {
                       "{} is not the data directory of a producer or validator: it has no headers",
                       options.data_directory.string());
   }
+  for (const fs::directory_entry& entry : fs::directory_iterator(options.data_directory)) {
+    if (entry.is_symlink() && !fs::exists(entry.path())) {
+      return make_error("data_directory_invalid", "{} is a link to a missing path; is its volume mounted?",
+                        entry.path().string());
+    }
+  }
   if (!options.key_file.empty() && !fs::is_regular_file(options.key_file)) {
     return make_error("key_file_invalid", "key file {} does not exist", options.key_file.string());
   }
@@ -310,6 +316,18 @@ Status check_options(const BackupOptions& options) {
   return {};
 }
 
+/// An erased node's backup lacks nothing below its own final height, and so would be complete.
+Status check_source_covers_previous(const BackupOptions& options) {
+  if (options.previous_directory.empty()) return {};
+  const Height previous_height = read_last_header_height(options.previous_directory / backup_data_name);
+  const Height height = read_last_header_height(options.data_directory);
+  if (height >= previous_height) return {};
+  return make_error("data_directory_invalid",
+                    "{} has the final height {}, below the {} of --previous {}. Keep that backup, and wait until the "
+                    "node has caught up",
+                    options.data_directory.string(), height, previous_height, options.previous_directory.string());
+}
+
 }  // namespace
 
 Result<BackupReport> create_backup(const BackupOptions& options) {
@@ -318,6 +336,7 @@ Result<BackupReport> create_backup(const BackupOptions& options) {
   if (!options.previous_directory.empty())
     previous = read_backup_manifest(get_native_file_system(), options.previous_directory);
   PROOFLEDGER_RETURN_IF_ERROR(previous);
+  PROOFLEDGER_RETURN_IF_ERROR(check_source_covers_previous(options));
   get_native_file_system().create_directories(options.output_directory);
   fs::permissions(options.output_directory, fs::perms::owner_all);
   return BackupWriter(options, std::move(*previous)).write_backup();

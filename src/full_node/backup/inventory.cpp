@@ -8,6 +8,7 @@
 #include "history/block_store.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
+#include "node/directory_identity.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
@@ -141,7 +142,8 @@ class InventoryReader {
 
   void check_heights() {
     constexpr uint64_t segment_height_count = BlockStore::default_segment_height_count;
-    const bool is_holder = std::ranges::any_of(std::array{"blocks", "index", "snapshots"},
+    const bool is_holder = read_directory_role(file_system_, data_directory_) == NodeRole::producer ||
+                           std::ranges::any_of(std::array{"blocks", "index", "snapshots"},
                                                [this](const char* name) { return fs::exists(data_directory_ / name); });
     SegmentKeys headers{list_segment_files(file_system_, data_directory_ / "headers", header_file_kind.extension),
                         std::bind_front(&InventoryReader::read_header_keys, this)};

@@ -61,9 +61,11 @@ Status check_output_paths(const NodeConfig& config) {
 }
 
 /// The file is first written before a signature, which can be long after the start.
-Status check_start_id_file(const NodeConfig& config) {
+Status check_start_id_file(const NodeConfig& config, bool is_checking) {
   if (config.self.role != NodeRole::validator) return {};
   const std::filesystem::path file = get_start_id_file(config);
+  // The unit of an installed node creates the default directory when it starts.
+  if (is_checking && config.start_id_file.empty() && !std::filesystem::exists(file.parent_path())) return {};
   if (is_writable_directory(std::filesystem::absolute(file).parent_path())) return {};
   return make_error("config_invalid",
                     "cannot write {}: set start_id_file to a writable, persistent path outside data_directory",
@@ -87,7 +89,7 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   FileSystem& file_system = get_native_file_system();
   const auto check_paths = [&] {
     return check_directory_identity(file_system, config->data_directory, (*chain)->chain_id, definition.role)
-        .and_then([&] { return check_start_id_file(*config); });
+        .and_then([&] { return check_start_id_file(*config, is_checking); });
   };
   if ((is_checking || installation) && definition.check_inputs) {
     PROOFLEDGER_RETURN_IF_ERROR(definition.check_inputs(environment));

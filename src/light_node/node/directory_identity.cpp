@@ -3,6 +3,7 @@
 #include "storage/header_segment.hpp"
 #include "storage/header_store.hpp"
 #include "storage/pruned_height_file.hpp"
+#include "storage/segment_scan.hpp"
 #include "storage/value_file.hpp"
 
 namespace proofledger {
@@ -55,6 +56,12 @@ Status check_directory_identity(FileSystem& file_system, const fs::path& directo
   PROOFLEDGER_RETURN_IF_ERROR(SegmentDirectory::open(file_system, header_directory, chain_id,
                                                      HeaderStore::default_segment_height_count, header_file_kind));
   return {};
+}
+
+std::optional<NodeRole> read_directory_role(FileSystem& file_system, const fs::path& directory) {
+  const auto log = open_record_file(file_system, directory / identity_file_name);
+  if (!log) return std::nullopt;
+  return read_value<std::optional<NodeRole>>(*log, RecordLog::first_record_offset).value_or(std::nullopt);
 }
 
 void store_directory_identity(FileSystem& file_system, const fs::path& directory, const Hash& chain_id, NodeRole role) {

@@ -13,6 +13,9 @@ namespace proofledger {
 Status check_directory_identity(FileSystem& file_system, const std::filesystem::path& directory, const Hash& chain_id,
                                 NodeRole role);
 
+/// Returns the role in the file, whatever its chain. Returns nothing if it is missing or corrupt.
+std::optional<NodeRole> read_directory_role(FileSystem& file_system, const std::filesystem::path& directory);
+
 /// Durably writes the file, unless it is intact. Call it only once the stores have accepted the directory.
 void store_directory_identity(FileSystem& file_system, const std::filesystem::path& directory, const Hash& chain_id,
                               NodeRole role);

@@ -3,6 +3,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <system_error>
 
 namespace proofledger {
 namespace {
@@ -37,6 +38,12 @@ bool has_available_space(const std::filesystem::path& directory, uint64_t size, 
 
 bool is_disk_full(const std::filesystem::path& directory) {
   return !has_available_space(directory, available_disk_size_min, available_inode_count_min);
+}
+
+bool is_space_error(const std::exception& error) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int number) {
+    return std::string_view(error.what()).find(std::generic_category().message(number)) != std::string_view::npos;
+  });
 }
 
 bool has_disk_space_to_resume(const std::filesystem::path& directory) {

@@ -12,6 +12,9 @@ inline constexpr uint64_t available_disk_size_min = uint64_t{16} << 20;
 /// node to run.
 bool is_disk_full(const std::filesystem::path& directory);
 
+/// Returns true if the message of `error` names ENOSPC or EDQUOT, as those of the file system and the index do.
+bool is_space_error(const std::exception& error);
+
 /// Returns true if a node that stopped for a full disk can start again. The margin covers its preallocated files.
 bool has_disk_space_to_resume(const std::filesystem::path& directory);
 

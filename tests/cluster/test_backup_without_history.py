@@ -1,0 +1,45 @@
+"""`complete` tells the operator that an older backup may be deleted, so a backup without blocks must not have it."""
+
+import shutil
+from pathlib import Path
+
+from harness import ClusterTestCase
+
+
+class BackupWithoutHistoryTest(ClusterTestCase):
+    def setUp(self):
+        cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1)
+        self.payment = self.assert_payment_applies(cluster)
+        cluster.stop()
+        self.data_directory = Path(cluster.get_node("producer-0")["data_directory"])
+        self.previous_report = cluster.run_command("backup", node="producer-0", output=self.get_path("previous"))
+
+    def create_next_backup(self):
+        return self.cluster.start_command("backup", node="producer-0", output=self.get_path("next"),
+                                          previous=self.get_path("previous")).wait_for_result()
+
+    def link_to_unmounted_volume(self, names):
+        for name in names:
+            shutil.rmtree(self.data_directory / name)
+            (self.data_directory / name).symlink_to(self.get_path("unmounted") / name)
+
+    def test_holder_without_blocks_is_incomplete(self):
+        self.link_to_unmounted_volume(["blocks"])
+        self.assertFalse(self.create_next_backup().get("complete"))
+
+    def test_holder_without_blocks_and_index_is_incomplete(self):
+        self.link_to_unmounted_volume(["blocks", "index", "snapshots"])
+        report = self.create_next_backup()
+        self.assertFalse(report.get("complete"), report)
+
+    def test_holder_with_only_headers_is_incomplete(self):
+        for name in ("blocks", "index", "snapshots"):
+            shutil.rmtree(self.data_directory / name)
+        self.assertFalse(self.create_next_backup()["complete"])
+
+    def test_backup_below_its_predecessor_is_incomplete(self):
+        shutil.rmtree(self.data_directory)
+        self.cluster.restart_node("producer-0")
+        report = self.create_next_backup()
+        self.assertGreater(self.previous_report["final_height"], 0)
+        self.assertFalse(report.get("complete"), report)
