@@ -240,9 +240,13 @@ void EpochTracker::run_tick() {
 
 // Holders that joined together have links to each other, while those that lack their hand-over refuse them.
 bool EpochTracker::is_handover_delivery_in_doubt() const {
-  if (dependencies_.role != NodeRole::producer || !slot_ || stored_epoch_ == 0 ||
-      dependencies_.runtime.scheduler.get_time() < progress_time_ + progress_timeout) {
+  if (!slot_ || stored_epoch_ == 0 || dependencies_.runtime.scheduler.get_time() < progress_time_ + progress_timeout) {
     return false;
+  }
+  // So do relays. They deliver for the other validators, which would overload the holders in every halt.
+  if (dependencies_.role != NodeRole::producer) {
+    const auto is_holder = [](const auto& entry) { return entry.first.role == NodeRole::producer; };
+    return !slot_->address.empty() && std::ranges::none_of(peers_, is_holder);
   }
   for (NodeId holder = make_producer_id(0); holder.index < chain_->membership.producers.size(); ++holder.index) {
     if (chain_->is_member(holder) && holder != slot_->id && !peers_.contains(holder)) return true;

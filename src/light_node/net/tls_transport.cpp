@@ -103,6 +103,15 @@ void TlsTransport::set_membership(const std::shared_ptr<const ChainContext>& cha
   const auto has_left = [&](NodeId peer) {
     return previous->is_member(peer) && previous->get_identity_key(peer) != chain->get_identity_key(peer);
   };
+  // A former holder can return from a backup, and then lacks this hand-over.
+  const bool is_next_epoch = chain->membership.epoch == previous->membership.epoch + 1;
+  for (const ProducerMember& holder : previous->membership.producers) {
+    if (is_next_epoch && environment_.self.role < NodeRole::client && !holder.is_vacant() &&
+        std::ranges::count(chain->membership.producers, holder.address, &ProducerMember::address) == 0 &&
+        std::ranges::count(options_.bootstrap_addresses, holder.address) == 0) {
+      options_.bootstrap_addresses.push_back(holder.address);
+    }
+  }
   const Error reason{closed_code, fmt::format("the key is not a member in epoch {}", chain->membership.epoch)};
   for (auto& [peer, link] : links_) {
     if (!has_left(peer)) continue;
@@ -201,7 +210,7 @@ std::string TlsTransport::select_bootstrap_address(const ChainContext& chain) {
       if (chain.is_member(peer) && peer != options_.self) addresses.push_back(chain.get_address(peer));
     }
   }
-  return addresses.at(attempt / 2 % addresses.size());
+  return addresses.at((options_.bootstrap_addresses.empty() ? attempt : attempt / 2) % addresses.size());
 }
 
 void TlsTransport::dial_missing_connections(NodeId peer) {

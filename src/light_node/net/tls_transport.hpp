@@ -129,7 +129,7 @@ class TlsTransport final : public Transport {
   void remove_slot(const SlotPtr& slot);
   void report_disconnections();
 
-  const HostOptions options_;
+  HostOptions options_;
   const ConnectionEnvironment environment_;
   EventLoop& protocol_loop_;
   ClientDispatcher& client_dispatcher_;

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <cstdlib>
 
+#include <set>
+
 #include "base/hex.hpp"
 #include "membership/admission_node.hpp"
 #include "net/host.hpp"
@@ -20,6 +22,8 @@ namespace proofledger {
 namespace {
 
 constexpr Duration slot_check_interval = 100ms;
+/// Limits the rate of restarts if writes fail although space seems to be free, as under a quota.
+constexpr Duration disk_full_duration_min = 1s;
 /// How long a member that cannot bind its address looks for a hand-over that has moved it.
 constexpr Duration address_update_timeout = 15s;
 
@@ -37,6 +41,27 @@ HostOptions make_host_options(const NodeEnvironment& environment) {
                       .link_loss_percent = config.link_loss_percent};
   if (config.self.role != NodeRole::producer) options.handshake_count_max = 128;
   return options;
+}
+
+/// Holders that are restored from a backup of an earlier epoch listen at these, and lack the later hand-overs.
+std::set<std::string> list_former_holder_addresses(const EpochSource& epochs) {
+  constexpr size_t batch_size_max = size_t{1} << 20;
+  const std::shared_ptr<const ChainContext> genesis = epochs.find_chain(0);
+  const std::shared_ptr<const ChainContext> chain = epochs.get_chain();
+  std::set<std::string> addresses;
+  for (const ProducerMember& holder : genesis->membership.producers) addresses.insert(holder.address);
+  for (Epoch epoch = 0; epoch < chain->membership.epoch;) {
+    const std::vector<Handover> handovers = epochs.read_handovers(epoch, batch_size_max);
+    epoch += std::max<size_t>(handovers.size(), 1);
+    for (const Handover& handover : handovers) {
+      for (const ProducerUpdate& update : handover.delta.producers) {
+        if (update.member) addresses.insert(update.member->address);
+      }
+    }
+  }
+  for (const ProducerMember& holder : chain->membership.producers) addresses.erase(holder.address);
+  addresses.erase("");
+  return addresses;
 }
 
 /// Only a producer has endpoints that take a body. The other roles' limits fit a validator's memory budget.
@@ -153,8 +178,12 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
                     {config, environment.chain, environment.key_seed}, https_context, monitor);
   };
   const auto wait_for_disk_space = [&](std::string_view detail) {
+    const auto resume_time = std::chrono::steady_clock::now() + disk_full_duration_min;
+    const auto can_resume = [&] {
+      return std::chrono::steady_clock::now() >= resume_time && has_disk_space_to_resume(directory);
+    };
     return run_halted_node(fmt::format("waiting for free space in {}: {}", directory.string(), detail),
-                           {"disk_full", [&] { return has_disk_space_to_resume(directory); }});
+                           {"disk_full", can_resume});
   };
   // The path may now be on another disk, and the directory lock is void, so only an operator starts the node again.
   const auto wait_for_restart = [&](std::string_view detail) {
@@ -169,7 +198,7 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
     return wait_for_restart(error.what());
   } catch (const IoError& error) {
     if (monitor.find_deleted_directory()) return wait_for_restart(error.what());
-    if (!is_disk_full(directory)) throw;
+    if (!is_space_error(error) && !is_disk_full(directory)) throw;
     return wait_for_disk_space(error.what());
   }
   if (end == RunEnd::data_deleted)
@@ -198,17 +227,21 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
   DataDirectoryMonitor monitor(environment.config.data_directory);
   std::optional<MemberSlot> unbound_slot;
   while (true) {
+    NodeConfig config = environment.config;
     const auto slot =
         HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
-            .and_then([&](const auto& store) { return find_own_slot(environment, *store->get_chain()); });
+            .and_then([&](const auto& store) {
+              std::ranges::copy(list_former_holder_addresses(*store), std::back_inserter(config.producer_endpoints));
+              return find_own_slot(environment, *store->get_chain());
+            });
     PROOFLEDGER_RETURN_IF_ERROR(slot);
-    NodeConfig config = environment.config;
     if (const std::optional<MemberSlot>& member = *slot) {
       config.self = member->id;
       if (config.listen_address.empty()) config.listen_address = member->address;
       PROOFLEDGER_RETURN_IF_ERROR(check_anonymous_access(config, environment.chain));
     } else {
       config.listen_address.clear();
+      config.producer_endpoints = environment.config.producer_endpoints;
     }
     auto end = run_node_or_halt(*slot ? definition : make_admission_definition(definition.role),
                                 {config, environment.chain, environment.key_seed}, https_context, monitor);

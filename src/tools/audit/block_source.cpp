@@ -8,6 +8,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration status_timeout = 2s;
+constexpr unsigned attempt_count = 5;
 
 std::vector<uint32_t> list_current_holders(const Client& client) {
   const std::shared_ptr<const ChainContext> chain = client.get_epochs().get_chain();
@@ -36,10 +37,10 @@ class RemoteBlockSource final : public BlockSource {
   std::unique_ptr<Client> client_;
 };
 
-Result<Height> fetch_holder_height(Client& client, uint32_t producer_index) {
+Result<Height> fetch_holder_height(Client& client, uint32_t producer_index, bool requires_readiness) {
   const auto status = client.fetch_status(producer_index);
   PROOFLEDGER_RETURN_IF_ERROR(status);
-  if (!status->is_ready)
+  if (requires_readiness && !status->is_ready)
     return make_error("not_ready", "producer-{} has not caught up since its start", producer_index);
   return status->finalized_height;
 }
@@ -58,7 +59,7 @@ Result<std::unique_ptr<BlockSource>> connect_block_source(std::shared_ptr<const 
 }
 
 Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain,
-                                      const std::vector<std::string>& producer_addresses, unsigned attempt_count) {
+                                      const std::vector<std::string>& producer_addresses, bool requires_readiness) {
   const auto client =
       Client::create(chain, {.producer_addresses = producer_addresses, .settings = {.query_timeout = status_timeout}});
   PROOFLEDGER_RETURN_IF_ERROR(client);
@@ -67,8 +68,9 @@ Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>&
     const auto next_attempt_time = std::chrono::steady_clock::now() + status_timeout;
     const std::vector<uint32_t> holders = list_current_holders(**client);
     heights.resize(holders.size());
-    run_in_parallel(holders.size(), static_cast<unsigned>(holders.size()),
-                    [&](size_t index) { heights[index] = fetch_holder_height(**client, holders[index]); });
+    run_in_parallel(holders.size(), static_cast<unsigned>(holders.size()), [&](size_t index) {
+      heights[index] = fetch_holder_height(**client, holders[index], requires_readiness);
+    });
     std::optional<Height> highest;
     for (const Result<Height>& height : heights) {
       if (height) highest = std::max(highest.value_or(0), *height);

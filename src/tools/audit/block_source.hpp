@@ -23,6 +23,7 @@ Result<std::unique_ptr<BlockSource>> connect_block_source(std::shared_ptr<const 
 
 /// Returns the highest height that a holder reports as final. Holders that are down or paused cost a short timeout.
 Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain,
-                                      const std::vector<std::string>& producer_addresses, unsigned attempt_count = 5);
+                                      const std::vector<std::string>& producer_addresses,
+                                      bool requires_readiness = true);
 
 }  // namespace proofledger

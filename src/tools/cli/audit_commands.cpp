@@ -59,6 +59,8 @@ Result<AuditOptions> complete_options(AuditOptions options) {
   }
   if (!options.validator_urls.empty() || options.skips_validators) return options;
   options.holder_urls = cluster->list_reachable_urls(NodeRole::producer);
+  // A prover has no headers, but may be the only node with a later epoch.
+  std::ranges::move(cluster->list_reachable_urls(NodeRole::prover), std::back_inserter(options.holder_urls));
   options.validator_urls = cluster->list_reachable_urls(NodeRole::validator);
   if (std::vector<std::string>& urls = options.validator_urls; urls.size() > options.validator_sample_size) {
     print_progress(fmt::format("checking a random sample of {} of {} validators; see --validator-sample",
@@ -82,7 +84,7 @@ Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& c
 Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
   const auto options = complete_options(given_options);
   PROOFLEDGER_RETURN_IF_ERROR(options);
-  const std::vector<std::string>& addresses = options->connection.producer_addresses;
+  const std::vector<std::string> addresses = list_producer_addresses(options->connection);
   const auto chain = load_client_chain(options->connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   auto client_options = load_client_options(options->connection);

@@ -43,7 +43,7 @@ uint64_t get_wall_time_ms() {
 
 Result<RecoverySession> open_session(const RecoveryOptions& options) {
   return load_client_chain(options.connection).map([&](std::shared_ptr<const ChainContext> genesis) {
-    return RecoverySession{std::move(genesis), options.connection.producer_addresses};
+    return RecoverySession{std::move(genesis), list_producer_addresses(options.connection)};
   });
 }
 
@@ -64,8 +64,9 @@ Result<std::vector<StoredTip>> fetch_stored_tips(const RecoveryOptions& options,
   PROOFLEDGER_RETURN_IF_ERROR(urls);
   if (const fs::path& directory = options.connection.cluster_directory; urls->empty() && !directory.empty()) {
     const Cluster cluster = load_cluster(directory).value_or(Cluster());
-    *urls = cluster.list_reachable_urls(NodeRole::producer);
-    std::ranges::move(cluster.list_reachable_urls(NodeRole::validator), std::back_inserter(*urls));
+    for (const NodeRole role : {NodeRole::producer, NodeRole::prover, NodeRole::validator}) {
+      std::ranges::move(cluster.list_reachable_urls(role), std::back_inserter(*urls));
+    }
   }
   std::vector<StoredTip> tips;
   const std::vector<NodeReport> reports = fetch_node_reports(*urls);

@@ -55,7 +55,7 @@ Status retire_node(Cluster& cluster, NodeId node) {
   }
   // An interrupted call may have left files without an entry in the description.
   rename_node_files(cluster.layout, node);
-  return {};
+  return node.role == NodeRole::producer ? update_producer_endpoints(cluster, cluster.nodes) : Status();
 }
 
 }  // namespace proofledger

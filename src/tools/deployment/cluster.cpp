@@ -122,6 +122,18 @@ std::vector<std::string> Cluster::list_reachable_urls(NodeRole role) const {
   return urls;
 }
 
+std::vector<std::string> Cluster::list_changed_holder_addresses() const {
+  uint32_t retired_count = count_nodes(hosts, &HostPlan::producer_count) + count_nodes(hosts, &HostPlan::archive_count);
+  std::vector<std::string> addresses;
+  for (const NodePlan& node : nodes) {
+    if (node.id.role != NodeRole::producer) continue;
+    if (!node.is_added) --retired_count;
+    addresses.resize(std::max<size_t>(addresses.size(), node.id.index + 1));
+    addresses[node.id.index] = node.get_advertised_address();
+  }
+  return retired_count == 0 ? std::vector<std::string>() : addresses;
+}
+
 Result<NodePlan> Cluster::find_node(std::string_view name) const {
   const auto node = std::ranges::find(nodes, name, [](const NodePlan& plan) { return format_node_id(plan.id); });
   if (node != nodes.end()) return *node;

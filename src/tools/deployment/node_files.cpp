@@ -27,6 +27,17 @@ Status apply_to_nodes(std::span<const NodePlan> nodes, const std::function<Statu
   return {};
 }
 
+template <typename Value>
+Status set_config_key(const fs::path& path, std::string_view key, const Value& value) {
+  auto document = read_text_file(path).and_then(parse_document);
+  if (!document) return make_error("config_invalid", "configuration {}: {}", path.string(), document.error().message);
+  document->insert_or_assign(key, value);
+  std::ostringstream text;
+  text << *document << '\n';
+  replace_text_file(path, text.str(), Durability::synced);
+  return {};
+}
+
 }  // namespace
 
 KeySeed derive_node_key(const KeySeed& host_seed, NodeId node) {
@@ -41,6 +52,7 @@ Status write_missing_node_files(const Cluster& cluster, std::span<const NodePlan
   return apply_to_nodes(nodes, [&](const NodePlan& node) -> Status {
     if (!fs::exists(layout.get_config_file(node.id))) {
       replace_text_file(layout.get_config_file(node.id), format_node_config(cluster, node), Durability::synced);
+      PROOFLEDGER_RETURN_IF_ERROR(update_producer_endpoints(cluster, {&node, 1}));
     }
     if (node.is_added || fs::exists(layout.get_key_file(node.id))) return {};
     return read_key_file(layout.get_host_key_file(node.host.name)).and_then([&](const KeySeed& host_seed) {
@@ -56,14 +68,18 @@ Status set_link_loss(const Cluster& cluster, std::span<const NodePlan> nodes, ui
   }
   return apply_to_nodes(nodes, [&](const NodePlan& node) -> Status {
     if (node.id.role != NodeRole::validator) return {};
+    return set_config_key(cluster.layout.get_config_file(node.id), "link_loss_percent", loss_percent);
+  });
+}
+
+Status update_producer_endpoints(const Cluster& cluster, std::span<const NodePlan> nodes) {
+  std::vector<std::string> addresses = cluster.list_changed_holder_addresses();
+  std::erase(addresses, "");
+  if (addresses.empty()) return {};
+  const std::string endpoints = fmt::format("{}", fmt::join(addresses, ","));
+  return apply_to_nodes(nodes, [&](const NodePlan& node) {
     const fs::path path = cluster.layout.get_config_file(node.id);
-    auto document = read_text_file(path).and_then(parse_document);
-    if (!document) return make_error("config_invalid", "configuration {}: {}", path.string(), document.error().message);
-    document->insert_or_assign("link_loss_percent", loss_percent);
-    std::ostringstream text;
-    text << *document << '\n';
-    replace_text_file(path, text.str(), Durability::synced);
-    return {};
+    return fs::exists(path) ? set_config_key(path, "producer_endpoints", endpoints) : Status();
   });
 }
 

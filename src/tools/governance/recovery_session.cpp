@@ -13,7 +13,10 @@ constexpr Duration poll_interval = 100ms;
 /// Calls `start` with a client and a completion handler, and runs the client on this thread until that is called.
 template <typename Value, typename Start>
 Result<Value> run_operation(const RecoverySession& session, Start start) {
-  const auto host = Host::create(*session.genesis, {.producer_addresses = session.producer_addresses});
+  HostOptions options{.producer_addresses = session.producer_addresses,
+                      .bootstrap_addresses = session.producer_addresses};
+  std::erase(options.bootstrap_addresses, "");
+  const auto host = Host::create(*session.genesis, options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
   const Runtime runtime = (*host)->get_runtime();
   runtime.logger.set_level(spdlog::level::off);
@@ -41,8 +44,13 @@ Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration
   PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*draft.chain, draft.signed_recovery));
   // The file of an earlier halt has a lock below the final height. Holders that are not ready now need a new final
   // block to become so.
-  const Height initial_height = std::max(draft.get_recovery().locked_block.key.height,
-                                         fetch_finalized_height(genesis, producer_addresses, 1).value_or(0));
+  Result<Height> reported_height;
+  do {
+    reported_height = fetch_finalized_height(genesis, producer_addresses, /*requires_readiness=*/false);
+  } while (!reported_height && reported_height.error().code == "cluster_unreachable" &&
+           std::chrono::steady_clock::now() < deadline);
+  PROOFLEDGER_RETURN_IF_ERROR(reported_height);
+  const Height initial_height = std::max(draft.get_recovery().locked_block.key.height, *reported_height);
   PROOFLEDGER_RETURN_IF_ERROR(run_operation<void>(*this, [&](RecoveryClient& client, auto on_done) {
     client.start_application(draft.signed_recovery, timeout, on_done);
   }));
