@@ -1,4 +1,4 @@
-# Open: a restart hides a stall without a release quorum
+# A restart hid a stall without a release quorum
 
 **Found by.** A model tester of the index and date fixes. Version 0.2.0 never reported this stall.
 
@@ -8,7 +8,7 @@ stall for 10 s.
 **Cause.** The replay after a start finalizes the stored blocks that were never released, so the age starts from those. The
 released height and its time are not stored.
 
-**Fix.** None was built. The other holders' heights are no substitute: the highest rises with their restarts, and the lowest may
-only lag.
+**Fix.** Since the holders [acknowledge each proposal](unreleased-final-blocks.md), no block becomes final without a release quorum. So the last
+stored block is as old as the stall. The other holders' heights were rejected: the highest rises with their restarts, and the lowest may only lag.
 
-**Test.** `StallReportingTest.RestartWithoutAReleaseQuorumKeepsTheFinalityAge` is expected to fail.
+**Tests.** `StallReportingTest.RestartWithoutAReleaseQuorumKeepsTheFinalityAge` and `RestartWithAnUnreleasedBlockKeepsTheFinalityAge`.

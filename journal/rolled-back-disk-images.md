@@ -34,16 +34,10 @@ for a site, for all validators, or for one validator beside two liars.
 
 ## What stays open
 
-**A rollback across a hand-over** has [its own entry](rollback-across-handover-fork.md).
+A rollback [across a hand-over](rollback-across-handover-fork.md), and one of a [final block without a receipt](unreleased-final-blocks.md), were fixed later.
 
 **The rollback of every disk.** Take images of all disks at time t. In one history the power fails at t. In another the chain runs on, and
 the images are restored later. Every node starts from the same bytes in both, and wall clocks cannot tell a long outage from the
 second. So a rule that resumes unaided in the first resumes in the second, and reverts its blocks. Only state outside the images helps: a
 `start_id_file` on another disk detects an image from before the validator's previous start. `endorsement_total_rollback` and
 `test_rollback_of_every_disk_reverts_no_payment` show it.
-
-**A final block that has no receipt yet.** Between a finality certificate and its sync, only validators' records protect the block. If the
-power fails then, and a third of the stake is rolled back, the block can be replaced. No client has its receipt, but a node that reported it
-aborts. One of 100 random scenarios hit this, so that phase now cuts the power when every final block is released, and
-`RollbackTest.UnreleasedFinalBlockIsKept` has the case. A fix needs holders to sync a lock before validators vote, which is another
-phase of the protocol; it was not attempted.

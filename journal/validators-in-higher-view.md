@@ -17,5 +17,5 @@ lower view sends them upward once a second, and the producers enter the lowest r
 **Cost.** One more member message, and one view change after such a partition. A record of an earlier version has no requests, so a validator that is
 in this state already stays there until the views pass it. Deleting its `voting-record` ends that.
 
-**Tests.** `ValidatorReconnectionTest.MinorityVotesAgainAfterAPartitionAndARestart`, `ReportedViewNeedsTheRequestsOfEnoughCandidatesAndCountsOnce` and
+**Tests.** `ValidatorReconnectionTest.MinorityVotesAgainAfterAPartitionAndARestart`, `ReportedViewNeedsEnoughRequestsAndCountsOnce` and
 `VotingRecordTest.ViewRequestsAreKeptIfTheyFit`.

@@ -63,6 +63,11 @@ class BackupTest(ClusterTestCase):
         self.cluster.wait_until_ready("validator-2")
         self.assertIn("no intact voting record", (self.cluster.directory / "logs/validator-2.log").read_text())
 
+    def test_backup_omits_the_voting_record_of_a_holder(self) -> None:
+        self.assertTrue((self.cluster.directory / "data/producer-2/consensus/voting-record").exists())
+        self.back_up("producer-2", "holder")
+        self.assertEqual(list(self.get_path("holder").rglob("voting-*")), [])
+
     def test_incremental_backup_links_intact_unchanged_files(self):
         self.back_up("producer-2", "source")
         data_directory = self.get_path("stopped")

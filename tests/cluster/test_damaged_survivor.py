@@ -53,6 +53,8 @@ class DamagedSurvivorTest(RestoreTestCase):
 
     def remove_certificate_copy(self):
         (self.get_data_directory(SURVIVOR) / "blocks/final-certificate").unlink()
+        # The lock in the voting record is a certificate too.
+        shutil.rmtree(self.get_data_directory(SURVIVOR) / "consensus")
 
     def assert_survivor_stops_recovery(self):
         self.assert_error(self.recover_cluster(survey_seconds=2, expected_exit_code=1), "recovery_outdated", SURVIVOR)
@@ -75,13 +77,13 @@ class DamagedSurvivorTest(RestoreTestCase):
 
     def test_snapshot_alone_stops_the_recovery(self):
         self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)
-        for name in ("headers", "blocks", "index"):
+        for name in ("headers", "blocks", "consensus", "index"):
             shutil.rmtree(self.get_data_directory(SURVIVOR) / name)
         self.assert_survivor_stops_recovery()
 
     def test_index_alone_stops_the_recovery(self):
         self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)
-        for name in ("headers", "blocks", "snapshots"):
+        for name in ("headers", "blocks", "consensus", "snapshots"):
             shutil.rmtree(self.get_data_directory(SURVIVOR) / name)
         self.assert_survivor_stops_recovery()
 

@@ -310,6 +310,20 @@ TEST_F(VotingRulesTest, EndorsedBaseBindsLaterViews) {
   EXPECT_EQ(vote({3, 1}, fork[2], genesis), "lock_not_extended");
 }
 
+TEST_F(VotingRulesTest, ViewWithoutACertificateLeavesTheNextOneToAnotherEndorsement) {
+  enter_first_view();
+  rules.update_views(0, 1);
+  EXPECT_FALSE(rules.is_abstaining());
+  rules.update_views(0, 2);
+  view_join = make_join(2, genesis);
+  EXPECT_EQ(vote({2, 1}, trunk[1], genesis), "abstaining");
+  EXPECT_EQ(join(view_join), "abstaining");
+  rules.discard_unused_record();
+  enter_first_view();
+  rules.update_views(2, 3);
+  EXPECT_EQ(join(make_join(3, genesis)), "ok");
+}
+
 TEST_F(VotingRulesTest, EmptyDiskRejoinsOnlyByFinality) {
   rules = VotingRules(std::nullopt, genesis);
   EXPECT_EQ(join(view_join, true), "abstaining");

@@ -1,4 +1,5 @@
 #include "availability/messages.hpp"
+#include "consensus/messages.hpp"
 #include "faults/faults.hpp"
 #include "faults/forwarding_transport.hpp"
 
@@ -16,6 +17,18 @@ class HeightUnderstater final : public ForwardingTransport {
       }
     }
     return ForwardingTransport::send(peer, channel, std::move(message));
+  }
+
+  Status on_message(NodeId peer, Channel channel, ByteSpan message) override {
+    auto status =
+        channel == Channel::consensus ? decode_alternative<ConsensusMessage, ProducerStatus>(message) : std::nullopt;
+    if (!status) return ForwardingTransport::on_message(peer, channel, message);
+    std::vector<Hash>& digests = status->acknowledgement.digests;
+    for (const BallotId& ballot : status->state.ballots) {
+      if (digests.size() == acknowledged_ballot_count_max) digests.erase(digests.begin());
+      digests.push_back(ballot.digest);
+    }
+    return ForwardingTransport::on_message(peer, channel, *encode_consensus_message(std::move(*status)));
   }
 };
 

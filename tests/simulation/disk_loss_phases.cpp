@@ -197,18 +197,6 @@ void roll_back_failure_domain(SimulatedCluster& cluster, SeededRandom& random) {
   for (ClusterMember& added : cluster.get_members() | std::views::drop(member_count))
     unreachable_members.push_back(&added);
   cluster.run_for(random.draw_duration({200ms, 3s}));
-  // RollbackTest.UnreleasedFinalBlockIsKept has the case of a final block that no holder has released.
-  const TimePoint load_end_time = cluster.get_simulator().get_time() + 2s;
-  cluster.wait_until("every final block is released", [&] {
-    if (cluster.get_simulator().get_time() >= load_end_time) {
-      cluster.stop_load();
-      if (has_change) start_members(restarted_members);
-    }
-    return std::ranges::any_of(holders, [&](const ClusterMember* holder) {
-      return holder->host.is_running() && holder->get_status().is_ready &&
-             holder->get_number("finalized_height") >= cluster.get_finalized_height();
-    });
-  });
 
   for (const MemberList* members : {&rolled_back_members, &unreachable_members, &restarted_members}) {
     for (const ClusterMember* member : *members) member->host.lose_power();

@@ -73,7 +73,10 @@ TEST_F(ViewChangeTest, SilentLeaderIsReplacedAndFollowsAfterwards) {
   EXPECT_EQ(cluster.get_status(make_producer_id(0)).labels["leader"], "producer-1");
 }
 
-TEST_F(ViewChangeTest, DeadSuccessorIsSkipped) {
+TEST(SevenProducerViewChangeTest, DeadSuccessorIsSkipped) {
+  ConsensusCluster cluster({.producer_count = 7});
+  cluster.add_blocks(2);
+  ASSERT_TRUE(cluster.wait_until_final(1s));
   cluster.get_producer_host(1).crash();
   cluster.simulator.run_for(100ms);
   cluster.get_producer_host(0).crash();
@@ -160,8 +163,27 @@ TEST_F(ViewChangeTest, EquivocationIsKeptAsEvidence) {
 }
 
 TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
-  // Only the validators see what the first leader certifies from now on.
-  cluster.filters[make_producer_id(0)] = [](NodeId receiver, const ConsensusMessage& message) {
+  // Only the validators see what the first leader certifies from now on. It does not wait for true acknowledgements.
+  Acknowledgement forged;
+  for (uint32_t index = 1; index < 4; ++index) {
+    cluster.filters[make_producer_id(index)] = [&](NodeId receiver, ConsensusMessage& message) {
+      auto* status = std::get_if<ProducerStatus>(&message);
+      if (status != nullptr && receiver == make_producer_id(0)) status->acknowledgement = forged;
+      return true;
+    };
+  }
+  const auto acknowledge = [&] {
+    for (uint32_t index = 1; index < 4; ++index) {
+      EXPECT_TRUE(cluster.get_producer(0).on_message(make_producer_id(index), Channel::consensus,
+                                                     *encode_consensus_message(forged)));
+    }
+  };
+  cluster.filters[make_producer_id(0)] = [&](NodeId receiver, const ConsensusMessage& message) {
+    if (const auto* sent = std::get_if<SignedProposal>(&message)) {
+      const ChainContext& chain = cluster.chain.get_context();
+      forged.digests = {hash_vote(chain.chain_id, make_vote(chain, sent->proposal))};
+      cluster.simulator.schedule(0s, acknowledge);
+    }
     return receiver.role == NodeRole::validator || std::holds_alternative<ProducerStatus>(message);
   };
   cluster.add_blocks(1);

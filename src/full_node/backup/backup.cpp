@@ -209,6 +209,7 @@ class BackupWriter {
         continue;
       }
       for (const fs::path& path : list_files(name)) {
+        if (path.string().starts_with("consensus/voting-")) continue;
         const auto file = open_source(options_.data_directory / path);
         if (!file || path.extension() == ".tmp") continue;
         if (name == "evidence" || name == "consensus" || name == "handovers" ||

@@ -9,6 +9,9 @@ namespace proofledger {
 /// them gives its receipts or state to a client.
 size_t compute_release_count(const Membership& membership);
 
+/// Returns true if the distinct members `holder_indexes` are a release quorum, in at least two failure domains.
+bool has_release_quorum(const Membership& membership, std::span<const uint32_t> holder_indexes);
+
 /// Returns a release quorum if `header` ends the epoch of `chain`, and otherwise 0. With that many custody signers,
 /// every read quorum of the epoch has an honest holder that knows of its end.
 size_t count_handover_signers_min(const ChainContext& chain, const BlockHeader& header);

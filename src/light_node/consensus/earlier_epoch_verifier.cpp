@@ -7,18 +7,18 @@ void EarlierEpochVerifier::verify_certificate(const QuorumCertificate& certifica
   if (std::exchange(is_verifying_, true)) return;
   run_job(
       queue_,
-      [&epochs = *context_.epoch.epochs, certificate] {
+      [&epochs = *context_.epoch.epochs, certificate]() -> std::optional<bool> {
         const std::shared_ptr<const ChainContext> chain = epochs.find_chain(certificate.vote.epoch);
         const std::vector<Handover> ending = epochs.read_handovers(certificate.vote.epoch, 0);
-        if (!chain || ending.empty())
-          throw IoError(fmt::format("a stored hand-over up to epoch {} is unreadable", certificate.vote.epoch));
+        // The failed read has scheduled the repair of the hand-over.
+        if (!chain || ending.empty()) return std::nullopt;
         // Retired keys finalize nothing after their epoch.
         return certificate.vote.justify_tip.height <= ending.front().finality.headers.front().height &&
                verify_quorum_certificate(*chain, certificate).has_value();
       },
-      [this, certificate, on_verified = std::move(on_verified)](bool is_valid) {
+      [this, certificate, on_verified = std::move(on_verified)](std::optional<bool> is_valid) {
         is_verifying_ = false;
-        on_verified(is_valid ? &certificate : nullptr);
+        if (is_valid) on_verified(*is_valid ? &certificate : nullptr);
       });
 }
 

@@ -12,7 +12,8 @@ class EarlierEpochVerifier {
   explicit EarlierEpochVerifier(const ConsensusContext& context)
       : context_(context), queue_(context.runtime.scheduler.create_job_queue("earlier-epoch", 1)) {}
 
-  /// Passes null to `on_verified` if `certificate` is invalid. Never calls it if another verification is running.
+  /// Passes null to `on_verified` if `certificate` is invalid. Never calls it if another verification is running,
+  /// or a stored hand-over is unreadable.
   void verify_certificate(const QuorumCertificate& certificate,
                           std::function<void(const QuorumCertificate*)> on_verified);
 

@@ -229,18 +229,46 @@ void Follower::adopt_join_request(NodeId source, JoinRequest request) {
 }
 
 void Follower::adopt_quorum(const Hash& digest, const AggregateSignature& aggregate) {
-  certificate_verifier_.add_verified(digest, aggregate);
   const Join* join = joins_.find_ballot(digest);
   const auto proposal =
       std::ranges::find(get_proposals(), digest, [](const auto& item) { return item.second->digest; });
   if (join != nullptr) {
+    certificate_verifier_.add_verified(digest, aggregate);
     adopt_view_certificate(context_.self, ViewCertificate{*join, aggregate});
   } else if (proposal != get_proposals().end()) {
-    const QuorumCertificate certificate{proposal->second->vote, aggregate};
-    adopt_certificate(certificate);
-    on_certificate_assembled_(certificate);
+    proposal->second->held_quorum = aggregate;
+    adopt_held_quorums();
   }
   update_state();
+}
+
+void Follower::adopt_held_quorums() {
+  bool has_adopted = false;
+  // A certificate removes entries.
+  for (const auto& [round, entry] : ProposalPool::Entries(get_proposals())) {
+    if (!entry->held_quorum || !listener_.is_acknowledged(*entry)) continue;
+    const QuorumCertificate certificate{entry->vote, *std::exchange(entry->held_quorum, std::nullopt)};
+    certificate_verifier_.add_verified(entry->digest, certificate.aggregate);
+    adopt_certificate(certificate);
+    on_certificate_assembled_(certificate);
+    has_adopted = true;
+  }
+  if (has_adopted) update_state();
+}
+
+std::optional<Status> Follower::apply_voting_rules(VotingRules& rules, const ProposalPool::Entry& proposal) {
+  Status status = rules.accept_vote(proposal.vote, proposal.signed_proposal.proposal, *proposal.justify,
+                                    view_certificate_->join, headers_);
+  if (status || status.error().code != "lock_not_extended") return status;
+  const VotingRecord& record = rules.get_record();
+  const HeaderTree::Key oldest = headers_.find_oldest_link(HeaderTree::get_key(proposal.vote.justify_tip), 0);
+  if (oldest.height > std::max(record.locked_block.height, headers_.get_final_header().height)) {
+    // The headers between the locked block and this justify have not arrived yet.
+    finality_.fetch_header(oldest);
+    return std::nullopt;
+  }
+  context_.links.send_to_upstreams(encode_consensus_message(LockReport{record.lock}));
+  return status;
 }
 
 void Follower::refuse_join(View view) {

@@ -42,6 +42,9 @@ class FollowerListener {
   virtual void on_challenge_paths(NodeId /*peer*/, const ChallengePaths& /*paths*/) {}
   /// A validator has joined `view` or below, and no longer votes in the certified view. `view_requests` are verified.
   virtual void on_view_reported(View /*view*/, const std::vector<ViewRequest>& /*view_requests*/) {}
+  virtual Status on_acknowledgement(NodeId /*peer*/, const Acknowledgement& /*acknowledgement*/) { return {}; }
+  /// Returns true if the quorum that this node has collected for `proposal` may become a certificate.
+  virtual bool is_acknowledged(const ProposalPool::Entry& /*proposal*/) const { return true; }
   virtual Status on_producer_status(NodeId peer, const ProducerStatus& status);
 };
 
@@ -60,8 +63,11 @@ class Follower {
   /// Adopts what this node read from its own disk, unless it is from another epoch.
   void restore_state(View view, const QuorumCertificate& certificate);
   void add_header(const BlockHeader& header);
-  /// Fetches a header that is not final. Repeat the call until get_headers() has it.
-  void fetch_header(const HeaderTree::Key& key) { finality_.fetch_header(key); }
+  /// Returns the result of VotingRules::accept_vote() for the verified `proposal`, and reports a lock that refuses it.
+  /// Returns nothing while it fetches the headers that decide it; repeat the call then.
+  std::optional<Status> apply_voting_rules(VotingRules& rules, const ProposalPool::Entry& proposal);
+  /// Adopts the collected quorums that the listener admits now.
+  void adopt_held_quorums();
   /// Returns true if a peer with `state` has something that this node needs.
   bool is_behind(const SyncState& state) const;
   void request_sync(NodeId peer) const;

@@ -76,6 +76,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           [&](ProducerStatus& status) {
             return check_sync_state(status.state).and_then([&] { return listener_.on_producer_status(peer, status); });
           },
+          [&](Acknowledgement& acknowledgement) { return listener_.on_acknowledgement(peer, acknowledgement); },
           [&](SyncRequest& request) { return handle_sync_request(peer, request); },
           [&](ProposalAnnouncement& announcement) {
             if (is_upstream && guard_.try_admit(peer)) listener_.on_proposal_announced(peer, announcement.ballot);

@@ -93,6 +93,7 @@ void Leader::request_joins() {
 
 void Leader::publish_join(std::vector<JoinEndorsement> endorsements) {
   has_published_endorsements_ = !endorsements.empty();
+  has_endorsed_join_ = has_endorsed_join_ || has_published_endorsements_;
   JoinRequest request{.join = join_,
                       .attempt = ++join_attempt_,
                       .base = bases_.at(join_.base_rank),

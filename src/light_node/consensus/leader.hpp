@@ -22,6 +22,8 @@ class Leader {
   View get_view() const { return view_; }
   /// Returns false if the view turns out to have started without this process.
   bool is_valid() const;
+  /// Returns true if validators with a rolled-back record may vote in this view.
+  bool has_endorsed_join() const { return has_endorsed_join_; }
   /// Queues `certificate` for the next call of advance(), which sends it unless a proposal carries it.
   void add_certificate(const QuorumCertificate& certificate);
   /// Ignores an endorsement of any Join but the latest. Fails if the signature is invalid.
@@ -53,6 +55,8 @@ class Leader {
   Join join_;
   std::vector<JoinEndorsement> endorsements_;
   bool has_published_endorsements_ = false;
+  /// The same, for any Join of the view.
+  bool has_endorsed_join_ = false;
   TimePoint join_time_;
   /// The base of each attempt; the view certificate may be for any of them.
   std::map<Rank, QuorumCertificate> bases_;

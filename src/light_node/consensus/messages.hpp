@@ -157,6 +157,16 @@ struct EndorsedJoin {
   JoinEndorsement endorsement;
 };
 
+inline constexpr size_t acknowledged_ballot_count_max = 2 * pipeline_depth;
+
+/// From a holder to the leader: the proposals that its durable voting record covers. See Acknowledger.
+struct Acknowledgement {
+  /// At most acknowledged_ballot_count_max.
+  std::vector<Hash> digests;
+  /// As in JoinEndorsement.
+  bool is_recovered = false;
+};
+
 /// Every producer sends this to every other producer, periodically and when it changes.
 struct ProducerStatus {
   /// The highest view that the sender knows to be requested or certified.
@@ -176,6 +186,8 @@ struct ProducerStatus {
   std::optional<SignerSet> voters;
   /// The pending Join, if it covers challenges and the sender endorses it.
   std::optional<EndorsedJoin> endorsed_join;
+  /// The latest one, for a producer that has just become the leader or has missed it.
+  Acknowledgement acknowledgement;
 };
 
 inline constexpr size_t header_response_count_max = 256;
@@ -197,10 +209,11 @@ struct FinalityRequest {
   Height first_height = 0;
 };
 
-using ConsensusMessage = std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal,
-                                      ViewCertificate, SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport,
-                                      ChallengePaths, HeaderRequest, HeaderResponse, FinalityRequest, FinalityProof,
-                                      ProposalAnnouncement, Ping, Pong, RoundTripReport, LockReport, ViewReport>;
+using ConsensusMessage =
+    std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
+                 SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
+                 HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport,
+                 LockReport, ViewReport, Acknowledgement>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);

@@ -49,7 +49,7 @@ void Pacemaker::inherit_state(const Pacemaker& previous) {
   is_starting_ = previous.is_starting_;
   is_draining_ = previous.is_draining_;
   silence_timeout_ = previous.silence_timeout_;
-  progress_timeout_ = previous.progress_timeout_;
+  // Not progress_timeout_: validators that ended an outage in the last block cannot vote in the implicit view.
   replacement_interval_ = previous.replacement_interval_;
   for (NodeId peer = make_producer_id(0); peer.index < peers_.size(); ++peer.index) {
     const ChainContext& previous_chain = previous.context_.chain;

@@ -7,11 +7,20 @@
 namespace proofledger {
 namespace {
 
+// The record names no key, so that a copy of another holder's directory starts. Such a copy is ignored.
+std::unique_ptr<VotingRecordFile> open_record_file(const ProducerConsensus::Dependencies& dependencies) {
+  auto file = VotingRecordFile::open(dependencies.runtime.file_system, dependencies.directory,
+                                     dependencies.handover_store.get_genesis_chain(), PublicKey());
+  if (!file) throw IoError(file.error().message);
+  return std::move(*file);
+}
+
 /// Runs one ProducerEngine after the other, and assembles the hand-overs between them.
 class EngineSequence final : public ProducerConsensus {
  public:
   explicit EngineSequence(Dependencies dependencies)
       : dependencies_(std::move(dependencies)),
+        record_file_(open_record_file(dependencies_)),
         epochs_({.runtime = dependencies_.runtime,
                  .store = dependencies_.handover_store,
                  .role = NodeRole::producer,
@@ -56,7 +65,7 @@ class EngineSequence final : public ProducerConsensus {
       submit_handover();
     };
     const bool is_first_engine = engine_ == nullptr;
-    engine_ = ProducerEngine::create({runtime, epoch, dependencies_, on_finalized}, engine_.get());
+    engine_ = ProducerEngine::create({runtime, epoch, dependencies_, *record_file_, on_finalized}, engine_.get());
     if (!is_first_engine) dependencies_.host.on_epoch_started(epoch.chain);
     return *engine_;
   }
@@ -84,6 +93,7 @@ class EngineSequence final : public ProducerConsensus {
   }
 
   const Dependencies dependencies_;
+  const std::unique_ptr<VotingRecordFile> record_file_;
   EpochSwitch epochs_;
   std::unique_ptr<ProducerEngine> engine_;
   /// For the last block of an epoch that the host executed most recently. It has no certificate yet.

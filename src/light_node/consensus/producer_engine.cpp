@@ -1,5 +1,7 @@
 #include "consensus/producer_engine.hpp"
 
+#include "consensus/acknowledgement_table.hpp"
+#include "consensus/acknowledger.hpp"
 #include "consensus/challenge_monitor.hpp"
 #include "consensus/evidence_file.hpp"
 #include "consensus/leader.hpp"
@@ -31,6 +33,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         host_(dependencies.producer.host),
         incarnation_(context_.draw_hash()),
         follower_(context_, *verifier_, dependencies.producer.header_store, *this),
+        acknowledger_(context_, follower_, dependencies.record_file, [this] { send_acknowledgement(); }),
+        acknowledgements_(context_.chain.membership),
         pacemaker_(context_, identity_key_),
         challenge_monitor_(context_, follower_),
         evidence_queue_(context_.runtime.scheduler.create_job_queue("evidence", 1)),
@@ -181,6 +185,33 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     schedule_update(0ms);
   }
 
+  Status on_acknowledgement(NodeId peer, const Acknowledgement& acknowledgement) override {
+    if (peer.role != NodeRole::producer) return {};
+    PROOFLEDGER_RETURN_IF_ERROR(acknowledgements_.set_acknowledgement(peer.index, acknowledgement));
+    follower_.adopt_held_quorums();
+    return {};
+  }
+
+  // Only the first certificate of a view can leave out a locked block. Another leader may have had endorsements.
+  bool is_acknowledged(const ProposalPool::Entry& proposal) const override {
+    const View view = proposal.vote.rank.view;
+    const bool may_be_endorsed = !leader_ || leader_->get_view() != view || leader_->has_endorsed_join();
+    return acknowledgements_.is_acknowledged(proposal.digest,
+                                             proposal.vote.justify_rank.view != view && may_be_endorsed);
+  }
+
+  Acknowledgement make_acknowledgement() const {
+    return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value()};
+  }
+
+  void send_acknowledgement() {
+    if (const NodeId leader = make_producer_id(context_.chain.get_leader(std::max<View>(entered_view_, 1)));
+        leader != context_.self) {
+      context_.send(leader, make_acknowledgement());
+    }
+    std::ignore = on_acknowledgement(context_.self, make_acknowledgement());
+  }
+
   Status on_producer_status(NodeId peer, const ProducerStatus& status) override {
     if (peer.role != NodeRole::producer) return FollowerListener::on_producer_status(peer, status);
     if (!status.overdue_challenges.empty() && status.overdue_challenges.size() != peer_states_.size()) {
@@ -194,6 +225,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
           peer.index, *status.voters, context_.get_time()));
     }
     if (leader_ && status.endorsed_join) PROOFLEDGER_RETURN_IF_ERROR(leader_->add_endorsement(*status.endorsed_join));
+    PROOFLEDGER_RETURN_IF_ERROR(on_acknowledgement(peer, status.acknowledgement));
     request_missed_state(peer, status.state);
     if (status.view_request || !status.is_leading || status.is_draining) update_engine();
     return {};
@@ -269,6 +301,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     needs_update_ = true;
     if (std::exchange(is_updating_, true)) return;
     while (std::exchange(needs_update_, false)) {
+      acknowledger_.advance();
       update_view();
       report_to_host();
       endorse_pending_join();
@@ -302,7 +335,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void update_view() {
     pacemaker_.raise_refused_view(follower_.get_refused_view());
     const Rank highest_rank = follower_.get_highest_certificate().vote.rank;
-    const View certified_view = std::max({follower_.get_certified_view(), highest_rank.view, view_floor_});
+    const View certified_view =
+        std::max({follower_.get_certified_view(), highest_rank.view, view_floor_, acknowledger_.get_view()});
     pacemaker_.raise_view(certified_view, {});
     if (certified_view < entered_view_ && highest_rank > entry_rank_) pacemaker_.return_to_view(certified_view);
     // Each Join raises the view once, so that an abandoned one does not undo the return.
@@ -411,7 +445,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
             .state = follower_.get_sync_state(),
             .overdue_challenges = challenge_monitor_.list_challenges(),
             .is_draining = pacemaker_.is_draining(),
-            .endorsed_join = endorsed_join_};
+            .endorsed_join = endorsed_join_,
+            .acknowledgement = make_acknowledgement()};
   }
 
   void send_status() {
@@ -435,6 +470,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   ConsensusHost& host_;
   Hash incarnation_;
   Follower follower_;
+  Acknowledger acknowledger_;
+  AcknowledgementTable acknowledgements_;
   Pacemaker pacemaker_;
   ChallengeMonitor challenge_monitor_;
   JobQueue& evidence_queue_;

@@ -3,6 +3,7 @@
 #include "consensus/consensus_context.hpp"
 #include "consensus/consensus_engine.hpp"
 #include "consensus/producer_consensus.hpp"
+#include "consensus/voting_record.hpp"
 
 namespace proofledger {
 
@@ -14,6 +15,7 @@ class ProducerEngine : public ConsensusEngine {
     Runtime runtime;
     const EpochStart& epoch;
     const ProducerConsensus::Dependencies& producer;
+    VotingRecordFile& record_file;
     /// Called after each ConsensusHost::on_finalized().
     Callback on_finalized;
   };

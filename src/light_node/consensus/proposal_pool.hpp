@@ -21,6 +21,8 @@ class ProposalPool {
     /// Set once verified.
     std::optional<QuorumCertificate> justify;
     Stage stage = Stage::waiting;
+    /// A quorum that this node has collected, and that its listener has not admitted yet.
+    std::optional<AggregateSignature> held_quorum;
   };
   using Entries = std::map<uint64_t, std::shared_ptr<Entry>>;
 

@@ -165,7 +165,18 @@ bool VotingRules::rejoin_by_view_certificate(const RestartChallenge& challenge, 
     return false;
   }
   is_abstaining_ = false;
+  is_record_unused_ = false;
+  awaits_first_certificate_ = true;
   return true;
+}
+
+// The holders' locks stand in for a rolled-back one only in a view whose Join is endorsed. Its first certificate
+// extends them, so later views are safe.
+void VotingRules::update_views(View certified_view, View latest_view) {
+  if (certified_view >= joined_view_ || is_recovered_) awaits_first_certificate_ = false;
+  if (!awaits_first_certificate_ || latest_view <= joined_view_) return;
+  awaits_first_certificate_ = false;
+  is_abstaining_ = true;
 }
 
 Status VotingRules::check_not_abstaining() const {

@@ -61,6 +61,11 @@ class VotingRules {
   bool rejoin_by_finality(const RestartChallenge& challenge, const QuorumCertificate& finality_certificate);
   /// Restart rule (b), for the Join of a verified view certificate. Returns true if it ended the abstention.
   bool rejoin_by_view_certificate(const RestartChallenge& challenge, const Join& view_join);
+  /// Resumes the abstention after rule (b) if `latest_view` follows the joined view, and no quorum certificate has.
+  /// `certified_view` is that of the highest one.
+  void update_views(View certified_view, View latest_view);
+  /// For a holder, whose acknowledgements need no restart rule. Rule (a) still applies afterwards.
+  void end_abstention() { is_abstaining_ = is_epoch_left_; }
   /// For a process that the verified `recovery` names. Returns true if it ended the abstention, and the record changed.
   bool rejoin_by_recovery(const HaltRecovery& recovery);
 
@@ -94,6 +99,8 @@ class VotingRules {
   bool is_recovered_ = false;
   /// The highest view whose Join this process signed.
   View joined_view_ = 0;
+  /// Rule (b) has applied, and no quorum certificate of its view or above is known.
+  bool awaits_first_certificate_ = false;
 };
 
 /// The justify is from the vote's view and 1 to K rounds back, or it is the view's base and the round is 1 to K.

@@ -58,8 +58,11 @@ void Voter::apply_restart_rules() {
     logger.info("recovered at rank ({}, {})", finality->vote.rank.view, finality->vote.rank.round);
     write_and_sign(std::nullopt);
   }
+  const std::optional<PendingJoin>& pending = follower.get_pending_join();
+  rules_.update_views(follower.get_highest_certificate().vote.rank.view,
+                      pending ? pending->request.join.view : follower.get_certified_view());
   if (const auto& certificate = follower.get_view_certificate();
-      certificate && rules_.rejoin_by_view_certificate(challenge, certificate->join)) {
+      certificate && !pending && rules_.rejoin_by_view_certificate(challenge, certificate->join)) {
     logger.info("voting from view {} on the strength of the voting record", certificate->join.view);
   }
 }
@@ -79,25 +82,15 @@ void Voter::consider_proposals() {
         vote.rank <= std::max(decided_rank_, follower.get_highest_certificate().vote.rank)) {
       continue;
     }
-    const Status status = rules_.accept_vote(vote, entry->signed_proposal.proposal, *entry->justify,
-                                             follower.get_view_certificate()->join, follower.get_headers());
-    if (status) {
+    const std::optional<Status> status = dependencies_.follower.apply_voting_rules(rules_, *entry);
+    if (!status) continue;
+    if (*status) {
       ++vote_count_;
       view_requests_.clear();
       write_and_sign(entry->digest);
-    } else if (const auto oldest = follower.get_headers().find_oldest_link(HeaderTree::get_key(vote.justify_tip), 0);
-               status.error().code == "lock_not_extended" &&
-               oldest.height > std::max(rules_.get_record().locked_block.height,
-                                        follower.get_headers().get_final_header().height)) {
-      // Undecided: the headers between the locked block and this justify have not arrived yet.
-      dependencies_.follower.fetch_header(oldest);
-      continue;
     } else {
-      dependencies_.on_refused(status.error());
-      if (status.error().code == "view_left") report_joined_view();
-      if (status.error().code == "lock_not_extended") {
-        dependencies_.context.links.send_to_upstreams(encode_consensus_message(LockReport{rules_.get_record().lock}));
-      }
+      dependencies_.on_refused(status->error());
+      if (status->error().code == "view_left") report_joined_view();
     }
     decided_rank_ = vote.rank;
   }

@@ -10,17 +10,6 @@ namespace {
 
 using MemberList = std::vector<ClusterMember*>;
 
-/// Returns true if `run_cluster` throws a CheckFailure that matches `message_pattern`. Rethrows any other.
-bool detect_fork(const char* message_pattern, const std::function<void()>& run_cluster) {
-  try {
-    run_cluster();
-  } catch (const CheckFailure& failure) {
-    if (!testing::Value(failure.what(), testing::ContainsRegex(message_pattern))) throw;
-    return true;
-  }
-  return false;
-}
-
 class RollbackTest : public LoadedClusterTest {
  protected:
   RollbackTest()
@@ -86,22 +75,28 @@ TEST_F(RollbackTest, UnreleasedFinalBlockIsKept) {
   cut_power(site_c);
   std::map<ClusterMember*, DiskBackup> images;
   for (ClusterMember* member : site_a) images[member] = member->back_up_disk();
-  // The blocks get custody, and become final only once the holders' disks are too slow to sync a certificate.
+  // The blocks get custody, and become final only once the holders' disks are too slow to sync a certificate in time.
   const MemberList provers = select_members({0, 1, 2, 3}, {NodeRole::prover});
   cut_power(provers);
   cluster.run_for(2s);
   const Height height = cluster.get_leader().get_number("available_height");
   const MemberList holders = select_members({0, 1, 2, 3, 4}, {NodeRole::producer});
-  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = {60s, 60s};
+  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = {300ms, 300ms};
   start_members(provers);
   cluster.wait_until("the blocks are final", [&] { return cluster.get_finalized_height() >= height; });
   cut_power(all_sites);
   for (ClusterMember* holder : holders) holder->host.settings.sync_duration = HostSettings().sync_duration;
   for (ClusterMember* member : site_a) member->restore_disk(images.at(member));
   for (const MemberList& members : {site_a, site_c, holders}) start_members(members);
-  const bool has_forked = detect_fork("but another node had", [&] { cluster.finish(); });
-  expect_known_failure("a rollback reverts a final block whose certificate no holder has synced",
-                       [&] { EXPECT_FALSE(has_forked); });
+  cluster.finish();
+}
+
+TEST_F(RollbackTest, RestartedHoldersResumeRunningValidatorsWithoutASite) {
+  cut_power(site_c);
+  const MemberList holders = select_members({0, 1, 2, 3, 4}, {NodeRole::producer});
+  cut_power(holders);
+  start_members(holders);
+  cluster.finish();
 }
 
 TEST_F(RollbackTest, PowerLossThatDestroysOneHolderNeedsNoOperator) {
@@ -213,8 +208,13 @@ class HandoverRollbackTest : public LoadedClusterTest, public testing::WithParam
   /// Makes the change final while less than a release quorum of its epoch runs. Returns its submission.
   const Submission& finalize_change_without_release_quorum() {
     const Submission& submission = lock_change(1);
-    holders[2]->host.crash();
+    // The certificate needs the acknowledgement of holder 2, but does not reach it.
+    cluster.get_network().set_delay_rule([this](const SentMessage& message) -> Duration {
+      return &message.receiver == &holders[2]->host && message.channel == Channel::consensus ? 1h : 0h;
+    });
     cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; });
+    holders[2]->host.crash();
+    cluster.get_network().set_delay_rule({});
     return submission;
   }
 

@@ -2,7 +2,6 @@
 
 #include "diagnosis/diagnosis.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -34,7 +33,26 @@ TEST_F(StallReportingTest, RestartWithoutAReleaseQuorumKeepsTheFinalityAge) {
   producer.restart();
   cluster.run_for(3s);
   const uint64_t age_ms = producer.get_number("finalized_height_age_ms");
-  expect_known_failure("a restart hides a stall without a release quorum", [&] { EXPECT_GE(age_ms, stall_ms); });
+  EXPECT_GE(age_ms, stall_ms);
+}
+
+TEST_F(StallReportingTest, RestartWithAnUnreleasedBlockKeepsTheFinalityAge) {
+  const std::array holders{&get_successor(2), &get_successor(3), &get_successor(4)};
+  const ClusterMember& leader = cluster.get_leader();
+  const auto has_unreleased_block = [&] {
+    return std::ranges::all_of(holders, [&](const ClusterMember* holder) {
+      return holder->get_number("last_header_height") < leader.get_number("last_header_height");
+    });
+  };
+  ASSERT_TRUE(cluster.get_simulator().run_until(has_unreleased_block, 10s));
+  for (const ClusterMember* holder : holders) holder->host.crash();
+  cluster.stop_load();
+  cluster.run_for(2 * default_stall_duration);
+  ASSERT_GE(producer.get_number("finalized_height_age_ms"), stall_ms);
+  producer.restart();
+  cluster.run_for(3s);
+  const uint64_t age_ms = producer.get_number("finalized_height_age_ms");
+  EXPECT_GE(age_ms, stall_ms);
 }
 
 TEST_F(StallReportingTest, ProducerIsStartingUntilItHasCountedTheVotes) {

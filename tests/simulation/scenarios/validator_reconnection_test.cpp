@@ -39,7 +39,7 @@ TEST_F(ValidatorReconnectionTest, MinorityVotesAgainAfterAPartitionAndARestart) 
   EXPECT_GT(validator.get_number("votes_total"), vote_count);
 }
 
-TEST_F(ValidatorReconnectionTest, ReportedViewNeedsTheRequestsOfEnoughCandidatesAndCountsOnce) {
+TEST_F(ValidatorReconnectionTest, ReportedViewNeedsEnoughRequestsAndCountsOnce) {
   const View view = cluster.get_view();
   const auto sign_request = [&](uint32_t index) {
     const ChainContext& chain = cluster.get_chain();
@@ -61,6 +61,19 @@ TEST_F(ValidatorReconnectionTest, ReportedViewNeedsTheRequestsOfEnoughCandidates
     EXPECT_THAT(send_report(1, {sign_request(1), sign_request(2)}), testing::ElementsAre("ok"));
     EXPECT_EQ(cluster.get_view(), view + 9);
   }
+}
+
+TEST(ValidatorOutageTest, EpochThatEndsAfterTheOutageDoesNotProlongIt) {
+  SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
+  cluster.wait_until_ready();
+  const std::array validators{&cluster.get_member(make_validator_id(0)), &cluster.get_member(make_validator_id(1))};
+  for (const ClusterMember* validator : validators) validator->host.crash();
+  cluster.change_membership({.provers = {{0, cluster.get_plan().create_prover(0)}}});
+  cluster.run_for(70s);
+  for (ClusterMember* validator : validators) validator->restart();
+  cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; }, 120s);
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.wait_until("a transfer has a receipt", [&] { return submission.record.has_value(); }, 5s);
 }
 
 class RelayedHaltTest : public LoadedClusterTest {

@@ -1,0 +1,41 @@
+# A rollback reverted final blocks that had no receipt yet
+
+**Found by** one of 100 random scenarios of the [rollback fix](rolled-back-disk-images.md). Another later showed rolled-back validators starting a view a second time.
+
+**Cause.** Between a finality certificate and the holders' sync of it, only the validators' records protected the block.
+
+**Fix.** [Acknowledgements](../docs/consensus.md#acknowledgements). Each holder runs the validators' `VotingRules` on every proposal, with the same
+record file, and tells the leader once its record is durable. That overlaps with the validators' round, so there is no further phase.
+
+1. A collector uses a quorum only after a release quorum has acknowledged its proposal. So a release quorum is locked on every final block.
+2. Only the first certificate of a view can leave a locked block out. In a view with an endorsed Join, it needs an endorsement quorum, which has an intact
+   holder of that release quorum. In other views, no rolled-back validator votes.
+3. To keep that true, a validator that voted by rule (b) abstains again if its view ends without a certificate.
+
+A holder's lock is that of a validator that voted, so the model's results on progress, and the leader's handling of locks, apply unchanged.
+
+| Rejected | Why |
+|---|---|
+| Endorsers report their stored blocks | Attestations have no rank, so nobody can tell which of two forks was final. Unprovable blocks have custody too, and 8 signers of 16 are too few. |
+| Holders sync each certificate before it is published | A sync and a round trip more in every round, and a stored certificate that may have to be discarded |
+| Validators adopt the endorsers' locks | One lying holder could name a block that never finalizes |
+| An endorsement quorum for every first certificate | A restart of the holders alone would then need 6 of 7 |
+
+**Cost.**
+
+- Finality needs a release quorum. Before, it continued with a custody quorum, without receipts or reads.
+- A holder writes and syncs 8 KiB for each proposal that starts a view or commits a block. A round lasts at least that long at a release quorum.
+- One more member message, and one more field of `ProducerStatus`.
+- The overload of protocol threads is chaotic: during development, its default seed had a view change, and so failed, until holders stopped writing
+  records that lock nothing new. Latency at scale was not measured again.
+
+A model reviewer found that backups copied the new record, which a restored holder ignores. They omit it (`test_backup_omits_the_voting_record_of_a_holder`).
+
+A lying leader can skip the wait, so the promise about rollbacks still assumes honest holders.
+
+**Tests.** `RollbackTest.UnreleasedFinalBlockIsKept`, whose syncs now take 300 ms instead of 60 s, since finality waits for them; it forks without the wait.
+`AcknowledgementTableTest`, `VotingRulesTest.ViewWithoutACertificateLeavesTheNextOneToAnotherEndorsement`, and `acknowledgement_*` in the model. The random rollback phase
+now cuts the power at any moment.
+
+**Seeds.** Of 91000001 to 91000400, none forked and nine failed another check. Eight could not read an old header, and in one, a rolled-back
+validator voted again at a rank that it had forgotten. Both failures also occur without this change, in seeds 91000084 and 91000379.

@@ -1,0 +1,43 @@
+#include "consensus/earlier_epoch_verifier.hpp"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.hpp"
+#include "support/test_chain.hpp"
+
+namespace proofledger {
+namespace {
+
+class UnreadableEpochs final : public EpochSource {
+ public:
+  std::shared_ptr<const ChainContext> get_chain() const override { return nullptr; }
+  std::shared_ptr<const ChainContext> find_chain(Epoch /*epoch*/) const override { return nullptr; }
+  std::vector<Handover> read_handovers(Epoch /*first_epoch*/, size_t /*size_max*/) const override {
+    ++read_count;
+    return {};
+  }
+
+  mutable size_t read_count = 0;
+};
+
+TEST(EarlierEpochVerifierTest, UnreadableHandoverEndsNoNodeAndBlamesNoPeer) {
+  const TestChain chain;
+  const UnreadableEpochs epochs;
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.add_host(make_validator_id(0));
+  const ConsensusContext context(host.start_runtime(),
+                                 {.chain = {std::shared_ptr<void>(), &chain.get_context()},
+                                  .epochs = &epochs,
+                                  .layout = GroupLayout(chain.get_context().membership)},
+                                 {}, host.get_id());
+  EarlierEpochVerifier verifier(context);
+  for (size_t attempt = 1; attempt <= 2; ++attempt) {
+    verifier.verify_certificate({}, [](const QuorumCertificate*) { ADD_FAILURE(); });
+    simulator.run_for(1s);
+    ASSERT_FALSE(host.get_io_error());
+    EXPECT_EQ(epochs.read_count, attempt);
+  }
+}
+
+}  // namespace
+}  // namespace proofledger
