@@ -30,6 +30,7 @@ class VotingRecordTest(ClusterTestCase):
             image.rename(directory)
             for path in self.get_path("image/keys").glob(f"{name}.*"):
                 shutil.copy(path, cluster.directory / "keys")
+        cluster.remove_fallback_start_ids()
 
     def test_superseded_directories_have_no_records(self):
         cluster = self.workspace.start_cluster(validators=4)

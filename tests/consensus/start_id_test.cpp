@@ -13,7 +13,7 @@ class StartIdTest : public testing::Test {
 
   std::unique_ptr<VotingRecordFile> open_file(const std::filesystem::path& directory) {
     const ChainContext& context = chain.get_context();
-    const StartId::Options options{directory, "/keys/id",   context.chain_id, key, make_test_hash(++start_count),
+    const StartId::Options options{directory, external_file, context.chain_id, key, make_test_hash(++start_count),
                                    0,         fallback_file};
     return VotingRecordFile::open(disk, directory, context, key, StartId::load(disk, options).value()).value();
   }
@@ -39,6 +39,7 @@ class StartIdTest : public testing::Test {
   PublicKey key{{1}};
   SimulatedFileSystem disk;
   uint64_t start_count = 0;
+  std::filesystem::path external_file = "/keys/id";
   std::filesystem::path fallback_file;
 };
 
@@ -98,6 +99,28 @@ TEST_F(FallbackStartIdTest, PowerLossNeverRevivesASupersededRecord) {
     remove_external_file();
     EXPECT_NE(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
   });
+}
+
+TEST_F(FallbackStartIdTest, PowerLossKeepsACurrentRecord) {
+  interrupt_writes([&] { EXPECT_TRUE(open_file("/first")->get_loaded_record()); });
+}
+
+TEST_F(FallbackStartIdTest, TwoPowerLossesKeepACurrentRecord) {
+  interrupt_writes([&] { interrupt_writes([&] { EXPECT_TRUE(open_file("/first")->get_loaded_record()); }); });
+}
+
+TEST_F(FallbackStartIdTest, StartWithAnotherExternalFileSupersedesTheDirectory) {
+  external_file = "/copied-keys/id";
+  open_file("/second")->write_record({.view = 2});
+  external_file = "/keys/id";
+  EXPECT_FALSE(open_file("/first")->get_loaded_record());
+  interrupt_writes([&] { EXPECT_NE(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1}); });
+}
+
+TEST_F(FallbackStartIdTest, DirectoryWithoutAnIdIsSupersededWithoutTheExternalFile) {
+  VotingRecordFile::open(disk, "/old", chain.get_context(), key).value()->write_record({.view = 1});
+  remove_external_file();
+  EXPECT_FALSE(open_file("/old")->get_loaded_record());
 }
 
 TEST_F(FallbackStartIdTest, OutdatedFallbackDoesNotOverrideTheExternalFile) {

@@ -24,10 +24,12 @@ Result<StartId> StartId::load(FileSystem& file_system, Options options) {
   PROOFLEDGER_RETURN_IF_ERROR(internal);
   const auto is_internal = [&](const Hash& id) { return id == internal->id || id == internal->previous_id; };
   Hash external_id = external->id;
-  if (external_id == Hash() && !is_internal(external_id) && !options.fallback_file.empty()) {
+  if (!options.fallback_file.empty()) {
     const auto fallback = read_ids(file_system, options.fallback_file, options);
     PROOFLEDGER_RETURN_IF_ERROR(fallback);
-    external_id = fallback->id;
+    if (external_id == Hash() || find_start_time_ms(fallback->id) > find_start_time_ms(external_id)) {
+      external_id = fallback->id;
+    }
   }
   // The times in one external file ascend even if the clock does not.
   options.next_id =

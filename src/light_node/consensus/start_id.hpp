@@ -18,7 +18,7 @@ class StartId {
     Hash next_id;
     /// Becomes part of the id, so that the ids in two external files can be ordered.
     uint64_t wall_time_ms = 0;
-    /// Optional, in an existing directory. A second external file, which is read only if `external_file` has no id.
+    /// Optional, in an existing directory. A second external file, whose id counts if it is the later one.
     std::filesystem::path fallback_file;
   };
 
@@ -27,8 +27,7 @@ class StartId {
 
   /// Returns true if the external file has an id, whatever the fallback file has.
   bool has_key_signed() const { return has_key_signed_; }
-  /// Returns true if the data directory has the id of the external file or its fallback, or if neither it nor the
-  /// external file has one.
+  /// Returns true if the data directory has the later id of the two external files, or if no file has one.
   bool is_directory_current() const { return is_directory_current_; }
   /// Durably makes the data directory the only current one. A current directory stays so if the call is interrupted.
   void store_next_id() const;

@@ -1,0 +1,12 @@
+# A superseded directory was loaded although the home directory showed a later start
+
+**Found by** a model tester of the operator's tools. It copied a cluster directory with its keys, recovered the copy, paid, and started the original.
+Two final payments used one nonce. A return to directories of 0.2.0, after the key directory was redeployed, did the same.
+
+**Cause.** The [copy of the start id](lost-start-id.md) was read only if `start_id_file` had no id and the data directory had one.
+
+**Fix.** It is always read, and the later of the two ids counts.
+
+**Cost.** After a copy of a cluster has run as the same user on the same machine, even as a rehearsal, the original needs a recovery.
+
+**Tests.** `FallbackStartIdTest.StartWithAnotherExternalFileSupersedesTheDirectory` and `DirectoryWithoutAnIdIsSupersededWithoutTheExternalFile`.
