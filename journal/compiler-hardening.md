@@ -11,4 +11,4 @@ with `_FORTIFY_SOURCE=2`.
 
 **Cost.** Not measured apart from the other fixes.
 
-**Open.** The AVX-512 signer has still had no check that it runs in constant time.
+**Later.** The AVX-512 signer got a [constant-time check](signer-constant-time.md).
