@@ -1,6 +1,6 @@
 # What one member can fill or replay
 
-> Later: One [recovery](halt-recovery.md#ordered-blocks) now suffices after a withheld ordered block.
+> Later: One [recovery](halt-recovery.md#ordered-blocks) now suffices after a withheld ordered block. Members now [share the protocol thread](member-occupies-protocol-thread.md).
 
 An independent review of `f0f3f5e` showed four ways in which one member stops or disturbs the chain. I then asked three questions of
 the tables, queues and signed messages of ordering, custody, proving, consensus and the overlay: can one member fill it, keep it full

@@ -193,6 +193,53 @@ TEST_F(HttpTest, NewConnectionEvictsTheOldestAtTheLimit) {
   EXPECT_EQ(idle_socket.read_to_end(), "");
 }
 
+TEST_F(HttpTest, FloodFromItsOwnAddressDoesNotEvictAnAuthenticatedRequest) {
+  security.check_header = [](const HttpRequest& request) {
+    return request.headers.contains("authorization") ? std::nullopt : std::optional(HttpResponse{.status = 401});
+  };
+  ASSERT_TRUE(start_server({.connection_count_max = 4, .io_timeout = 1h}));
+  const auto socket = LoopbackSocket::connect_to(port);
+  socket.write_bytes(as_byte_span("GET /deferred HTTP/1.0\r\nAuthorization: Bearer token\r\n\r\n"));
+  const HttpResponder respond = wait_for_deferred_request();
+  for (std::deque<LoopbackSocket> flood; flood.size() < 10;) {
+    flood.push_back(LoopbackSocket::connect_to(port));
+    flood.back().write_bytes(as_byte_span("GET /echo HTTP/1.1\r\n\r\n"));
+    ASSERT_FALSE(flood.back().read_bytes().empty());
+  }
+  respond({200, "text/plain", "receipt"});
+  EXPECT_THAT(socket.read_to_end(), EndsWith("receipt"));
+}
+
+TEST_F(HttpTest, AuthenticatedConnectionsDoNotLockOutANewOne) {
+  ASSERT_TRUE(start_server({.connection_count_max = 2, .io_timeout = 1h}));
+  for (std::deque<LoopbackSocket> sockets; sockets.size() < 10;) {
+    sockets.push_back(LoopbackSocket::connect_to(port));
+    sockets.back().write_bytes(as_byte_span("GET /echo HTTP/1.1\r\n\r\n"));
+    ASSERT_FALSE(sockets.back().read_bytes().empty());
+  }
+}
+
+TEST_F(HttpTest, BytesOfASlowRequestDoNotExtendItsTimeout) {
+  ASSERT_TRUE(start_server({.io_timeout = 100ms}));
+  // Neither request reaches a size limit within test_timeout.
+  for (const char* prefix : {"GET /echo HTTP/1.1\r\nName: ", "POST /echo HTTP/1.1\r\nContent-Length: 9999\r\n\r\n"}) {
+    const auto socket = LoopbackSocket::connect_to(port);
+    socket.write_bytes(as_byte_span(std::string_view(prefix)));
+    EXPECT_TRUE(wait_until([&] {
+      std::this_thread::sleep_for(10ms);
+      return !socket.write_bytes(as_byte_span("x"));
+    })) << prefix;
+  }
+}
+
+TEST_F(HttpTest, ClosesConnectionThatDoesNotReadItsResponse) {
+  ASSERT_TRUE(start_server({.io_timeout = 2s}));
+  const auto socket = LoopbackSocket::connect_to(port);
+  socket.write_bytes(as_byte_span("GET /deferred HTTP/1.1\r\n\r\n"));
+  wait_for_deferred_request()({200, "text/plain", std::string(size_t{64} << 20, 'x')});
+  EXPECT_TRUE(wait_until([&] { return !socket.write_bytes(as_byte_span("x")); }));
+}
+
 TEST_F(HttpTest, ErrorsNameTheirCause) {
   EXPECT_EQ(get_error_code(send_http_request("GET", port.get_address(), "", test_timeout)), "url_invalid");
   EXPECT_EQ(get_error_code(send_request("/echo")), "connect_failed");

@@ -90,6 +90,7 @@ void TestHost::on_disconnected(NodeId peer) {
 }
 
 Status TestHost::on_message(NodeId peer, Channel channel, ByteSpan message) {
+  if (as_string_view(message) == slow_message) std::this_thread::sleep_for(1ms);
   const std::lock_guard lock(mutex_);
   EXPECT_EQ(link_event_counts_[peer] % 2, 1) << "a message arrived while the link was down";
   if (as_string_view(message) == refused_message)

@@ -31,6 +31,8 @@ class TestHost final : private TransportHandler {
 
   /// on_message() refuses this message with the error "test_refused".
   static constexpr std::string_view refused_message = "refuse";
+  /// on_message() takes at least 1 ms for this message.
+  static constexpr std::string_view slow_message = "slow";
 
   TestHost(const ChainContext& chain, const HostOptions& options);
   TestHost(const ChainContext& chain, NodeId self) : TestHost(chain, make_host_options(chain, self)) {}

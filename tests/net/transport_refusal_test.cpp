@@ -1,4 +1,5 @@
 #include "net/transport_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -167,6 +168,32 @@ TEST_F(TransportRefusalTest, NewClientEvictsTheLeastRecentlyActiveClient) {
   EXPECT_EQ(producer.wait_for_messages(3).size(), 3);
 }
 
+TEST_F(TransportRefusalTest, FloodFromItsOwnAddressDoesNotEvictAnAuthenticatedClient) {
+  HostOptions options = make_host_options(chain, producer_0);
+  options.client_count_max = 4;
+  options.is_client_authenticated = [](NodeId client) { return client == client_id; };
+  const TestHost producer(chain, options);
+  const auto client = open_raw(client_id, producer_0);
+  client->send_frame(get_frame_type(Channel::client), as_byte_span("token"));
+  producer.wait_for_messages(1);
+  for (std::vector<std::unique_ptr<RawPeer>> flood; flood.size() < 10;) {
+    flood.push_back(open_raw(client_id, producer_0));
+    flood.back()->send_frame(get_frame_type(Channel::client), as_byte_span("no token"));
+    producer.wait_for_messages(1 + flood.size());
+  }
+  ASSERT_EQ(producer.get_link_event_count(client_id), 1);
+}
+
+TEST_F(TransportRefusalTest, FloodFromItsOwnAddressDoesNotEvictAClientBeforeItsToken) {
+  HostOptions options = make_host_options(chain, producer_0);
+  options.client_count_max = 4;
+  TestHost producer(chain, options);
+  std::vector<std::unique_ptr<RawPeer>> clients;
+  while (clients.size() < 10) clients.push_back(open_raw(client_id, producer_0));
+  const size_t event_count = producer.call([&](Host&) { return producer.get_link_event_count(client_id); });
+  expect_known_failure("a client is evicted before its token", [&] { EXPECT_EQ(event_count, 1); });
+}
+
 TEST_F(TransportRefusalTest, ClientsThatDoNotReadShareOneQueueLimit) {
   HostOptions options = make_host_options(chain, producer_0);
   options.client_queued_size_max = size_t{4} << 20;
@@ -208,20 +235,23 @@ TEST_F(TransportRefusalTest, KeepaliveFloodClosesTheLink) {
   EXPECT_EQ(client->read_error_code(), "frame_malformed");
 }
 
+/// The network thread closes the connection after it has posted all messages to the protocol thread. Without `payload`,
+/// the messages differ.
+void send_and_close(RawPeer& peer, size_t message_count, ByteSpan payload = {}) {
+  for (size_t seed = 0; seed < message_count; ++seed) {
+    peer.send_frame(get_frame_type(Channel::membership),
+                    payload.empty() ? ByteSpan(*make_test_message(8, seed)) : payload);
+  }
+  peer.send_frame(FrameType::error, encode_error({"link_closed", "the peer has finished"}));
+  EXPECT_EQ(peer.read_error_code(), "closed");
+}
+
 TEST_F(TransportRefusalTest, MembersAndOtherClientsOvertakeTheBacklogOfAClient) {
   TestHost producer(chain, producer_0);
   const NodeId other_client_id{NodeRole::client, 1};
   const auto client = open_raw(client_id, producer_0);
   const auto other_client = open_raw(client_id, producer_0);
   const auto validator = open_raw(validator_1, producer_0);
-  // The network thread closes the connection after it has posted all messages to the protocol thread.
-  const auto send_and_close = [](RawPeer& peer, size_t message_count) {
-    for (size_t seed = 0; seed < message_count; ++seed) {
-      peer.send_frame(get_frame_type(Channel::membership), *make_test_message(8, seed));
-    }
-    peer.send_frame(FrameType::error, encode_error({"link_closed", "the peer has finished"}));
-    EXPECT_EQ(peer.read_error_code(), "closed");
-  };
   {
     const auto blocker = producer.block_protocol_thread();
     send_and_close(*client, 1000);
@@ -235,6 +265,22 @@ TEST_F(TransportRefusalTest, MembersAndOtherClientsOvertakeTheBacklogOfAClient) 
   }
   EXPECT_EQ(producer.wait_for_messages(expected_messages.size()), expected_messages);
   EXPECT_TRUE(producer.wait_for_link_events(client_id, 2));
+}
+
+TEST_F(TransportRefusalTest, OtherMembersOvertakeTheBacklogOfAMember) {
+  constexpr size_t flood_count = 200;
+  TestHost producer(chain, producer_0);
+  const auto flooder = open_raw(validator_1, producer_0);
+  const auto other_member = open_raw(relay, producer_0);
+  {
+    const auto blocker = producer.block_protocol_thread();
+    send_and_close(*flooder, flood_count, as_byte_span(TestHost::slow_message));
+    send_and_close(*other_member, 1, as_byte_span("other"));
+  }
+  const std::vector<TestHost::Message> messages = producer.wait_for_messages(flood_count + 1);
+  ASSERT_EQ(messages.size(), flood_count + 1);
+  EXPECT_LT(std::ranges::find(messages, relay, &TestHost::Message::peer) - messages.begin(), 10);
+  EXPECT_TRUE(producer.wait_for_link_events(validator_1, 2));
 }
 
 TEST_F(TransportRefusalTest, PortInUseNamesTheAddress) {

@@ -54,6 +54,9 @@ class ClientServiceImplementation final : public ClientService {
     gate_.set_policy_source(std::move(get_policy));
   }
   Result<GrantPtr> authenticate(const HttpRequest& request) override { return gate_.authenticate_http(request); }
+  bool is_authenticated(NodeId client) override {
+    return sessions_.is_open(client) && sessions_.get_identity(client).grant.has_value();
+  }
 
   NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) override {
     return sessions_.open_local_session(std::move(grant), std::move(events));

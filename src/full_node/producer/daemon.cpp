@@ -56,7 +56,8 @@ Result<DaemonNode> create_producer_node(const Runtime& runtime, const NodeEnviro
                     .node = std::move(*producer),
                     .header_store = &header_store,
                     .api_handler = create_explorer_handler(std::move(api_handler)),
-                    .check_header = check_header};
+                    .check_header = check_header,
+                    .is_client_authenticated = [&service](NodeId client) { return service.is_authenticated(client); }};
 }
 
 }  // namespace

@@ -89,6 +89,8 @@ class ClientService : public TransportHandler {
   virtual void set_access_policy_source(AccessPolicySource get_policy) = 0;
   /// See authenticate_http_request().
   virtual Result<GrantPtr> authenticate(const HttpRequest& request) = 0;
+  /// Returns true if `client` has an open session with a valid token or with anonymous access.
+  virtual bool is_authenticated(NodeId client) = 0;
   /// Opens a session without a transport connection, for the HTTP API. End it with on_disconnected().
   virtual NodeId open_local_session(GrantPtr grant, LocalSessionEvents events) = 0;
   /// Returns the answer to a StatusQuery.

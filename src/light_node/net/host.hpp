@@ -36,6 +36,8 @@ struct HostOptions {
   size_t handshake_count_max = 1024;
   /// At least 1. One more client evicts an idle one.
   size_t client_count_max = 1024;
+  /// Optional. Runs on the protocol thread after each message of a client, until it returns true. See ConnectionQuota.
+  std::function<bool(NodeId client)> is_client_authenticated;
   /// Bytes in the send queues of all clients together. It can be exceeded by a quarter and one message.
   size_t client_queued_size_max = size_t{256} << 20;
 };

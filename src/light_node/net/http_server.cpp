@@ -48,10 +48,11 @@ class ThreadedHttpServer final : public HttpServer {
 
   void accept_socket(EventLoop& loop, TcpSocket socket, const std::string& source) {
     const ConnectionId id = next_id_++;
-    const auto session =
-        HttpSession::create(loop, std::move(socket), source, context_,
-                            {.on_active = [this, id] { listener_loop_.post([this, id] { quota_.mark_active(id); }); },
-                             .on_closed = [this, id] { listener_loop_.post([this, id] { remove_connection(id); }); }});
+    const auto session = HttpSession::create(
+        loop, std::move(socket), source, context_,
+        {.on_active = [this, id] { listener_loop_.post([this, id] { quota_.mark_active(id); }); },
+         .on_authenticated = [this, id] { listener_loop_.post([this, id] { quota_.mark_authenticated(id); }); },
+         .on_closed = [this, id] { listener_loop_.post([this, id] { remove_connection(id); }); }});
     connections_.emplace(id, Connection{&loop, session});
     loop.post([session] { session->start(); });
     if (const auto evicted_id = quota_.add_connection(id, source)) {

@@ -164,7 +164,9 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     reservation_.emplace(context_.body_quota, get_quota_owner(*request));
     if (!context_.security.check_header) return continue_request();
     auto on_result = bind_to_step<std::optional<HttpResponse>>([this](std::optional<HttpResponse> refusal) {
-      refusal ? abort_request(std::move(*refusal)) : continue_request();
+      if (refusal) return abort_request(std::move(*refusal));
+      report_authentication();
+      continue_request();
     });
     dispatch_request(std::move(*request),
                      [&context = context_, on_result = std::move(on_result)](const HttpRequest& header) {
@@ -229,12 +231,20 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
         bind_to_step<HttpResponse>([this, owner = get_quota_owner(*request)](HttpResponse response) {
           write_response_within_quota(owner, std::move(response));
         });
+    auto on_authenticated = is_authenticated_ ? nullptr : bind_to_step<bool>([this](bool) { report_authentication(); });
     dispatch_request(
-        std::move(*request), [&context = context_, responder = std::move(responder)](const HttpRequest& received) {
+        std::move(*request), [&context = context_, responder = std::move(responder),
+                              on_authenticated = std::move(on_authenticated)](const HttpRequest& received) {
+          const auto& find_refusal = context.security.check_header;
+          if (on_authenticated && !(find_refusal && find_refusal(received))) on_authenticated(true);
           if (context.handler(received, responder)) return;
           const Error error{"path_unknown", fmt::format("there is no endpoint {} {}", received.method, received.path)};
           responder(make_problem_response(404, error, false));
         });
+  }
+
+  void report_authentication() {
+    if (!std::exchange(is_authenticated_, true)) events_.on_authenticated();
   }
 
   void report_activity() {
@@ -326,6 +336,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   std::chrono::steady_clock::time_point next_report_time_;
   uint8_t first_byte_ = 0;
   bool is_loopback_ = false;
+  bool is_authenticated_ = false;
   bool is_header_checked_ = false;
   bool is_continue_sent_ = false;
   bool is_keep_alive_ = false;

@@ -24,6 +24,8 @@ class HttpSession {
   struct Events {
     /// At most once a second.
     Callback on_active;
+    /// At most once, when HttpSecurity::check_header accepts a request.
+    Callback on_authenticated;
     Callback on_closed;
   };
 

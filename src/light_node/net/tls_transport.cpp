@@ -16,6 +16,8 @@ constexpr size_t client_input_size_max = size_t{256} << 20;
 constexpr Duration client_input_check_interval = 50ms;
 /// No limit counts the send queue of a closing connection, so a client's larger queue is discarded.
 constexpr size_t client_flush_size_max = size_t{256} << 10;
+/// A member's connection keeps the protocol thread this long while other events wait.
+constexpr Duration member_slice_duration = 2ms;
 
 // Codes of error frames that are part of normal operation.
 constexpr ErrorCode closed_code = "link_closed";
@@ -244,30 +246,47 @@ void TlsTransport::receive_event(ConnectionId id, ConnectionEvent event) {
   const auto entry = slots_.find(id);
   if (entry == slots_.end()) return;
   const SlotPtr slot = entry->second;
-  const bool is_client_message =
-      std::holds_alternative<MessagesReceived>(event) && slot->peer->role == NodeRole::client;
-  if (slot->client_events.empty()) {
-    if (!is_client_message) return handle_event(slot, std::move(event));
-    client_dispatcher_.dispatch_task(slot->address, [this, id] { return handle_next_client_event(id); });
+  if (!slot->queued_events.empty()) return slot->queued_events.push_back(std::move(event));
+  if (!std::holds_alternative<MessagesReceived>(event) || !get_link(*slot->peer).up_time) {
+    return handle_event(slot, std::move(event));
   }
-  slot->client_events.push_back(std::move(event));
+  slot->queued_events.push_back(std::move(event));
+  if (slot->peer->role != NodeRole::client) return run_member_slice(id);
+  client_dispatcher_.dispatch_task(slot->address, [this, id] { return handle_next_event(id); });
 }
 
-bool TlsTransport::handle_next_client_event(ConnectionId id) {
+// Deficit round-robin: a message that takes longer than a slice costs its connection as many later ones.
+void TlsTransport::run_member_slice(ConnectionId id) {
+  const auto entry = slots_.find(id);
+  if (entry == slots_.end()) return;
+  const SlotPtr slot = entry->second;
+  const auto start_time = std::chrono::steady_clock::now();
+  std::chrono::nanoseconds used_duration = slot->excess_duration;
+  bool has_events = true;
+  while (has_events && used_duration < member_slice_duration) {
+    has_events = handle_next_event(id);
+    used_duration = slot->excess_duration + (std::chrono::steady_clock::now() - start_time);
+  }
+  slot->excess_duration =
+      std::clamp<std::chrono::nanoseconds>(used_duration - member_slice_duration, 0ns, TimeBudget::delay_max);
+  if (has_events) protocol_loop_.post([this, id] { run_member_slice(id); });
+}
+
+bool TlsTransport::handle_next_event(ConnectionId id) {
   const auto entry = slots_.find(id);
   if (entry == slots_.end()) return false;
   const SlotPtr slot = entry->second;
-  if (const auto* messages = std::get_if<MessagesReceived>(&slot->client_events.front())) {
-    client_quota_.mark_active(id);
+  if (const auto* messages = std::get_if<MessagesReceived>(&slot->queued_events.front())) {
     deliver_frame(slot, messages->frames[slot->delivered_frame_count++]);
+    if (slot->peer->role == NodeRole::client) record_client_activity(*slot);
     if (slot->delivered_frame_count < messages->frames.size()) return true;
     slot->delivered_frame_count = 0;
     slot->connection->release_backlog(messages->backlog_size);
   } else {
-    handle_event(slot, std::move(slot->client_events.front()));
+    handle_event(slot, std::move(slot->queued_events.front()));
   }
-  slot->client_events.pop_front();
-  return !slot->client_events.empty();
+  slot->queued_events.pop_front();
+  return !slot->queued_events.empty();
 }
 
 void TlsTransport::handle_event(const SlotPtr& slot, ConnectionEvent event) {
@@ -275,10 +294,11 @@ void TlsTransport::handle_event(const SlotPtr& slot, ConnectionEvent event) {
     const Status status = select_connection(slot, hello);
     status ? report_link_up(*slot->peer) : refuse_connection(slot, status.error());
   };
-  std::visit(Overloaded{[&](const PeerAuthenticated& authenticated) { handle_authentication(slot, authenticated); },
-                        handle_hello, [&](MessagesReceived& messages) { deliver_messages(slot, std::move(messages)); },
-                        [&](const ConnectionFailed& failure) { handle_failure(slot, failure); }},
-             event);
+  std::visit(
+      Overloaded{[&](const PeerAuthenticated& authenticated) { handle_authentication(slot, authenticated); },
+                 handle_hello, [&](MessagesReceived& messages) { slot->early_messages.push_back(std::move(messages)); },
+                 [&](const ConnectionFailed& failure) { handle_failure(slot, failure); }},
+      event);
 }
 
 void TlsTransport::handle_authentication(const SlotPtr& slot, PeerAuthenticated authenticated) {
@@ -319,6 +339,13 @@ void TlsTransport::admit_client(const Slot& slot) {
   if (!evicted_id) return;
   refuse_connection(SlotPtr(slots_.at(*evicted_id)),
                     {"too_many_clients", fmt::format("the limit of {} clients is reached", options_.client_count_max)});
+}
+
+void TlsTransport::record_client_activity(Slot& slot) {
+  client_quota_.mark_active(slot.id);
+  if (slot.has_client_grant || !options_.is_client_authenticated) return;
+  slot.has_client_grant = options_.is_client_authenticated(*slot.peer);
+  if (slot.has_client_grant) client_quota_.mark_authenticated(slot.id);
 }
 
 void TlsTransport::limit_client_queues() {
@@ -386,18 +413,8 @@ void TlsTransport::report_link_up(NodeId peer) {
   for (const SlotPtr& slot : slots) {
     if (!slot) continue;
     for (MessagesReceived& messages : std::exchange(slot->early_messages, {}))
-      deliver_messages(slot, std::move(messages));
+      receive_event(slot->id, std::move(messages));
   }
-}
-
-void TlsTransport::deliver_messages(const SlotPtr& slot, MessagesReceived messages) {
-  if (slot->is_removed) return;
-  if (!get_link(*slot->peer).up_time) return slot->early_messages.push_back(std::move(messages));
-  for (const Frame& frame : messages.frames) {
-    deliver_frame(slot, frame);
-    if (slot->is_removed) return;
-  }
-  slot->connection->release_backlog(messages.backlog_size);
 }
 
 void TlsTransport::deliver_frame(const SlotPtr& slot, const Frame& frame) {

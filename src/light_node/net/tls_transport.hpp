@@ -58,10 +58,14 @@ class TlsTransport final : public Transport {
     uint64_t local_session_id = 0;
     /// Messages that arrived before the link's other connection was selected. The receive backlog bounds them.
     std::vector<MessagesReceived> early_messages;
-    /// The events of a client that await the dispatcher. The receive backlog bounds them.
-    std::list<ConnectionEvent> client_events;
+    /// The events that await the client dispatcher, or a member's next time slice. The receive backlog bounds them.
+    std::list<ConnectionEvent> queued_events;
     /// The number of delivered frames of the first of them.
     size_t delivered_frame_count = 0;
+    /// The time by which a member's events have exceeded its slices.
+    std::chrono::nanoseconds excess_duration{};
+    /// True once HostOptions::is_client_authenticated has returned true.
+    bool has_client_grant = false;
     bool is_removed = false;
   };
   using SlotPtr = std::shared_ptr<Slot>;
@@ -100,14 +104,17 @@ class TlsTransport final : public Transport {
   void dial_missing_connections(NodeId peer);
   void schedule_redial(NodeId peer);
 
-  /// Handles the event of a member at once, and queues that of a client.
+  /// Queues the messages of a link that is up, and any event behind them. It handles the others at once.
   void receive_event(ConnectionId id, ConnectionEvent event);
-  /// Handles one message or other event. Returns true if the client has more.
-  bool handle_next_client_event(ConnectionId id);
+  /// Handles a member's queued events for one time slice, and continues after the loop's other events.
+  void run_member_slice(ConnectionId id);
+  /// Handles one message or other event. Returns true if the connection has more.
+  bool handle_next_event(ConnectionId id);
   void handle_event(const SlotPtr& slot, ConnectionEvent event);
   void handle_authentication(const SlotPtr& slot, PeerAuthenticated authenticated);
   Status select_connection(const SlotPtr& slot, const Hello& hello);
   void admit_client(const Slot& slot);
+  void record_client_activity(Slot& slot);
   /// Closes the clients with the longest send queues until all queues together fit client_queued_size_max.
   void limit_client_queues();
   /// The same for received messages. It repeats while there are clients, because an incomplete frame causes no event.
@@ -117,7 +124,6 @@ class TlsTransport final : public Transport {
   std::vector<SlotPtr> list_excess_clients(size_t (Connection::*get_size)() const, size_t total_size_max) const;
   void send_hello(Slot& slot);
   void report_link_up(NodeId peer);
-  void deliver_messages(const SlotPtr& slot, MessagesReceived messages);
   void deliver_frame(const SlotPtr& slot, const Frame& frame);
 
   void refuse_connection(const SlotPtr& slot, const Error& error);

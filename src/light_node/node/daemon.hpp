@@ -28,6 +28,8 @@ struct DaemonNode {
   HttpHandler api_handler;
   /// Optional. See HttpSecurity.
   decltype(HttpSecurity::check_header) check_header;
+  /// Optional. See HostOptions.
+  std::function<bool(NodeId client)> is_client_authenticated;
   /// If true, the node is suspended while its disk is full.
   bool writes_to_disk = true;
 };

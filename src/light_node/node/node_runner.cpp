@@ -73,7 +73,11 @@ HttpLimits get_http_limits(NodeRole role) {
 Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironment& environment,
                         const HttpsContext& https_context, DataDirectoryMonitor& monitor) {
   const auto& [config, chain, key_seed] = environment;
-  const HostOptions host_options = make_host_options(environment);
+  HostOptions host_options = make_host_options(environment);
+  const DaemonNode* running_node = nullptr;
+  host_options.is_client_authenticated = [&running_node](NodeId client) {
+    return running_node->is_client_authenticated && running_node->is_client_authenticated(client);
+  };
   // The previous host has restored the default action.
   exit_on_stop_signals();
   const auto host = Host::create(chain, host_options);
@@ -124,6 +128,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     runtime.logger.warn("the certificate in {} has {} days of validity left", config.tls_certificate_file.string(),
                         get_remaining_validity(https_context) / 24h);
   }
+  running_node = &*created;
   runtime.transport.start(*created->node);
   bool is_stopping = false;
   (*host)->handle_stop_signals([&] {
