@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
 #include "validator/consensus_cluster.hpp"
 
 namespace proofledger {
@@ -7,6 +8,8 @@ namespace {
 
 class ViewChangeTest : public testing::Test {
  protected:
+  explicit ViewChangeTest(const TestChainOptions& options = {}) : cluster(options) {}
+
   void SetUp() override {
     cluster.add_blocks(2);
     ASSERT_TRUE(cluster.wait_until_final(1s));
@@ -242,6 +245,29 @@ TEST_F(ViewChangeTest, ProducersReachAViewThatOnlyValidatorsHaveJoined) {
   cluster.add_blocks(1);
   EXPECT_TRUE(cluster.wait_until_final(10s));
   EXPECT_GT(cluster.get_number(make_producer_id(1), "view"), view);
+}
+
+class SixteenProducerViewChangeTest : public ViewChangeTest {
+ protected:
+  SixteenProducerViewChangeTest() : ViewChangeTest({.producer_count = 16}) {}
+};
+
+TEST_F(SixteenProducerViewChangeTest, ViewThatOnlyValidatorsHaveJoinedIsReachedWithoutBackoff) {
+  const Validator& validator = cluster.get_validator_host(0).get_node<Validator>();
+  constexpr View view = 1601;
+  const auto proof = validator.get_header_store().read_finality_proof(2, 1);
+  ASSERT_TRUE(proof);
+  std::vector<ViewRequest> requests(get_view_request_threshold(cluster.chain.get_context()));
+  for (uint32_t index = 0; index < requests.size(); ++index) requests[index] = sign_request(index, view);
+  send_join(proof->certificate, requests,
+            {make_validator_id(0), make_validator_id(1), make_validator_id(2), make_validator_id(3)});
+  cluster.simulator.run_for(100ms);
+  cluster.get_producer_host(0).crash();
+  cluster.add_blocks(1);
+  const bool is_final_in_time = cluster.wait_until_final(10s);
+  ASSERT_TRUE(cluster.wait_until_final(200s));
+  expect_known_failure("f + 1 views time out before the skip", [&] { EXPECT_TRUE(is_final_in_time); });
+  EXPECT_GE(cluster.get_number(make_producer_id(1), "view"), view);
 }
 
 TEST_F(ViewChangeTest, HugeViewFromLyingProducersIsNotJoined) {

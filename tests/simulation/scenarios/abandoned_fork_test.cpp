@@ -2,6 +2,7 @@
 
 #include "availability/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -54,6 +55,24 @@ TEST_F(AbandonedForkTest, OneHolderStopsStoringForksAndKeepsFinalizing) {
   EXPECT_EQ(cluster.get_view(), 1);
   expect_complete_history(cluster, holder);
   cluster.finish();
+}
+
+TEST_F(AbandonedForkTest, LimitHoldsAcrossTheViewsOfOneLeader) {
+  ClusterMember& holder = get_follower(cluster, 1);
+  const uint64_t fork_size = measure_disk_growth(holder, 1);
+  measure_disk_growth(holder, 1);
+  // The holder keeps running, so its own view ends by a partition.
+  do {
+    const View view = cluster.get_view();
+    cluster.get_network().isolate({&cluster.get_leader().host});
+    cluster.wait_until("the leader is replaced", [&] { return cluster.get_view() > view; });
+    cluster.get_network().heal();
+    cluster.wait_until_ready();
+    wait_for_progress();
+  } while (cluster.get_leader().get_id() != leader_id);
+  const uint64_t later_size = measure_disk_growth(holder, 1);
+  cluster.finish();
+  expect_known_failure("each view gives its leader a new allowance", [&] { EXPECT_LT(later_size, fork_size / 2); });
 }
 
 TEST_F(AbandonedForkTest, OneAbandonedForkAtEachFollowerReplacesTheLeader) {

@@ -1,6 +1,10 @@
 // One member tries to fill a table or a queue of the others, or replays a signed message in another epoch.
 
+#include "availability/messages.hpp"
+#include "ledger/nonce_growth.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
+#include "support/test_ledger.hpp"
 
 namespace proofledger {
 namespace {
@@ -77,6 +81,34 @@ TEST_P(UnservingHolderTest, RestoresItsIndexFromOtherHolders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, UnservingHolderTest, testing::Values("withhold-data", "refuse-to-serve"));
+
+TEST(LyingLaneTest, NonceBudgetBindsAProducerThatSkipsAdmission) {
+  constexpr uint64_t leaf_budget = 100;
+  SimulatedCluster cluster({.settings = {.ingress = {.nonce_leaf_budget = leaf_budget}}});
+  cluster.wait_until_ready();
+  const Hash& chain_id = cluster.get_chain().chain_id;
+  std::vector<Transaction> transactions(1000);
+  const NodeId liar_id = make_producer_id((cluster.get_leader().get_id().index + 1) % 4);
+  cluster.get_member(liar_id).is_byzantine = true;
+  Nonce page_count = 0;
+  for (uint64_t incarnation = 0; incarnation < 3; ++incarnation) {
+    for (Transaction& transaction : transactions) {
+      transaction = sign_test_transaction(chain_id, {.sender = 1,
+                                                     .nonce = ++page_count << 20,
+                                                     .expiry_height = UINT32_MAX,
+                                                     .operation = Transfer{.recipient = 2, .amount = 1}});
+    }
+    const BatchPtr batch = seal_batch(chain_id, SigningKey(make_test_key_seed(liar_id)),
+                                      {.producer_index = liar_id.index, .incarnation = incarnation}, transactions);
+    ASSERT_TRUE(cluster.get_leader().host.get_node<Node>().on_message(
+        liar_id, Channel::bulk, encode<BulkMessage>(LaneBatch{.batch = batch->batch})));
+    cluster.run_for(3s);
+  }
+  const uint64_t leaf_count = cluster.get_leader().get_number("ingress_nonce_leaves");
+  // Admission lets a tree grow to large_tree_leaf_count at most, once the budget is reached.
+  expect_known_failure("only admission applies the budget",
+                       [&] { EXPECT_LE(leaf_count, leaf_budget + large_tree_leaf_count); });
+}
 
 class PrivateForkTest : public FaultyMemberTest {
  protected:
