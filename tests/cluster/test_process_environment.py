@@ -19,18 +19,27 @@ class ProcessEnvironmentTest(DaemonTestCase):
     def get_http_port(self):
         return urllib.parse.urlsplit(self.node["url"]).port
 
-    def test_node_answers_while_its_standard_error_is_full(self):
-        self.prepare_node("validator-3")
-        self.set_config_value("log_file", None)
+    def open_full_pipe(self):
         read_descriptor, write_descriptor = os.pipe()
         self.addCleanup(os.close, read_descriptor)
         self.addCleanup(os.close, write_descriptor)
         pipe_size = fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)
         os.write(write_descriptor, bytes(pipe_size))
-        process = self.start_daemon(stderr=write_descriptor)
+        return write_descriptor
+
+    def test_node_answers_while_its_standard_error_is_full(self):
+        self.prepare_node("validator-3")
+        self.set_config_value("log_file", None)
+        process = self.start_daemon(stderr=self.open_full_pipe())
         wait_until("the node answers", self.try_fetch_status)
         process.terminate()
         self.assertEqual(process.wait(TIMEOUT_SECONDS), 0)
+
+    def test_failed_node_exits_while_its_standard_error_is_full(self):
+        self.prepare_node("validator-3")
+        self.start_daemon()
+        wait_until("the first process answers", self.try_fetch_status)
+        self.assertEqual(self.start_daemon(stderr=self.open_full_pipe()).wait(TIMEOUT_SECONDS), 1)
 
     def test_data_directory_stays_locked_with_closed_standard_output(self):
         self.prepare_node("validator-3")

@@ -1,12 +1,14 @@
 #include "base/assert.hpp"
 
-#include <cstdio>
 #include <cstdlib>
+
+#include "base/fatal_message.hpp"
 
 namespace proofledger {
 
 void fail_assertion(std::string_view condition, std::string_view message, std::source_location location) {
-  fmt::print(stderr, "{}:{}: assertion `{}` failed: {}\n", location.file_name(), location.line(), condition, message);
+  write_fatal_message(
+      fmt::format("{}:{}: assertion `{}` failed: {}\n", location.file_name(), location.line(), condition, message));
   std::abort();
 }
 

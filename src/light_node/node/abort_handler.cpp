@@ -7,6 +7,7 @@
 #include <csignal>
 #include <vector>
 
+#include "base/fatal_message.hpp"
 #include "node/disk_space.hpp"
 
 namespace proofledger {
@@ -30,7 +31,7 @@ void handle_abort(int) {
   struct statvfs space{};
   if (statvfs(restart_plan.data_directory.c_str(), &space) != 0) return;
   if (space.f_bavail * space.f_frsize >= available_disk_size_min) return;
-  std::ignore = write(STDERR_FILENO, restart_plan.message.data(), restart_plan.message.size());
+  write_fatal_message(restart_plan.message);
   closefrom(STDERR_FILENO + 1);
   execve(restart_plan.program.c_str(), const_cast<char* const*>(restart_plan.arguments),
          const_cast<char* const*>(restart_plan.environment.data()));

@@ -7,6 +7,7 @@
 #include <CLI/Formatter.hpp>
 #include <csignal>
 
+#include "base/fatal_message.hpp"
 #include "base/version.hpp"
 #include "chain/copy_guarantee.hpp"
 #include "files/data_directory_lock.hpp"
@@ -163,7 +164,7 @@ int run_daemon(int argc, const char* const* argv, const DaemonDefinition& defini
     status = make_error("internal_error", "{}", error.what());
   }
   if (status) return 0;
-  fmt::print(stderr, "{}: error: {} ({})\n", app.get_name(), status.error().message, status.error().code);
+  write_fatal_message(fmt::format("{}: error: {} ({})\n", app.get_name(), status.error().message, status.error().code));
   return 1;
 }
 

@@ -5,8 +5,8 @@
 
 namespace proofledger {
 
-/// Runs until `holder` is in epoch 1 or removed. Forged grants make it assemble the hand-over before any other holder has synced
-/// the certificate, as a lying holder can. Returns false after 10 s.
+/// Runs until `holder` is in epoch 1 or removed. Forged grants make it assemble the hand-over before any other holder
+/// has synced the certificate, as a lying holder can. Returns false after 10 s.
 inline bool run_until_early_handover(SimulatedCluster& cluster, const ClusterMember& holder) {
   const Bytes grant = encode(OrderingMessage(ReleaseGrant{.synced_height = UINT64_MAX}));
   const auto forge_grants = [&] {
