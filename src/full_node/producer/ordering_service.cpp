@@ -2,6 +2,7 @@
 
 #include "availability/certified_forks.hpp"
 #include "base/overloaded.hpp"
+#include "chain/copy_guarantee.hpp"
 
 namespace proofledger {
 namespace {
@@ -123,10 +124,15 @@ Height OrderingService::find_settled_height() const {
   return std::max(find_certified_height(), failed_view_count_ > faulty_count_max ? find_inherited_tip_height() : 0);
 }
 
-// After a restart of all holders, none can count copies before the chain finalizes, and the custody certificate of a
+// The copies of a restarted holder are not counted before the chain finalizes, and the custody certificate of a
 // locked change is lost. A refusal would then halt the chain permanently.
 Height OrderingService::find_unguarded_height() const {
-  return is_recovered_ ? find_certified_height() : find_settled_height();
+  size_t restarted_count = 0;
+  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
+    if (holder_.peers.is_live(index) && !holder_.peers.has_current_state(index)) ++restarted_count;
+  }
+  const size_t faulty_count_max = (count_holders(holder_.chain->membership) - 1) / 3;
+  return is_recovered_ && restarted_count <= faulty_count_max ? find_certified_height() : find_settled_height();
 }
 
 Height OrderingService::find_inherited_tip_height() const {

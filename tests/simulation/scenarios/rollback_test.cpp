@@ -255,6 +255,35 @@ TEST_P(HandoverRollbackTest, PowerLossWhileTheChangeIsLockedNeedsNoOperator) {
   cluster.finish();
 }
 
+TEST(LockedRemovalTest, HolderThatOutlivesThePowerLossAttestsTheChange) {
+  SimulatedCluster cluster({.chain = {.producer_count = 5, .governance_key_count = 1}});
+  cluster.wait_until_ready();
+  cluster.run_for(2s);
+  ClusterMember& survivor = cluster.get_member(make_producer_id(4));
+  const ClusterMember& removed = cluster.get_member(make_producer_id(3));
+  HostList other_hosts;
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member != &survivor) other_hosts.push_back(&member.host);
+  }
+  cluster.get_network().partition({&survivor.host}, other_hosts);
+  cluster.run_for(2s);
+  const Height height = cluster.get_finalized_height();
+  cluster.change_membership({.producers = {{.index = 3}}, .provers = {{.index = 3}}});
+  const auto has_voted = [&](const ClusterMember& member) {
+    return member.get_id().role == NodeRole::validator && member.get_number("last_vote_height") > height;
+  };
+  ASSERT_TRUE(cluster.get_simulator().run_until(
+      [&] { return std::ranges::count_if(cluster.get_members(), has_voted) >= 2; }, 10s));
+  for (uint32_t index = 0; index < 4; ++index) cluster.get_member(make_producer_id(index)).host.lose_power();
+  cluster.run_for(1s);
+  cluster.get_network().heal();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member != &survivor && &member != &removed) member.restart();
+  }
+  ASSERT_EQ(cluster.get_final_epoch(), 0);
+  cluster.wait_until("the change is final", [&] { return cluster.get_final_epoch() == 1; });
+}
+
 TEST_P(HandoverRollbackTest, ReceiptOfTheNextEpochIsKept) {
   const Submission& change = finalize_change_without_release_quorum();
   cluster.stop_load();
