@@ -81,14 +81,22 @@ void describe("the explorer's answers", () => {
     ).payAtomically({ idempotencyKey: "a", legs });
     assert.equal(outcome, "currency_mismatch");
     await cluster.waitForProducers();
+    const isSenderQuery = ({ pathname }: URL) => pathname === "/v1/accounts/77";
     const page = await openRoute(context, "");
-    await page.route("**/v1/accounts/77", async (route) => {
+    await page.route(isSenderQuery, async (route) => {
       await sleep(1000);
       await route.continue();
     });
     await page.goto(`${cluster.listUrls()[0]}/#/transfer/77/${transaction.nonce}`);
     await waitForResult(page, /USD|KWD/);
     assert.match(await page.locator("#result").innerText(), /12\.50 USD/);
+
+    // The recipient's currency does not replace that of an unreadable sender.
+    const restrictedPage = await openRoute(context, "");
+    await restrictedPage.route(isSenderQuery, (route) => route.abort());
+    await restrictedPage.goto(page.url());
+    await waitForResult(restrictedPage, /USD|KWD|minor units/);
+    assert.match(await restrictedPage.locator("#result").innerText(), /1250 minor units/);
   });
 
   test("the latest blocks advance while the pointer rests on one", async (context) => {

@@ -55,10 +55,16 @@ async function fetchAmountText(minorUnits, accountIds) {
   return (await fetchAmountFormatter(accountIds))(minorUnits);
 }
 
-/** @param {{sender: number, recipient: number, amount: string}[]} legs */
-async function createLegTable(legs) {
+/**
+ * @param {{sender: number, recipient: number, amount: string}[]} legs
+ * @param {boolean} isApplied Only then is the recipient's currency known to equal the sender's.
+ */
+async function createLegTable(legs, isApplied) {
   const rows = await Promise.all(
-    legs.map(async (leg) => ({ ...leg, text: await fetchAmountText(leg.amount, [leg.sender, leg.recipient]) })),
+    legs.map(async (leg) => {
+      const accountIds = isApplied ? [leg.sender, leg.recipient] : [leg.sender];
+      return { ...leg, text: await fetchAmountText(leg.amount, accountIds) };
+    }),
   );
   return createTable(rows, [
     { title: "Sender", render: (row) => createAccountLink(row.sender) ?? "" },
@@ -164,5 +170,5 @@ export async function* lookUpTransfer(senderText = "", nonceText = "") {
     "Cancelled nonces": entry.operation.last_nonce && `${record.first_nonce} to ${record.last_nonce}`,
     "Transaction hash": createCode(record.transaction_hash),
   });
-  if (entry.operation.legs) yield await createLegTable(entry.operation.legs);
+  if (entry.operation.legs) yield await createLegTable(entry.operation.legs, entry.outcome === "applied");
 }
