@@ -11,7 +11,6 @@ import {
   listNonces,
   listUsedRanges,
   mergeRanges,
-  skippedNonceEndMax,
   subtractRanges,
   type UsedRange,
 } from "./nonce-gaps.js";
@@ -45,19 +44,17 @@ export interface SynchronizationOptions {
   waitsForPending?: boolean;
 }
 
-/** Limits the length of an error message. */
-const reportedRangeCountMax = 16;
-
 /**
  * Imports what the wallet has sent through other stores and tools, from verified receipts, so that a new, misplaced or
  * restored store does not pay a key again. It compares the account's used nonces with the store's `ImportProgress`, so
  * it does not depend on the order in which nonces are used.
  *
  * A used nonce without a verified receipt may be any request, even if the store reserved it for another, so it fails the
- * import. Only the caller's `firstNonce` and `skippedNonces` exempt one.
+ * import. Only the caller's `firstNonce` and `skippedNonces` exempt one. They can repeat a payment, so no error suggests them.
  */
 export class ExternalHistory {
-  #importingRanges: UsedRange[] = [];
+  /** The first nonce of the page being imported. */
+  #importingNonce: bigint | undefined;
 
   constructor(private readonly dependencies: WalletDependencies) {}
 
@@ -70,47 +67,41 @@ export class ExternalHistory {
     const legacyNonceEnd = await loadLegacyNonceEnd(view);
     const usedRanges = await fetchUsedRanges(session, account, firstNonce);
     const ranges = subtractRanges(usedRanges, mergeRanges([claimNonces, ...skippedNonces]));
-    // An error names one option, and `firstNonce` can skip only the first of these parts.
-    const lowRanges = clipRanges(ranges, { first: 0n, last: skippedNonceEndMax - 1n });
-    for (const part of [lowRanges, subtractRanges(ranges, lowRanges)])
-      await this.#importRanges(view, part, legacyNonceEnd);
+    await this.#importRanges(view, ranges, legacyNonceEnd);
     return usedRanges;
   }
 
   /** Returns the explanation of a timeout, if an import is the cause. */
   createImportError(): LedgerError | undefined {
-    if (this.#importingRanges.length === 0) return undefined;
-    return this.#createError("store_outdated", this.#importingRanges, "not all read yet; a retry resumes the import");
+    if (this.#importingNonce === undefined) return undefined;
+    return new LedgerError(
+      "store_outdated",
+      `the store is still importing receipts of account ${this.dependencies.accountId}, now at nonce ` +
+        `${this.#importingNonce}. Check that it is the wallet's store, and that urls has a running archive if ` +
+        `producers prune. A retry resumes the import`,
+    );
   }
 
   async #importRanges(view: StoreView, ranges: UsedRange[], legacyNonceEnd: bigint): Promise<void> {
     try {
       while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
-        this.#importingRanges = ranges;
         await this.#importPage(view, selectPage(ranges), legacyNonceEnd);
       }
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
-      throw this.#createError(error.code, view.progress.listMissingRanges(ranges), `unavailable (${error.message})`);
+      throw this.#createUnavailableError(error, view.progress.listMissingRanges(ranges));
     } finally {
-      this.#importingRanges = [];
+      this.#importingNonce = undefined;
     }
   }
 
-  #createError(code: string, ranges: UsedRange[], receiptState: string): LedgerError {
-    const end = (ranges.at(-1)?.last ?? 0n) + 1n;
-    const rangeTexts = ranges
-      .slice(0, reportedRangeCountMax)
-      .map(({ first, last }) => `{ first: ${first}n, last: ${last}n }`);
-    const option =
-      end <= skippedNonceEndMax
-        ? `create the wallet with firstNonce: ${end}n`
-        : `add to skippedNonces: ${rangeTexts.join(", ")}`;
+  #createUnavailableError({ code, message }: LedgerError, unreadRanges: UsedRange[]): LedgerError {
+    const remedy = code === "pruned" ? "add a running archive to urls" : "import with an earlier trusted checkpoint";
     return new LedgerError(
       code,
-      `account ${this.dependencies.accountId} used nonces from ${ranges[0]?.first ?? 0n} on whose receipts this store ` +
-        `has not seen, and they are ${receiptState}. Check that it is the wallet's store, and that urls has a running ` +
-        `archive if producers prune. Only if none of those payments can be requested again, ${option}`,
+      `the store lacks receipts of account ${this.dependencies.accountId} from nonce ${unreadRanges[0]?.first ?? 0n} ` +
+        `on, and at least one is unavailable (${message}). It may be the receipt of this request. Check that the ` +
+        `store is the wallet's, and ${remedy}`,
     );
   }
 
@@ -140,6 +131,7 @@ export class ExternalHistory {
 
     const missing = view.progress.listMissingRanges(nonces.map((nonce) => ({ first: nonce, last: nonce })));
     const missingNonces = listNonces(missing, nonces.length);
+    this.#importingNonce = missingNonces[0];
     const outcomes = await session.fetchOutcomes(accountId, missingNonces);
     // A cancellation is the outcome of each nonce that it covers.
     const distinctOutcomes = [...new Map(outcomes.map((outcome) => [outcome.transaction.nonce, outcome])).values()];

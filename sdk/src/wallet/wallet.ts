@@ -53,8 +53,8 @@ export interface WalletOptions {
    */
   firstNonce?: bigint;
   /**
-   * Inclusive ranges of used nonces that are not read from the ledger either, as an error names them. For receipts that
-   * are lost or precede the checkpoint, and whose nonces are above any `firstNonce`, as those of payouts are.
+   * Inclusive ranges of used nonces that are not read from the ledger either, so their keys would pay again too. For
+   * receipts that are lost or precede the checkpoint, and whose nonces are above any `firstNonce`, as those of payouts are.
    */
   skippedNonces?: readonly { first: bigint; last: bigint }[];
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import { deriveReference } from "../../src/index.js";
+import { deriveReference, type LedgerError } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal, createHookedSigner, createTransferOperation, MemoryStore } from "../support/wallets.js";
@@ -92,6 +92,31 @@ void describe("a wallet whose receipts are pruned or lost", { concurrency: true 
     assert.equal((await wallet.pay({ ...request, idempotencyKey: "invoice" })).transaction.nonce, "0");
   });
 
+  for (const [account, nonce] of [
+    [24, 0n],
+    [25, 2n ** 63n],
+  ] as const) {
+    test(`the error for the pruned nonce ${nonce} recommends only what pays once`, async (context) => {
+      await cluster.sendTransactions(account, [{ nonce, operation: createTransferOperation("INV-7") }]);
+      const urls = await startProducers(context, "pruned");
+      await cluster.sendTransactions(account, [{ nonce: nonce + 1n, operation: createTransferOperation("INV-8") }]);
+      const sendPayment = async (urls: string[], reference: string) =>
+        (await cluster.createWallet(account, cluster.createClient({ urls }))).pay({
+          ...request,
+          idempotencyKey: reference,
+          reference,
+        });
+      await assert.rejects(sendPayment(urls, "INV-8"), ({ code, message }: LedgerError) => {
+        assert.doesNotMatch(message, /firstNonce|skippedNonces|allowDuplicate/);
+        assert.match(message, /archive/);
+        return code === "pruned";
+      });
+      for (const reference of ["INV-7", "INV-8"]) {
+        await assert.rejects(sendPayment([...urls, cluster.listUrls()[0]], reference), { code: "possible_duplicate" });
+      }
+    });
+  }
+
   test("skips a pruned payout only with skippedNonces, and no later one", async (context) => {
     const nonce = 2n ** 63n + 2n ** 32n;
     const invoice = { ...request, reference: "INV-7" };
@@ -103,7 +128,7 @@ void describe("a wallet whose receipts are pruned or lost", { concurrency: true 
     await cluster.sendTransactions(23, [{ nonce, operation: createTransferOperation("INV-7") }]);
     await assert.rejects((await createWallet({ firstNonce: 1n })).pay(invoice), {
       code: "pruned",
-      message: new RegExp(`skippedNonces: { first: ${nonce}n, last: ${nonce}n }$`),
+      message: new RegExp(`from nonce ${nonce} on.*add a running archive to urls$`),
     });
     const skippedNonces = [{ first: nonce, last: nonce }];
     assert.equal((await (await createWallet({ skippedNonces })).pay(request)).outcome, "applied");

@@ -149,7 +149,10 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     const sendPayment = async (idempotencyKey: string, options: object) =>
       (await cluster.createWallet(60, client, options)).pay({ ...request, idempotencyKey });
     await assert.rejects(client.getStatus({ sender: 60, nonce: 0n }), { code: "pruned" });
-    await assert.rejects(sendPayment("b", { store: new MemoryStore() }), { code: "pruned", message: /firstNonce: 1n/ });
+    await assert.rejects(sendPayment("b", { store: new MemoryStore() }), {
+      code: "pruned",
+      message: /from nonce 0 on.*add a running archive to urls$/,
+    });
     assert.equal((await sendPayment("b", { store: new MemoryStore(), firstNonce: 1n })).outcome, "applied");
     assert.equal((await sendPayment("c", { store: new MemoryStore(store.tables) })).outcome, "applied");
   });
