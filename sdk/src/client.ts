@@ -21,7 +21,7 @@ import { Wallet, type WalletOptions } from "./wallet/wallet.js";
 export interface ClientOptions extends TrustOptions, ConnectionOptions {
   /** The HTTP addresses of producers and archives. None is trusted. */
   urls: readonly string[];
-  /** How long a payment or a query is retried. The default is 60,000. */
+  /** How long a payment or a query is retried; in a batch, since the last outcome of any row. The default is 60,000. */
   timeoutMs?: number;
   /** How long one producer has for one request, at most 30,000. The default is 4,000. */
   attemptTimeoutMs?: number;

@@ -1,6 +1,7 @@
 import { randomInt } from "node:crypto";
 
 import { LedgerError, toError } from "../errors.js";
+import { type BatchProgress, Deadline } from "./deadline.js";
 import { type ConnectionOptions, Producer } from "./producer.js";
 import { isHistoryUnreachable, limitTime, RetryState } from "./retry.js";
 
@@ -45,8 +46,8 @@ export class ProducerPool {
     return this.#producers[this.#currentIndex];
   }
 
-  createRetryState(timeoutMs: number): RetryState {
-    return new RetryState(timeoutMs, this.#producers.length);
+  createRetryState(timeoutMs: number, progress?: BatchProgress): RetryState {
+    return new RetryState(new Deadline(timeoutMs, progress), this.#producers.length);
   }
 
   /** Repeats `query`, which includes the verification of its response, until a producer satisfies it. */

@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError } from "../errors.js";
+import { Deadline } from "./deadline.js";
 import { type Producer, RefusalError } from "./producer.js";
 
 const delayMinMs = 10;
@@ -28,7 +29,6 @@ export function isHistoryUnreachable(errors: readonly Error[], roundCount: numbe
 
 /** Decides whether and when an operation is attempted again. */
 export class RetryState {
-  readonly #deadlineMs: number;
   /** By error code. */
   readonly #refusingProducers = new Map<string, Set<Producer>>();
   readonly #historyErrors = new Map<Producer, LedgerError>();
@@ -36,11 +36,9 @@ export class RetryState {
   #lastError: Error | undefined;
 
   constructor(
-    private readonly timeoutMs: number,
+    readonly deadline: Deadline,
     private readonly producerCount: number,
-  ) {
-    this.#deadlineMs = performance.now() + timeoutMs;
-  }
+  ) {}
 
   /**
    * Waits with exponential backoff, or throws if the timeout has passed. One producer may lie, so a refusal that is not
@@ -74,31 +72,20 @@ export class RetryState {
   }
 
   checkDeadline(): void {
-    if (performance.now() >= this.#deadlineMs) throw this.createTimeoutError();
+    if (this.deadline.isExpired()) throw this.createTimeoutError();
   }
 
   createTimeoutError(): LedgerError {
     const [, secondHistoryError] = this.#historyErrors.values();
     if (secondHistoryError !== undefined) return secondHistoryError;
     const detail = this.#lastError === undefined ? "" : `; the last failure was: ${this.#lastError.message}`;
-    return new LedgerError("timeout", `no verified answer within ${this.timeoutMs} ms${detail}`, {
+    return new LedgerError("timeout", `no verified answer within ${this.deadline.timeoutMs} ms${detail}`, {
       cause: this.#lastError,
     });
   }
 }
 
 /** Rejects after `timeoutMs`, without cancelling `promise`. */
-export async function limitTime<Value>(promise: Promise<Value>, timeoutMs: number, createError: () => Error) {
-  let timer: NodeJS.Timeout | undefined;
-  const timeout = new Promise<never>(
-    (_, reject) =>
-      (timer = setTimeout(() => {
-        reject(createError());
-      }, timeoutMs)),
-  );
-  try {
-    return await Promise.race([promise, timeout]);
-  } finally {
-    clearTimeout(timer);
-  }
+export function limitTime<Value>(promise: Promise<Value>, timeoutMs: number, createError: () => Error) {
+  return new Deadline(timeoutMs).limitPromise(promise, createError);
 }

@@ -1,5 +1,8 @@
+import type { RetryState } from "../transport/retry.js";
+
 interface QueuedItem<Input, Output> {
   input: Input;
+  retryState: RetryState | undefined;
   resolve: (output: Output) => void;
   reject: (error: unknown) => void;
 }
@@ -22,9 +25,10 @@ export class Batcher<Input, Output> {
     private readonly processBatch: (inputs: Input[]) => Promise<Output[]>,
   ) {}
 
-  processItem(input: Input): Promise<Output> {
+  /** Rejects without processing `input` if the deadline of `retryState` expires before its batch starts. */
+  processItem(input: Input, retryState?: RetryState): Promise<Output> {
     return new Promise((resolve, reject) => {
-      this.#queue.push({ input, resolve, reject });
+      this.#queue.push({ input, retryState, resolve, reject });
       this.#scheduleBatch();
     });
   }
@@ -39,13 +43,25 @@ export class Batcher<Input, Output> {
     else setTimeout(startBatch, delayMs);
   }
 
+  #takeUnexpiredItems(): QueuedItem<Input, Output>[] {
+    const { batchSizeMax } = this.limits;
+    const items: QueuedItem<Input, Output>[] = [];
+    while (items.length < batchSizeMax && this.#queue.length > 0) {
+      for (const item of this.#queue.splice(0, batchSizeMax - items.length)) {
+        if (item.retryState?.deadline.isExpired()) item.reject(item.retryState.createTimeoutError());
+        else items.push(item);
+      }
+    }
+    return items;
+  }
+
   async #runBatch(): Promise<void> {
-    const items = this.#queue.splice(0, this.limits.batchSizeMax);
+    const items = this.#takeUnexpiredItems();
     this.#isScheduled = false;
     this.#activeBatchCount++;
     this.#scheduleBatch();
     try {
-      const outputs = await this.processBatch(items.map(({ input }) => input));
+      const outputs = items.length === 0 ? [] : await this.processBatch(items.map(({ input }) => input));
       for (const [index, { resolve }] of items.entries()) resolve(outputs[index] as Output);
     } catch (error) {
       for (const { reject } of items) reject(error);

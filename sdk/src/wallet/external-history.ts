@@ -53,8 +53,8 @@ export interface SynchronizationOptions {
  * import. Only the caller's `firstNonce` and `skippedNonces` exempt one. They can repeat a payment, so no error suggests them.
  */
 export class ExternalHistory {
-  /** The first nonce of the page being imported. */
-  #importingNonce: bigint | undefined;
+  /** A nonce of the page being imported that the store has not assigned. */
+  #unassignedNonce: bigint | undefined;
 
   constructor(private readonly dependencies: WalletDependencies) {}
 
@@ -73,11 +73,11 @@ export class ExternalHistory {
 
   /** Returns the explanation of a timeout, if an import is the cause. */
   createImportError(): LedgerError | undefined {
-    if (this.#importingNonce === undefined) return undefined;
+    if (this.#unassignedNonce === undefined) return undefined;
     return new LedgerError(
       "store_outdated",
       `the store is still importing receipts of account ${this.dependencies.accountId}, now at nonce ` +
-        `${this.#importingNonce}. Check that it is the wallet's store, and that urls has a running archive if ` +
+        `${this.#unassignedNonce}. Check that it is the wallet's store, and that urls has a running archive if ` +
         `producers prune. A retry resumes the import`,
     );
   }
@@ -91,7 +91,7 @@ export class ExternalHistory {
       if (!isHistoryUnavailable(error)) throw error;
       throw this.#createUnavailableError(error, view.progress.listMissingRanges(ranges));
     } finally {
-      this.#importingNonce = undefined;
+      this.#unassignedNonce = undefined;
     }
   }
 
@@ -131,7 +131,9 @@ export class ExternalHistory {
 
     const missing = view.progress.listMissingRanges(nonces.map((nonce) => ({ first: nonce, last: nonce })));
     const missingNonces = listNonces(missing, nonces.length);
-    this.#importingNonce = missingNonces[0];
+    // The store's own payments in flight are read here too, and do not make it outdated.
+    const assignments = await findAssignments(view, missingNonces);
+    this.#unassignedNonce = missingNonces.find((nonce) => !assignments.has(nonce));
     const outcomes = await session.fetchOutcomes(accountId, missingNonces);
     // A cancellation is the outcome of each nonce that it covers.
     const distinctOutcomes = [...new Map(outcomes.map((outcome) => [outcome.transaction.nonce, outcome])).values()];

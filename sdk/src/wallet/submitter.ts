@@ -101,7 +101,7 @@ export class Submitter {
     for (;;) {
       retryState.checkDeadline();
       const account = this.getAccount();
-      const [{ producer, result }] = await Promise.all([batcher.processItem(transaction), account]);
+      const [{ producer, result }] = await Promise.all([batcher.processItem(transaction, retryState), account]);
       if (!(result instanceof Error)) return result;
       await retryState.waitAfterFailure(producer, result);
       const code = result instanceof LedgerError ? result.code : undefined;

@@ -4,6 +4,7 @@ import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { type AccountState, type Session, statusRowCountMax, type TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
+import type { BatchProgress } from "../transport/deadline.js";
 import { isHistoryUnavailable, limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
@@ -146,18 +147,21 @@ export class Wallet {
 
   /**
    * Returns one result for each request, in order; they need not execute in order. An invalid request throws before
-   * anything is sent. After an unresolved row, no further rows start.
+   * anything is sent. Rows queue behind each other, so each outcome restarts the `timeoutMs` of the others. After an
+   * unresolved row, no further rows start.
    */
   async payBatch(requests: readonly PaymentRequest[]): Promise<(FinalOutcome | UnresolvedRow)[]> {
     const intents = await this.#validateBatch(requests);
     const results = new Array<FinalOutcome | UnresolvedRow>(intents.length);
     const rows = intents.entries();
+    const progress: BatchProgress = { lastOutcomeTimeMs: 0 };
     let failure: Error | undefined;
     const executeRows = async () => {
       for (const [index, intent] of rows) {
         try {
           if (failure !== undefined) throw new UnresolvedError(intent.idempotencyKey, failure);
-          results[index] = await this.#executeIntent(intent);
+          results[index] = await this.#executeIntent(intent, progress);
+          progress.lastOutcomeTimeMs = performance.now();
         } catch (error) {
           failure ??= new LedgerError("not_attempted", `the batch stopped because request ${index} failed`);
           results[index] = { status: "unresolved", error: error as LedgerError };
@@ -242,9 +246,9 @@ export class Wallet {
   }
 
   /** One pruned receipt fails the query of its whole batch, so each nonce is then queried alone. */
-  async #fetchOutcome(usedNonce: bigint): Promise<FinalOutcome> {
+  async #fetchOutcome(usedNonce: bigint, retryState?: RetryState): Promise<FinalOutcome> {
     try {
-      return await this.#outcomeBatcher.processItem(usedNonce);
+      return await this.#outcomeBatcher.processItem(usedNonce, retryState);
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
       return (await this.#session.fetchOutcomes(this.accountId, [usedNonce]))[0] as FinalOutcome;
@@ -311,12 +315,10 @@ export class Wallet {
     return intents;
   }
 
-  async #executeIntent(intent: Intent): Promise<FinalOutcome> {
-    const { timeoutMs } = this.#session.timeouts;
-    const retryState = this.#session.pool.createRetryState(timeoutMs);
-    const execution = limitTime(
+  async #executeIntent(intent: Intent, progress?: BatchProgress): Promise<FinalOutcome> {
+    const retryState = this.#session.pool.createRetryState(this.#session.timeouts.timeoutMs, progress);
+    const execution = retryState.deadline.limitPromise(
       this.#findOutcome(intent, retryState),
-      timeoutMs,
       () =>
         this.#windowOwner.createContentionError() ??
         this.#externalHistory.createImportError() ??
@@ -333,7 +335,7 @@ export class Wallet {
   async #findOutcome(intent: Intent, retryState: RetryState): Promise<FinalOutcome | LedgerError> {
     const attempt: ReservationAttempt = { intent, lostNonceCount: 0 };
     for (;;) {
-      const result = await this.#reservationBatcher.processItem(attempt);
+      const result = await this.#reservationBatcher.processItem(attempt, retryState);
       const { reservation, external } = result;
       if (reservation && !matchesStoredOperation(reservation.operation, intent.operation, intent.keyTag)) {
         return createConflictError(intent.idempotencyKey);
@@ -341,7 +343,7 @@ export class Wallet {
       try {
         const outcome = await this.#consumeReservation(attempt, result, retryState);
         if (outcome !== undefined) return outcome;
-        if (external !== undefined) return await this.#resolveExternalMatch(intent, external);
+        if (external !== undefined) return await this.#resolveExternalMatch(intent, external, retryState);
       } catch (error) {
         if (!(error instanceof StaleViewError)) throw error;
       }
@@ -367,7 +369,7 @@ export class Wallet {
     // A cancellation returns the key's earlier receipt, or frees the key for a new nonce.
     const content = isSignable ? request : createCancellation(nonce);
     const outcome = await (isUsed
-      ? this.#fetchOutcome(nonce)
+      ? this.#fetchOutcome(nonce, retryState)
       : this.#submitter.consumeNonce(nonce, content, retryState));
     const { transaction } = outcome;
     const origin =
@@ -386,11 +388,15 @@ export class Wallet {
     return undefined;
   }
 
-  async #resolveExternalMatch(intent: Intent, external: ExternalTransaction): Promise<FinalOutcome | LedgerError> {
+  async #resolveExternalMatch(
+    intent: Intent,
+    external: ExternalTransaction,
+    retryState: RetryState,
+  ): Promise<FinalOutcome | LedgerError> {
     const { idempotencyKey, operation, keyTag } = intent;
     if (keyTag !== undefined) return this.#createDuplicateError(idempotencyKey, external);
     if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
-    return this.#fetchOutcome(external.nonce);
+    return this.#fetchOutcome(external.nonce, retryState);
   }
 
   /** `allowDuplicate` permits an equal request of another key, and this transaction may be the same key's. */

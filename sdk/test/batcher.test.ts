@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Deadline } from "../src/transport/deadline.js";
+import { RetryState } from "../src/transport/retry.js";
+import { Batcher } from "../src/wallet/batcher.js";
+
+void test("the items of expired calls take no capacity from later ones", async () => {
+  const batches: number[][] = [];
+  const batcher = new Batcher(
+    { batchSizeMax: 2, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    (inputs: number[]) => {
+      batches.push(inputs);
+      return Promise.resolve(inputs);
+    },
+  );
+  const results = await Promise.allSettled(
+    [0, Infinity, 0, Infinity, 0].map((timeoutMs, index) =>
+      batcher.processItem(index, new RetryState(new Deadline(timeoutMs), 1)),
+    ),
+  );
+  assert.deepEqual(batches, [[1, 3]]);
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["rejected", "fulfilled", "rejected", "fulfilled", "rejected"],
+  );
+});

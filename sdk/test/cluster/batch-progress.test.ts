@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+
+import { Cluster, createPayments } from "../support/cluster.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { listNonces } from "../support/wallets.js";
+
+// Each test has its own account.
+void describe("a batch that is slower than timeoutMs", { concurrency: true }, () => {
+  const cluster = new Cluster();
+  before(() => cluster.start());
+  after(() => cluster.stop());
+
+  /** Its producer answers no status query, and reports a transfer as pending while `isWithheld` accepts its nonce. */
+  async function createDelayedWallet(context: TestContext, account: number, isWithheld: (nonce: number) => boolean) {
+    const url = await startMockProducer(context, async ({ path, transactions, forward }) => {
+      assert.notEqual(path, "/v1/transactions/status");
+      const response = await forward<{ results: object[] }>(cluster.listUrls()[0]);
+      for (const [index, { nonce, operation }] of transactions.entries()) {
+        if (operation.kind === "transfer" && isWithheld(Number(nonce)))
+          response.results[index] = { status: "pending", resubmit: true };
+      }
+      return response;
+    });
+    // This payment takes nonce 0, and claims the window outside the short timeout.
+    await (await cluster.createWallet(account)).payBatch(createPayments(1, 1, "first"));
+    return cluster.createWallet(account, cluster.createClient({ urls: [url], timeoutMs: 15_000 }));
+  }
+
+  test("resolves each row while outcomes keep arriving", async (context) => {
+    let startTimeMs: number | undefined;
+    const wallet = await createDelayedWallet(
+      context,
+      10,
+      (nonce) => performance.now() - (startTimeMs ??= performance.now()) < 1000 * nonce,
+    );
+    assert.equal(new Set(listNonces(await wallet.payBatch(createPayments(18, 1)))).size, 18);
+  });
+
+  test("times out without outcomes, and does not call the store outdated for its own payments", async (context) => {
+    const wallet = await createDelayedWallet(context, 11, () => true);
+    for (const keyPrefix of ["withheld", "next"]) {
+      const rows = await wallet.payBatch(createPayments(2, 1, keyPrefix));
+      assert.deepEqual(
+        rows.map((row) => (row.status === "final" ? row.outcome : row.error.code)),
+        ["timeout", "timeout"],
+      );
+    }
+  });
+});
