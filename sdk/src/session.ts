@@ -170,12 +170,26 @@ export class Session {
     return results;
   }
 
-  /** Returns the outcomes of nonces that are known to be used. A producer that lacks one of them has failed. */
-  async fetchOutcomes(sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
+  /**
+   * Returns the outcomes of nonces that are known to be used. A producer that lacks one of them has failed. With
+   * `stopsAtQuota`, returns only a prefix once a producer reports that the token's query quota is exhausted.
+   */
+  async fetchOutcomes(
+    sender: number,
+    nonces: readonly bigint[],
+    { stopsAtQuota = false } = {},
+  ): Promise<FinalOutcome[]> {
     const outcomes: FinalOutcome[] = [];
     const queryProducer = (producer: Producer) =>
-      this.#queryOutcomePage(producer, sender, nonces.slice(outcomes.length));
-    while (outcomes.length < nonces.length) outcomes.push(...(await this.runQuery(queryProducer)));
+      this.#queryOutcomePage(producer, sender, nonces.slice(outcomes.length)).catch((error: unknown) => {
+        if (stopsAtQuota && error instanceof RefusalError && error.code === "quota_exceeded") return undefined;
+        throw error;
+      });
+    while (outcomes.length < nonces.length) {
+      const page = await this.runQuery(queryProducer);
+      if (page === undefined) break;
+      outcomes.push(...page);
+    }
     return outcomes;
   }
 

@@ -2,10 +2,10 @@ import { LedgerError, toError, UnresolvedError } from "../errors.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
-import { type AccountState, type Session, statusRowCountMax, type TransactionStatus } from "../session.js";
+import { type AccountState, type Session, type TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
 import type { BatchProgress } from "../transport/deadline.js";
-import { isHistoryUnavailable, limitTime, type RetryState } from "../transport/retry.js";
+import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 import {
@@ -23,6 +23,7 @@ import { type ExternalTransaction, findByReference } from "./external-index.js";
 import { getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
 import { NonceAllocator, type ReservationAttempt, type ReservationResult } from "./nonce-allocator.js";
 import { findRange, mergeRanges, skippedNonceEndMax } from "./nonce-gaps.js";
+import { OutcomeReader } from "./outcome-reader.js";
 import {
   copyPaymentRequest,
   createOpening,
@@ -95,13 +96,10 @@ export class Wallet {
   readonly #externalHistory: ExternalHistory;
   readonly #windowOwner: WindowOwner;
   readonly #allocator: NonceAllocator;
+  readonly #outcomeReader: OutcomeReader;
   readonly #reservationBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     (attempts: ReservationAttempt[]) => this.#allocator.reserveNonces(attempts),
-  );
-  readonly #outcomeBatcher = new Batcher(
-    { batchSizeMax: statusRowCountMax, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
-    (nonces: bigint[]) => this.#session.fetchOutcomes(this.accountId, nonces),
   );
   readonly #recordingBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
@@ -132,6 +130,7 @@ export class Wallet {
       skippedNonces,
     });
     this.#externalHistory = new ExternalHistory(dependencies);
+    this.#outcomeReader = new OutcomeReader(session, accountId);
     this.#windowOwner = new WindowOwner(dependencies);
     this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner);
   }
@@ -231,7 +230,7 @@ export class Wallet {
     if (reservation !== undefined) {
       status = await (findRange(usedRanges, reservation.nonce) === undefined
         ? this.#session.fetchStatus(this.accountId, reservation.nonce)
-        : this.#fetchOutcome(reservation.nonce));
+        : this.#outcomeReader.fetchOutcome(reservation.nonce));
       if (status.status === "final") {
         const origin = await this.#findOrigin(view, idempotencyKey, reservation, status);
         if (origin === "own") return status;
@@ -242,17 +241,13 @@ export class Wallet {
     const external = await findByReference(view, deriveReference(idempotencyKey));
     if (external === undefined) return status;
     if (hasAmbiguousHash(idempotencyKey)) throw this.#createDuplicateError(idempotencyKey, external);
-    return this.#fetchOutcome(external.nonce);
+    return this.#outcomeReader.fetchOutcome(external.nonce);
   }
 
-  /** One pruned receipt fails the query of its whole batch, so each nonce is then queried alone. */
-  async #fetchOutcome(usedNonce: bigint, retryState?: RetryState): Promise<FinalOutcome> {
-    try {
-      return await this.#outcomeBatcher.processItem(usedNonce, retryState);
-    } catch (error) {
-      if (!isHistoryUnavailable(error)) throw error;
-      return (await this.#session.fetchOutcomes(this.accountId, [usedNonce]))[0] as FinalOutcome;
-    }
+  /** A cancellation of a used nonce cannot execute, and its response has that nonce's receipt at no query quota. */
+  async #fetchOutcome(usedNonce: bigint, retryState: RetryState): Promise<FinalOutcome> {
+    const outcome = await this.#outcomeReader.fetchOutcomeWithinQuota(usedNonce, retryState);
+    return outcome ?? this.#submitter.consumeNonce(usedNonce, createCancellation(usedNonce), retryState);
   }
 
   /** Another sender can use the reserved nonce for an equal operation, even with an equal key tag. */

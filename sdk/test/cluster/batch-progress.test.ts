@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import { Cluster, createPayments } from "../support/cluster.js";
+import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
 import { startMockProducer } from "../support/mock-producer.js";
-import { listNonces } from "../support/wallets.js";
+import { assertPaidTotal, listNonces } from "../support/wallets.js";
 
 // Each test has its own account.
 void describe("a batch that is slower than timeoutMs", { concurrency: true }, () => {
@@ -46,5 +46,24 @@ void describe("a batch that is slower than timeoutMs", { concurrency: true }, ()
         ["timeout", "timeout"],
       );
     }
+  });
+
+  test("is resumed under a quota of 10 queries a second", async () => {
+    const requests = createPayments(6100, 1).map((request, index) =>
+      index % 100 === 0 ? { ...request, reference: `INV-${index}` } : request,
+    );
+    const nonces = listNonces(await (await cluster.createWallet(12)).payBatch(requests.slice(0, 6000)));
+    const token = await cluster.issueToken("12", "--queries-per-second", "10");
+    for (const url of cluster.listUrls()) {
+      await waitUntil(() =>
+        cluster
+          .createClient({ token, urls: [url] })
+          .getAccount(12)
+          .then(Boolean, () => false),
+      );
+    }
+    const wallet = await cluster.createWallet(12, cluster.createClient({ token, timeoutMs: 60_000 }));
+    assert.deepEqual(listNonces(await wallet.payBatch(requests)).slice(0, 6000), nonces);
+    await assertPaidTotal(wallet, 6100n);
   });
 });
