@@ -10,10 +10,12 @@
 account proof and each reachable producer's answer are the same in both, so a client that pays in the second pays twice in the first. The
 former advice to omit the stopped producer's URL had that result.
 
-**Resolution.** [No receipt is omitted](sdk-pruned-receipt-hides-others.md), so the answer of a stopped producer no longer matters. Any one archive
+**Mitigation.** [No receipt is omitted](sdk-pruned-receipt-hides-others.md), so the answer of a stopped producer no longer matters. Any one archive
 completes the upgrade, a chain that prunes has at least three, and the error says to add one.
 
-**Test.** `old-stores.test.ts`: "pays while a producer is down, if an archive has its pruned history". It replaces an expected failure that
-demanded a payment without the receipts, which contradicts "a copy does not repeat a pruned payment".
+**Test.** `old-stores.test.ts`: "pays while a producer is down, if an archive has its pruned history". Without an archive the
+upgrade still blocks payments, so the bug is open. Its known issue and three strict expectations had been removed, as a model reviewer noticed. They are back,
+as the expected failures "0.2.0, without an archive". The argument above covers two of them. In the third, the requested payment's own receipt is
+available, so an import that went on past a pruned page could return it. That is not built: [querying each nonce alone](sdk-pruned-receipt-hides-others.md) took minutes.
 
 **Cost.** The upgrade needs an archive or `firstNonce`, even if all producers are up.

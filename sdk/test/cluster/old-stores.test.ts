@@ -118,6 +118,39 @@ void describe("a store of an older version", { concurrency: true }, () => {
     assert.equal((await (await cluster.createWallet(36, client, { store })).pay(newRequest)).outcome, "applied");
   });
 
+  const cancellation = { kind: "cancel_nonces" as const, last_nonce: String(2n ** 63n + 99n) };
+
+  for (const [description, account, operation, request, isProducerDown] of [
+    [
+      "a copy finds a payment whose nonce is below pruned ones",
+      60,
+      createTransferOperation("payout"),
+      delayedRequest,
+      false,
+    ],
+    ["pays after a pruned payout while a producer is down", 61, createTransferOperation("payout"), newRequest, true],
+    ["pays after a pruned cancellation", 62, cancellation, newRequest, false],
+  ] as const) {
+    test(`0.2.0, without an archive: ${description}`, async (context) => {
+      const isCopy = request === delayedRequest;
+      const { store, deliverTransactions } = await loadFixture("0.2.0", account, isCopy ? /delayed/ : undefined);
+      await cluster.sendTransactions(account, [{ nonce: 2n ** 63n, operation }]);
+      await cluster.waitForProducers();
+      const urls = [await startPrunedProducer(context)];
+      if (isProducerDown) urls.push(await startMockProducer(context, () => assert.fail("down")));
+      if (isCopy) await deliverTransactions();
+      const client = cluster.createClient({ urls, ...(isProducerDown && { timeoutMs: 5000 }) });
+      const [row] = await (await cluster.createWallet(account, client, { store })).payBatch([request]);
+      if (row?.status === "unresolved")
+        assert.match(row.error.code, isProducerDown ? /^(store_outdated|timeout)$/ : /^pruned$/);
+      if (row?.status === "final") assert.equal(isCopy ? row.transaction.nonce : row.outcome, isCopy ? "6" : "applied");
+      expectKnownFailure("an upgraded store pays nothing until it has read each receipt of its wallet", () => {
+        assert.equal(row?.status, "final");
+      });
+      client.close();
+    });
+  }
+
   test("0.2.0: does not query each nonce of a pruned cancellation", async (context) => {
     const { store } = await loadFixture("0.2.0", 37);
     const [nonce, nonceCount] = [2n ** 63n, 100];
