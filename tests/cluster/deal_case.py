@@ -50,6 +50,11 @@ class DealCase(CurrencyCase):
         """Returns a command that lowers the balance of `wallet` by 4."""
         return "supply", "redeem", "--wallet", wallet, "--amount", 4, "--reference", reference, "--issuer", issuer
 
+    def issue_token(self, wallet):
+        path = self.create_path("token")
+        self.run_command("token", "issue", accounts=wallet, output=path)
+        return path
+
     def try_command(self, *arguments, **options):
         return self.cluster.start_command(*arguments, **options).wait_for_result()
 

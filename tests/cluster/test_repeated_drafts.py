@@ -28,10 +28,14 @@ class RepeatedDraftTest(DealCase):
         self.cluster.transfer(70, wallet, 1_000_000)
         return deal, path
 
-    def issue_token(self, wallet):
-        path = self.create_path("token")
-        self.run_command("token", "issue", accounts=wallet, output=path)
-        return path
+    def sign_on_another_machine(self, path, wallets):
+        """Signs offline, with an empty record of signed redemptions."""
+        directory = self.create_path("cluster")
+        directory.mkdir()
+        for name in "genesis.json", "wallet-seed.key":
+            shutil.copy(self.cluster.directory / name, directory)
+        for wallet in wallets:
+            run_command("transaction", "sign", path, wallet=wallet, offline=True, cluster=directory)
 
     def assert_all_attempts_apply_once(self, wallet, commands):
         """Signs a draft of each command offline, and then races these with all commands, twice."""
@@ -153,20 +157,54 @@ class RepeatedDraftTest(DealCase):
         self.assertEqual(self.run_command(*self.make_redemption(45))["outcome"], "applied")
         self.assertEqual(self.run_command(*failing_command, nonce=failure["nonce"], expected_exit_code=1), failure)
 
+    def test_second_issuer_cannot_submit_a_signed_redemption_with_any_token(self):
+        paths = {issuer: self.create_path("json") for issuer in (24, 25)}
+        for issuer, path in paths.items():
+            nonce = self.run_command(*self.make_redemption(48, issuer=issuer), draft=path)["nonce"]
+            self.sign_on_another_machine(path, [48, issuer])
+        first_token = self.issue_token(24)
+        outcome = self.run_command("transaction", "submit", paths[24], token_file=first_token, nonce=nonce)
+        for code, options in [("possible_duplicate", {}),
+                              ("possible_duplicate", {"token_file": self.issue_token("25,48")}),
+                              ("forbidden", {"token_file": self.issue_token(25)})]:
+            self.assert_refused(code, "transaction", "submit", paths[25], **options)
+            self.assert_refused(code, "transaction", "sign", paths[25], wallet=25, **options)
+        self.assertEqual(self.run_command("transaction", "submit", paths[24], token_file=first_token), outcome)
+        self.assertEqual(self.get_balance(48), "999996.00")
+
+    def test_scoped_cosigner_finds_the_deal_of_another_sender(self):
+        command, token_file = self.make_exchange(64, "old", -1), self.issue_token(65)
+        nonce = self.run_command(*command, draft=self.create_path("json"), token_file=token_file)["nonce"]
+        post_transaction(self.cluster, *sign_transactions(self.cluster, [(64, 77, make_old_exchange(64, 64))]))
+        for options in {}, {"nonce": nonce}:
+            self.assertIn("nonce 77 of wallet 64", self.assert_refused(
+                "possible_duplicate", *command, draft=self.create_path("json"), token_file=token_file, **options))
+
     def test_two_machines_sign_a_redemption_for_one_issuer(self):
         first = self.try_signed_draft(self.make_redemption(50))
         second = self.create_path("json")
         self.run_command(*self.make_redemption(50, issuer=25), draft=second)
         message = self.assert_refused("possible_duplicate", "transaction", "sign", second, wallet=50)
         self.assertIn("signed-redemptions", message)
-        other_directory = self.create_path("cluster")
-        other_directory.mkdir()
-        for name in "genesis.json", "wallet-seed.key":
-            shutil.copy(self.cluster.directory / name, other_directory)
-        for wallet in 50, 25:
-            run_command("transaction", "sign", second, wallet=wallet, offline=True, cluster=other_directory)
+        self.sign_on_another_machine(second, [50, 25])
         for path in first, second:
             self.post_draft(path)
         balance = self.get_balance(50)
         with expect_known_failure("two machines with one key do not share the record of signed redemptions"):
             self.assertEqual(balance, "999996.00")
+
+
+class SoleIssuerTest(DealCase):
+    shared_cluster_options = SMALL_CLUSTER
+
+    def test_token_of_the_sole_issuer_searches_its_receipts(self):
+        self.run_command("registry", "apply", add_issuer="USD:24")
+        token_file = self.issue_token(24)
+        path, repeat_path = self.create_path("json"), self.try_signed_draft(self.make_redemption(30, "old"))
+        self.run_command(*self.make_redemption(30), draft=path)
+        self.run_command("transaction", "sign", path, wallet=30, token_file=self.issue_token(30))
+        self.run_command("transaction", "sign", path, wallet=24, token_file=token_file)
+        self.run_command("transaction", "submit", path, token_file=token_file)
+        post_transaction(self.cluster, *sign_transactions(self.cluster, [(24, 900, make_old_redemption(30))]))
+        self.assert_refused("possible_duplicate", "transaction", "submit", repeat_path, token_file=token_file)
+        self.assertEqual(self.get_balance(30), "999992.00")

@@ -170,6 +170,10 @@ class DraftTest(CurrencyCase):
         token_file = self.get_path("35.token")
         self.run_command("token", "issue", name="wallet-35", accounts=35, output=token_file)
         self.create_draft("--from", 34, legs=self.write_legs(rows), nonce=77, token_file=token_file)
+        self.run_command("transfer", "--from", 34, legs=self.write_legs(rows), nonce=77)
+        _, output = self.create_draft(legs=self.write_legs(rows[::-1]), nonce=77, token_file=token_file,
+                                      expected_exit_code=2)
+        self.assert_error(output, "usage_invalid", "--from")
 
     def test_default_draft_does_not_repeat_a_deal_of_another_sender(self):
         deal = ["--legs", self.write_legs([[61, 60, "500"], [60, 61, "4"]]), "--reference", "deal-1"]

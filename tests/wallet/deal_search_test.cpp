@@ -82,6 +82,22 @@ TEST_F(DealSearchTest, OneProducerCannotHideAnEarlierDeal) {
   }
 }
 
+TEST_F(DealSearchTest, ForbiddenStatementsAreAnIncompleteSearch) {
+  for (LoopbackProducer& producer : producers) {
+    producer.run_on_producer([](FakeLedger&, ProducerBehavior& behavior) {
+      behavior.find_answer = [](const Query& query) -> std::optional<Answer> {
+        if (!std::holds_alternative<OutcomesQuery>(query)) return std::nullopt;
+        return QueryError{"forbidden", "the account is outside the token's scope"};
+      };
+    });
+  }
+  deal.nonce = get_nonce(0);
+  const Status status = check_deal(*client, deal, 60s, /*is_confirmed=*/false);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code.get_name(), "forbidden");
+  EXPECT_TRUE(check_deal(*client, deal, 60s, /*is_confirmed=*/true));
+}
+
 TEST_F(DealSearchTest, EndlessStatementEndsAtTheTimeout) {
   for (const size_t index : {0, 1}) serve_outcomes(index, {}, /*is_endless=*/true);
   const Result<Nonce> nonce = choose_deal_nonce(*client, deal, 200ms);

@@ -110,23 +110,31 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   return search;
 }
 
-/// Finds nothing if the token may read no party. Each debited wallet signs too, and its token may read its statement.
+/// The search is incomplete if the token may read no party: the other signers may have signed offline, or earlier.
 DealSearch search_deal(Client& client, const Transaction& transaction, Duration timeout) {
+  DealSearch search;
   for (const AccountId account_id : list_parties(transaction)) {
     Wallet party(client, account_id, std::nullopt, timeout);
-    DealSearch search = search_statement(party, transaction, timeout);
+    search = search_statement(party, transaction, timeout);
     if (!search.failure || search.failure->code != "forbidden") return search;
   }
-  return {};
+  // The token of a sole issuer covers every redemption.
+  Wallet sender(client, transaction.sender, std::nullopt, timeout);
+  if (find_kind<Redeem>(transaction.operation) != nullptr && sender.wait_for_executed_blocks() &&
+      search_issuer_receipts(client, transaction.operation, sender.get_observed_height(), timeout, search))
+    search.failure.reset();
+  return search;
 }
 
 Status check_search(const DealSearch& search, Nonce nonce, bool is_confirmed) {
   if (search.duplicate) return tl::unexpected(*search.duplicate);
   if (!search.failure || is_confirmed) return {};
+  const std::string_view advice = search.failure->code == "forbidden" ? "with a token that covers that wallet too"
+                                                                      : "later or with a longer --timeout";
   return make_error(search.failure->code,
-                    "{}; this command had no effect. Repeat it later or with a longer --timeout. Only if no earlier "
-                    "version, other program or other issuer has applied this deal, add --nonce {}",
-                    search.failure->message, nonce);
+                    "{}; this command had no effect. Repeat it {}. Only if no earlier version, other program or other "
+                    "issuer has applied this deal, add --nonce {}",
+                    search.failure->message, advice, nonce);
 }
 
 Result<Nonce> prove_next_deal_nonce(Wallet& sender, const Operation& deal) {
