@@ -323,6 +323,29 @@ TEST(PayoutFile, RefusesAnotherSenderOrWalletAndAnAbbreviationBeforeDigits) {
   expect_refusals("amount_invalid", {"recipient,amount\n1,USD.50"});
 }
 
+TEST(PayoutFile, RefusesASubtotalWithItsGroupsRecipient) {
+  for (const char* label :
+       {"Subtotal Acme", "Subtotal: Acme", "Total for Acme", "Total Acme", "Zwischensumme", "Gesamtsumme", "Summe Acme",
+        "Sum of Acme", "Totaal", "Acme Ergebnis", "Acme Sum", "Somme", "Suma", "Razem"}) {
+    for (const char* rows : {"Acme,1,30", "Acme,1,10\nAcme,1,20", "TotalEnergies,1,10\nTotalEnergies,1,20",
+                             "Total Energies,1,10\nTotal Energies,1,20"})
+      expect_refusals("totals_row", {fmt::format("name,recipient,amount\nBolt,2,7\n{}\n{},1,30", rows, label).c_str()});
+  }
+  expect_refusals("ok", {"name,recipient,amount\nAcme,1,50\nBolt,2,50\nTotalEnergies,3,100",
+                         "name,recipient,amount\nTotal Energies,1,50\nTotal Energies,1,50",
+                         "note,recipient,amount\nInvoice 1 total,1,50\nInvoice 2 total,2,50",
+                         "note,recipient,amount\nFee,1,50\nInvoice total,2,50",
+                         "name,recipient,amount\nAcme,1,50\nAcme,1,50\nAcme,1,100",
+                         "name,recipient,amount\nTotal Energies,1,50\nTotal Energies,1,50\nTotal Energies,1,100",
+                         "name,recipient,amount\nAna,1,50\nBo,3,50\nSuma Rao,2,100"});
+}
+
+TEST(PayoutFile, RefusesASubtotalThatIsNotTheSumOfItsNeighbours) {
+  expect_refusals("totals_row", {"name,recipient,amount\nAcme,1,10\nBolt,2,7\nAcme,1,20\nCole,3,4\nTotal Acme,1,30",
+                                 "name,recipient,amount\nAcme,1,10\nAcme,1,20\nSub-total,1,45",
+                                 "name,recipient,amount\nAcme,1,10\nBolt,2,20\nTotalDue,3,30"});
+}
+
 TEST(PayoutFile, ReadsOrdinaryFiles) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},

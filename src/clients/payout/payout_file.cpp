@@ -120,7 +120,7 @@ class PayoutFileReader {
     for (const PayoutRow& row : chunk.rows) {
       if (const Status status = add_to_total(row); !status) errors_.add_error(row.line_number, status.error());
       const auto label = chunk.total_labels.find(row.line_number);
-      totals_check_.add_row(row.line_number, row.transfer.amount,
+      totals_check_.add_row(row.line_number, row.transfer.recipient, row.transfer.amount,
                             label == chunk.total_labels.end() ? std::string_view() : label->second);
     }
     evidence_.ambiguous_rows.merge(chunk.evidence.ambiguous_rows);
