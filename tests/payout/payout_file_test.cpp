@@ -346,6 +346,36 @@ TEST(PayoutFile, RefusesASubtotalThatIsNotTheSumOfItsNeighbours) {
                                  "name,recipient,amount\nAcme,1,10\nBolt,2,20\nTotalDue,3,30"});
 }
 
+TEST(PayoutFile, RefusesAnUnknownAbbreviationInThePositionOfAUnit) {
+  for (const char* unit : {"RM", "Rp", "KSh", "R", "BTC", "USDT", "Грн"}) {
+    for (const char* pattern : {"Amounts in: {}", "Amounts in ({})", "Currency {}", "Currency code: {}", "Unit: {}",
+                                "All payments in {}", "Betrag in {}", "USD account, paid in {}"}) {
+      const std::string title = fmt::format(fmt::runtime(pattern), unit);
+      EXPECT_THAT(read_below_title("USD", title), HasSubstr(fmt::format("--ignore-word \"{}\"", unit))) << title;
+      EXPECT_EQ(read_below_title("USD", fmt::format(fmt::runtime(pattern), "USD")), "5600") << pattern;
+    }
+    for (const char* pattern : {"Amount ({})", "Amount {}", "Net pay [{}]", "Net in {}"}) {
+      const std::string name = fmt::format(fmt::runtime(pattern), unit);
+      expect_refusals("currency_mismatch", {fmt::format("recipient,{}\n2,1", name).c_str()}, {.amount = name});
+    }
+  }
+  for (const char* title : {"Acme LLC", "Payroll (HR)", "PAID IN MAY", "Staff in NY", "AMOUNT DUE", "Paid in Full",
+                            "Payroll in Q1", "Team (R)", "Prepared by RM", "Payments in US", "Little Rock, AR"})
+    EXPECT_EQ(read_below_title("USD", title), "5600") << title;
+  for (const char* name : {"NET PAY", "Pay", "Amount (Net)", "Amount Due", "Pay (June)", "Amount (Q1)", "Amount Sent"})
+    expect_refusals("ok", {fmt::format("recipient,{}\n2,1", name).c_str()}, {.amount = name});
+}
+
+TEST(PayoutFile, LocalAbbreviationIsTheUnitOfItsOwnCurrency) {
+  for (const char* title : {"Payroll (RM)", "Payroll in RM", "Amounts in RM"}) {
+    EXPECT_THAT(read_below_title("USD", title), HasSubstr("--ignore-word \"RM\"")) << title;
+    EXPECT_EQ(read_below_title("MYR", title), "5600") << title;
+  }
+  EXPECT_TRUE(read_text("recipient,Amount (KSh)\n2,1", {{'K', 'E', 'S'}, 2}, {.amount = "Amount (KSh)"}));
+  EXPECT_TRUE(read_text("recipient,Amount (R)\n2,1", {{'Z', 'A', 'R'}, 2}, {.amount = "Amount (R)"}));
+  expect_refusals("currency_mismatch", {"recipient,amount,Paid in\n2,1,RM"});
+}
+
 TEST(PayoutFile, ReadsOrdinaryFiles) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},

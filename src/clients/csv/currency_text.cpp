@@ -1,5 +1,7 @@
 #include "csv/currency_text.hpp"
 
+#include <unicode/unistr.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <regex>
@@ -19,7 +21,16 @@ constexpr std::string_view neutral_words =
     "actual all are bonus current decimal exact full gross nearest net nominal of rounded tax total whole";
 constexpr std::string_view amount_labels =
     "amount amounts balances beträge figures importes montants sums valores values";
+constexpr std::string_view currency_labels = "ccy currency währung";
+constexpr std::string_view prepositions = "em en in";
+/// "Paid in RM" states a unit, and "Staff in NY" does not.
+constexpr std::string_view payment_words = "betrag importe montant paid payable payment payments valor";
+/// These have the form of a currency's abbreviation.
+constexpr std::string_view ordinary_short_words =
+    "adj apr aug avg base bank cash cr dec dr due est feb fee fees fy jan jul july jun june mar may mtd new nov "
+    "oct out paid pay qtd sep sept tip tips vat ytd";
 constexpr std::string_view surnames = "dong franc lira pound rand sterling taka won yen yuan";
+constexpr int32_t abbreviation_length_max = 4;
 constexpr size_t unit_name_size_max = 32;
 /// Bounds the recursion of std::regex.
 constexpr size_t factor_size_max = 16;
@@ -51,18 +62,62 @@ bool may_be_in_unit_name(const Word& word) {
          word.is_in(introducers) || word.is_in(neutral_words) || word.is_in("islands new south sri united");
 }
 
+UnitMention make_unknown_mention(const Word& word) {
+  return {word.text, UnitKind::currency, look_up_local_abbreviation(word.text), /*is_homonym=*/true};
+}
+
 /// Adds what follows "Amounts in" or "Currency:", unless that phrase has a known unit. It is then an unknown one.
 void add_unknown_units(std::span<const Word> words, std::vector<UnitMention>& mentions) {
   bool follows_amounts = false;
   for (auto word = words.begin(); words.end() - word >= 2; ++word) {
     follows_amounts = (follows_amounts && !word->starts_phrase) || word->is_in(amount_labels);
     const bool is_declaration =
-        word[1].starts_phrase ? word->is_in("ccy currency währung") : follows_amounts && word->is_in("em en in");
+        (word[1].starts_phrase && word->is_in(currency_labels)) || (follows_amounts && word->is_in(prepositions));
     if (!is_declaration) continue;
     follows_amounts = false;
     const auto end = std::ranges::find_if(word + 2, words.end(), &Word::starts_phrase);
     if (std::all_of(word + 1, end, [](const Word& other) { return other.meaning.kind == UnitKind::none; }))
-      mentions.push_back({word[1].text});
+      mentions.push_back(make_unknown_mention(word[1]));
+  }
+}
+
+/// Returns true for a short, unknown word with a capital. Lower-case ones, as in "paid in kind", are ordinary.
+bool may_be_abbreviation(const Word& word) {
+  return word.kind == TokenKind::word && word.meaning.kind == UnitKind::none && word.text != word.folded_text &&
+         icu::UnicodeString::fromUTF8(word.text).countChar32() <= abbreviation_length_max && !word.is_in(introducers) &&
+         !word.is_in(neutral_words) && !word.is_in(ordinary_short_words);
+}
+
+/// Returns true for "Sent", and false for "Rp" and "KSh".
+bool is_capitalized_word(const Word& word) {
+  return word.text.size() >= 3 &&
+         std::ranges::all_of(word.text.substr(1), [](uint8_t byte) { return std::islower(byte) != 0; });
+}
+
+/// Adds each abbreviation that ends a phrase, in the position of a unit. An unknown one needs a declaration or a unit
+/// label. One of a known currency may also follow "in", or be a phrase of its own.
+void add_abbreviations(std::span<const Word> words, bool is_unit_label, std::vector<UnitMention>& mentions) {
+  const Word boundary;
+  const bool has_known_unit = !mentions.empty();
+  for (size_t index = 0; index < words.size(); ++index) {
+    const Word& word = words[index];
+    if ((index + 1 < words.size() && !words[index + 1].starts_phrase) || !may_be_abbreviation(word)) continue;
+    const Word& previous = index >= 1 ? words[index - 1] : boundary;
+    const Word& second_previous = index >= 2 ? words[index - 2] : boundary;
+    const bool follows_preposition = previous.is_in(prepositions);
+    const bool is_declared =
+        previous.is_in(currency_labels) || (previous.is_in("unit") && previous.starts_phrase && word.starts_phrase) ||
+        (previous.is_in("code") && second_previous.is_in(currency_labels)) ||
+        (follows_preposition && (second_previous.is_in(payment_words) || second_previous.is_in(amount_labels)));
+    const bool is_label_suffix = is_unit_label && index >= 1 && !has_known_unit &&
+                                 (word.starts_phrase || follows_preposition || previous.is_in(amount_labels));
+    UnitMention mention = make_unknown_mention(word);
+    // AR and VT are more often US states than the ariary and the vatu.
+    const bool is_known = word.text.size() >= 2 && !mention.codes.empty() && !word.is_in("ar vt");
+    if (mention.codes.empty()) mention.codes = word.meaning.country_codes;
+    if (((is_declared || is_label_suffix) && !is_capitalized_word(word)) ||
+        (is_known && (is_unit_label || follows_preposition || word.starts_phrase)))
+      mentions.push_back(std::move(mention));
   }
 }
 
@@ -138,6 +193,7 @@ std::vector<UnitMention> list_unit_mentions(std::string_view text, bool is_unit_
                      word, mentions);
   }
   add_unknown_units(words, mentions);
+  add_abbreviations(words, is_unit_label, mentions);
   return mentions;
 }
 

@@ -106,12 +106,39 @@ void add_currency_names(Vocabulary& vocabulary, const Language& language, const 
   }
 }
 
-void add_country(Vocabulary& vocabulary, const char* country_code) {
-  const icu::Locale country("en", country_code);
+/// Returns an empty code if `country` has no currency.
+std::string look_up_country_currency(const icu::Locale& country) {
   std::array<UChar, 4> wide_code{};
   UErrorCode error = U_ZERO_ERROR;
-  if (ucurr_forLocale(country.getName(), wide_code.data(), wide_code.size(), &error) != 3) return;
-  const std::string code(wide_code.begin(), wide_code.begin() + 3);
+  if (ucurr_forLocale(country.getName(), wide_code.data(), wide_code.size(), &error) != 3) return {};
+  return {wide_code.begin(), wide_code.begin() + 3};
+}
+
+/// Maps each case-folded symbol that the English locale of a country has for its currency to the codes.
+std::map<std::string, std::string> load_local_abbreviations() {
+  std::map<std::string, std::string> abbreviations;
+  for (const char* const* country_code = icu::Locale::getISOCountries(); *country_code != nullptr; ++country_code) {
+    const icu::Locale country("en", *country_code);
+    const std::string code = look_up_country_currency(country);
+    if (code.empty()) continue;
+    icu::UnicodeString wide_code = icu::UnicodeString::fromUTF8(code);
+    for (const UCurrNameStyle style : {UCURR_SYMBOL_NAME, UCURR_NARROW_SYMBOL_NAME}) {
+      UErrorCode error = U_ZERO_ERROR;
+      int32_t size = 0;
+      const UChar* symbol =
+          ucurr_getName(wide_code.getTerminatedBuffer(), country.getName(), style, nullptr, &size, &error);
+      PROOFLEDGER_ASSERT(U_SUCCESS(error), "ICU has no symbol for {}: {}", code, u_errorName(error));
+      std::string text;
+      add_code(abbreviations[icu::UnicodeString(symbol, size).foldCase().toUTF8String(text)], code);
+    }
+  }
+  return abbreviations;
+}
+
+void add_country(Vocabulary& vocabulary, const char* country_code) {
+  const icu::Locale country("en", country_code);
+  const std::string code = look_up_country_currency(country);
+  if (code.empty()) return;
   add_code(vocabulary[country_code].country_codes, code);
   for (const Language& language : languages) {
     icu::UnicodeString name;
@@ -196,6 +223,12 @@ std::string_view look_up_currency_symbol(std::string_view symbol) {
   if (is_currency_code(symbol.substr(0, 3))) return symbol.substr(0, 3);
   const auto entry = symbols.find(symbol);
   return entry == symbols.end() ? "" : entry->second;
+}
+
+std::string look_up_local_abbreviation(std::string_view word) {
+  static const std::map<std::string, std::string> abbreviations = load_local_abbreviations();
+  const auto entry = abbreviations.find(fold_case(word));
+  return entry == abbreviations.end() ? "" : entry->second;
 }
 
 UnitWord look_up_unit_word(std::string_view word) {

@@ -25,6 +25,8 @@ struct UnitWord {
 bool is_currency_code(std::string_view text);
 /// Returns the currencies that a symbol such as € or HK$ can mean, or none if it is unknown.
 std::string_view look_up_currency_symbol(std::string_view symbol);
+/// Returns the currencies that a local abbreviation such as RM or Ksh can mean, in any case. Most are also initials.
+std::string look_up_local_abbreviation(std::string_view word);
 /// `word` has only letters. Its case matters only where it distinguishes a code from a word, as in ALL and GBp.
 UnitWord look_up_unit_word(std::string_view word);
 
