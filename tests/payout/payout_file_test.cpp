@@ -376,6 +376,29 @@ TEST(PayoutFile, LocalAbbreviationIsTheUnitOfItsOwnCurrency) {
   expect_refusals("currency_mismatch", {"recipient,amount,Paid in\n2,1,RM"});
 }
 
+TEST(PayoutFile, RefusesAnotherWalletUnderEveryNameOfTheSender) {
+  for (const char* name : {"from_account", "sender account", "payer", "source", "debit wallet", "Debtor ID",
+                           "Wallet from", "Originator", "Ordering account"}) {
+    expect_refusals("csv_invalid", {fmt::format("{},recipient,amount\n7,1,5", name).c_str()}, {.sender_id = 10});
+    expect_refusals("ok", {fmt::format("{},recipient,amount\n10,1,5\nAcme,2,6", name).c_str()}, {.sender_id = 10});
+  }
+  expect_refusals("ok", {"Valid from,Debit,Sender batch id,Source ID,recipient,amount\n2027,5,7,8,1,5"},
+                  {.sender_id = 10});
+}
+
+TEST(PayoutFile, AccountIdColumnContradictsTheRecipientOnlyWithAnAddress) {
+  const PayoutFile file = read_text("Account ID,recipient,amount\n7,1,5").value();
+  EXPECT_EQ(file.content_hash, read_text("recipient,amount\n1,5")->content_hash);
+  EXPECT_THAT(file.extra_columns.names, ElementsAre("Account ID"));
+  expect_refusals("csv_invalid", {"Account ID,recipient,amount\npl-0000000042-1135,1,5"});
+}
+
+TEST(PayoutFile, RefusesAnAccountIdThatDiffersFromAPartysId) {
+  expect_refusals("csv_invalid", {"Payee ID,Account ID,amount\n7,1,5", "Recipient ID,Account,amount\n7,1,5"});
+  expect_refusals("ok", {"Payee ID,Account ID,amount\n1,1,5", "Wallet,Account ID,amount\n7,1,5"});
+  expect_refusals("ok", {"Payee ID,Account ID,amount\n7,1,5"}, {.recipient = "Account ID"});
+}
+
 TEST(PayoutFile, ReadsOrdinaryFiles) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"USD", "Period,2027-01-01,2027-01-31\nrecipient,amount\n2,56"},

@@ -30,8 +30,17 @@ struct KnownNames {
   std::regex party{"(recipient|payee|beneficiary|receiver|employee)(name)?|(first|last|full|given|sur)?name"};
   /// Never selects the recipient, but may contradict it.
   std::regex wallet{".*wallet(id|address|number|no)?"};
-  std::regex sender_wallet{"(sender|from)(wallet)?(id|address)?|(payer|source)wallet(id|address)?"};
-  std::regex sender{".*(from|sender|payer|source|debtor|debit|funding).*"};
+  /// A party's id may be a number of the payer's own system, and an account beside it the wallet.
+  std::regex party_id{"recipientid|(payee|beneficiary|receiver)(id)?"};
+  std::regex account{"account(id)?"};
+  std::string sender_roles = "(from|sender|pay[eo]r|source|debtor|debit|funding|originator|ordering|remitter)";
+  /// A role with only words for an account, or with "wallet". "Sender item id", "Source ID" and "Debit" name no wallet.
+  std::regex sender_wallet{
+      fmt::format("(?!(debit|debited|funding|ordering|source(id|number|no))$)(account|pay|paid)?{0}(ed)?(account|acct)?"
+                  "(id|address|number|no)?|"
+                  ".*({0}.*wallet|wallet{0})(id|address|number|no)?",
+                  sender_roles)};
+  std::regex sender{".*" + sender_roles + ".*"};
 };
 
 const KnownNames& get_known_names() {
@@ -125,6 +134,7 @@ Status check_amount_unit(const std::string& name, const ColumnMapping& mapping, 
 void add_other_candidates(std::span<const std::string> header, const ColumnMapping& mapping,
                           std::string_view currency_code, PayoutColumns& columns) {
   const KnownNames& known_names = get_known_names();
+  const bool has_party_id = std::regex_match(normalize_column_name(header[columns.recipient]), known_names.party_id);
   for (const size_t index : columns.extras) {
     const std::string name = normalize_column_name(header[index]);
     const auto matches_name = [&](const std::regex& pattern) { return std::regex_match(name, pattern); };
@@ -133,8 +143,8 @@ void add_other_candidates(std::span<const std::string> header, const ColumnMappi
     }
     if (matches_name(known_names.sender_wallet)) columns.senders.push_back(index);
     if (mapping.recipient || matches_name(known_names.sender)) continue;
-    const bool is_candidate =
-        matches_name(known_names.wallet) || std::ranges::any_of(known_names.recipient, matches_name);
+    const bool is_candidate = matches_name(known_names.wallet) || (has_party_id && matches_name(known_names.account)) ||
+                              std::ranges::any_of(known_names.recipient, matches_name);
     (is_candidate ? columns.other_recipients : columns.other_addresses).push_back(index);
   }
 }
