@@ -386,6 +386,12 @@ TEST(PayoutFile, RefusesAnotherWalletUnderEveryNameOfTheSender) {
                   {.sender_id = 10});
 }
 
+TEST(PayoutFile, RefusesASplitAmountWithAnyUnit) {
+  for (const char* unit : {" €", "€", " EUR", " euros", " $", " dollars"})
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n1,12,50{}", unit).c_str()});
+  expect_refusals("ok", {"recipient,amount,reference\n1,12,50 chairs", "recipient,amount,reference\n1,12.00,50 €"});
+}
+
 TEST(PayoutFile, AccountIdColumnContradictsTheRecipientOnlyWithAnAddress) {
   const PayoutFile file = read_text("Account ID,recipient,amount\n7,1,5").value();
   EXPECT_EQ(file.content_hash, read_text("recipient,amount\n1,5")->content_hash);

@@ -220,7 +220,11 @@ class PayoutTable : public CsvTableHandler {
     const bool precedes_recipient = columns_.amount + 1 == columns_.recipient;
     if (precedes_recipient && !find_account(fields[columns_.recipient + 1])) return;
     const std::string joined = fmt::format("{},{}", amount, next_field);
-    if (!parse_spreadsheet_amount(joined, currency_, '.') && !parse_spreadsheet_amount(joined, currency_, ',')) {
+    // The unit of 12,50 € need not be the sender's.
+    const size_t number_end = joined.find_last_of(digits) + 1;
+    const bool has_unit = !is_integer && is_unit_name(std::string_view(joined).substr(number_end));
+    const std::string_view number = std::string_view(joined).substr(0, has_unit ? number_end : joined.size());
+    if (!parse_spreadsheet_amount(number, currency_, '.') && !parse_spreadsheet_amount(number, currency_, ',')) {
       split_amount_.is_refuted |=
           is_integer && (amount.find_first_of(".,") != std::string::npos || leading_digit_count > 3);
       return;
