@@ -3,10 +3,12 @@
 import collections
 import contextlib
 import csv
+import functools
 import itertools
 import os
 import signal
 import tempfile
+import weakref
 from pathlib import Path
 
 from harness import (SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, poll_until, send_http_request, wait_until,
@@ -71,16 +73,45 @@ def wait_for_final_status(cluster, sender, nonce):
     return wait_until(f"nonce {nonce} is final", fetch_final_status, 0.02)
 
 
-def interrupt_command(cluster, sender, start_command, may_wait_for_finality=False):
-    """Kills a command while its first transaction is pending, or it waits, and waits until that is final."""
+@contextlib.contextmanager
+def block_after_comparison(cluster, sender, start_command):
+    """Yields a run that has read the log and its payments, and blocks when it saves its cosigned legs to a FIFO."""
+    directory = Path(tempfile.mkdtemp(dir=cluster.directory.parent))
+    path = directory / f"{cluster.fetch_node_status('producer-0')['chain_id']}-{sender}-legs"
+    os.mkfifo(path)
+    command = start_command(cache_directory=directory)
+
+    def open_writer():
+        with contextlib.suppress(OSError):
+            return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        return None
+
+    os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
+    try:
+        yield command
+    finally:
+        weakref.finalize(command, os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+        path.unlink()
+
+
+def interrupt_command(cluster, sender, start_command, may_wait_for_finality=False, is_continuation=False):
+    """Kills a command while its first transaction is pending, or it waits, and waits until that is final.
+
+    With `is_continuation`, finality pauses only after the run's comparison, so that it sends its rows.
+    """
     used_nonces = fetch_executed_nonces(cluster, sender)
-    with pause_finality(cluster):
-        command = start_command()
+    with contextlib.ExitStack() as stack:
+        if is_continuation:
+            with block_after_comparison(cluster, sender, start_command) as command:
+                stack.enter_context(pause_finality(cluster))
+        else:
+            stack.enter_context(pause_finality(cluster))
+            command = start_command()
 
         def has_progress():
             return command.process.poll() is not None or fetch_executed_nonces(cluster, sender) - used_nonces
 
-        if may_wait_for_finality:
+        if may_wait_for_finality and not is_continuation:
             poll_until(has_progress, 2, 0.02)
         else:
             wait_until("the command has sent a transaction or ended", has_progress, 0.02)
@@ -130,25 +161,8 @@ class PayoutTestCase(ClusterTestCase):
             command.process.send_signal(signal.SIGSTOP)
         return command
 
-    @contextlib.contextmanager
     def block_after_comparison(self, file, **options):
-        """Yields a run that has read the log and its payments, and blocks when it saves its cosigned legs to a FIFO."""
-        directory = Path(tempfile.mkdtemp(dir=self.workspace.directory))
-        path = directory / f"{self.cluster.fetch_node_status('producer-0')['chain_id']}-{self.sender}-legs"
-        os.mkfifo(path)
-        command = self.start_payout(file, cache_directory=directory, **options)
-
-        def open_writer():
-            with contextlib.suppress(OSError):
-                return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
-            return None
-
-        os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
-        try:
-            yield command
-        finally:
-            self.addCleanup(os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-            path.unlink()
+        return block_after_comparison(self.cluster, self.sender, functools.partial(self.start_payout, file, **options))
 
     @contextlib.contextmanager
     def continue_without_finality(self, file, **options):

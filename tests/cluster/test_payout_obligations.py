@@ -6,6 +6,7 @@ The command sees only rows, which recur. The model knows which obligation each p
 import collections
 import concurrent.futures
 import dataclasses
+import functools
 import json
 import os
 import random
@@ -90,14 +91,15 @@ class Sequence:
                 payment_count += 1
         return payment_count
 
-    def start_run(self, options):
+    def start_run(self, options, cache_directory=None):
         rows = [(row, format_amount(self.period.obligations[row].amount), "salary") for row in self.period.rows]
         self.trace.append(f"payout of {self.period.name}: {rows} {options}")
         extra_fields = {} if self.is_named else {"period": self.period.name}
         file = write_csv(self.test.get_path(f"payroll-{self.sender}.csv"),
                          ["recipient", "amount", "reference", *extra_fields],
                          [(*row, *extra_fields.values()) for row in rows])
-        return self.test.start_payout(file, cache_directory=self.random.choice(self.cache_directories),
+        random_directory = self.random.choice(self.cache_directories)
+        return self.test.start_payout(file, cache_directory=cache_directory or random_directory,
                                       results=self.results_file, **{"from": self.sender}, **options)
 
     def run_once(self, options):
@@ -173,11 +175,15 @@ class Sequence:
     def interrupt_run(self):
         options = self.run_until_success({**self.get_initial_options(), "dry_run": True})
         del options["dry_run"]
+        has_open_rows = bool(set(self.period.row_nonces) - self.used_nonces)
+        # With either option, a run needs further rounds of finality before its rows.
+        is_continuation = has_open_rows and not {"amend", "skip_paid"} & options.keys()
         with PAUSE_LOCK:
-            interrupt_command(self.cluster, self.sender, lambda: self.start_run(options),
-                              may_wait_for_finality=bool(set(self.period.row_nonces) - self.used_nonces))
+            interrupt_command(self.cluster, self.sender, functools.partial(self.start_run, options),
+                              may_wait_for_finality=has_open_rows, is_continuation=is_continuation)
         self.trace.append("killed")
-        self.record_payments()
+        if self.record_payments() and is_continuation:
+            self.statistics["killed_with_rows_in_flight"] += 1
 
     def run_next_period_early(self):
         """The next period's file must not take over the open rows."""
@@ -287,3 +293,4 @@ class PayoutObligationTest(PayoutTestCase):
             with self.subTest(seed=seed):
                 statistics += future.result()
         print(dict(statistics))
+        self.assertGreater(statistics["killed_with_rows_in_flight"], 0)
