@@ -74,6 +74,19 @@ class RecoveryTest(ClusterTestCase):
             self.assertEqual(path.read_bytes()[:8192], content[:8192])
         self.assert_audit_passes(cluster)
 
+    def test_holder_that_cannot_read_new_blocks_exits(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.assertEqual(cluster.run_command("bench", rate=500, seconds=1)["unresolved"], 0)
+        cluster.kill_node(TARGET)
+        [path] = self.get_data_directory(cluster, TARGET).rglob("*.blocks")
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                             PROOFLEDGER_BAD_PAGE_FILE=str(path), PROOFLEDGER_BAD_PAGE_OFFSET="4096",
+                             PROOFLEDGER_BAD_PAGE_COUNT="1000000"):
+            cluster.restart_node(TARGET)
+        wait_until(f"{TARGET} has exited", lambda: cluster.get_states()[TARGET] == "stopped")
+        self.assertIn("is unreadable too; replace the disk", (cluster.directory / f"logs/{TARGET}.log").read_text())
+        self.assert_payment_applies(cluster)
+
     def test_running_producer_rebuilds_a_corrupt_index(self):
         cluster = self.workspace.start_cluster(validators=4, set="producer.snapshot_interval_transactions=500")
         payment = self.assert_payment_applies(cluster)

@@ -64,6 +64,24 @@ class FailedWriteFile final : public FileDecorator {
   int& remaining_count_;
 };
 
+/// Reads succeed only in the bytes that were written through this object and not evicted since, and in the first page.
+class CachedOnlyFile final : public FileDecorator {
+ public:
+  using FileDecorator::FileDecorator;
+
+  size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
+    if (offset + output.size() > page_size && offset < cached_offset_) throw IoError("failed read");
+    return FileDecorator::read_at(offset, output);
+  }
+
+  void evict_from_cache(uint64_t offset, uint64_t size) override {
+    cached_offset_ = std::max(cached_offset_, offset + size);
+  }
+
+ private:
+  uint64_t cached_offset_ = get_size();
+};
+
 bool throws_io_error(const std::function<void()>& operation) try {
   operation();
   return false;
@@ -160,6 +178,47 @@ TEST_F(UnreadablePageTest, BadSectorOfAnOldBlockIsNotFatal) {
       EXPECT_TRUE(std::ranges::equal(content, std::span(disk.copy_image().files.at(path)).first(content.size())));
     }
   }
+}
+
+TEST_F(UnreadablePageTest, UnreadableAppendAfterAFailedReadIsFatal) {
+  const auto blocks = write_blocks(3);
+  int remaining_count = 0;
+  DecoratedFileSystem failing_file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<FailedWriteFile>(std::move(file), remaining_count);
+  });
+  // The first append is a repair, and the second is that of another block.
+  for (const OrderedBlockPtr& appended : {blocks.at(0), blocks.at(1)}) {
+    remaining_count = 100;
+    const auto store = BlockStore::open(failing_file_system, "blocks", Hash(), 4).value();
+    remaining_count = -1;  // Every read fails, and no write.
+    EXPECT_FALSE(store->read_block(blocks.front()->block->get_key()));
+    EXPECT_THROW(store->append_blocks({&appended, 1}), IoError);
+  }
+}
+
+TEST_F(UnreadablePageTest, PageCacheHidesNoUnreadableAppend) {
+  const OrderedBlockPtr ordered = write_blocks(3).back();
+  DecoratedFileSystem failing_file_system(disk, [](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<CachedOnlyFile>(std::move(file));
+  });
+  const auto store = BlockStore::open(failing_file_system, "blocks", Hash(), 4).value();
+  EXPECT_FALSE(store->read_block(ordered->block->get_key()));
+  EXPECT_THROW(store->append_blocks({&ordered, 1}), IoError);
+}
+
+TEST_F(UnreadablePageTest, FailedReadOfARepairedBlockIsFatal) {
+  const OrderedBlockPtr ordered = write_blocks(3).front();
+  const BlockKey key = ordered->block->get_key();
+  const std::string path = "blocks/00000000000000000001/00000000000000000001.blocks";
+  const auto store = open_blocks();
+  const uint64_t copy_offset = disk.copy_image().files.at(path).size();
+  bad_offsets[path] = {0};
+  EXPECT_FALSE(store->read_block(key));
+  EXPECT_FALSE(store->read_block(key));
+  store->append_blocks({&ordered, 1});
+  EXPECT_TRUE(store->read_block(key));
+  bad_offsets[path].insert(copy_offset);
+  EXPECT_THROW(std::ignore = store->read_block(key), IoError);
 }
 
 TEST_F(UnreadablePageTest, UnreadableFileHeaderAdoptsNoForeignSegment) {

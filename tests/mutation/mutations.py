@@ -350,6 +350,9 @@ MUTATIONS = [
     Mutation("title-states-no-other-unit", "src/clients/payout/payout_table.cpp",
              'check_unit_text("the title row", join_title(fields), unit_)', "Status()",
              [Test("payout_tests", "PayoutFile.NoSurroundingTextHidesAWordForAnotherUnit")]),
+    Mutation("unreadable-copy-counts-as-stored", "src/full_node/history/block_store.cpp",
+             "verify_appended_blocks(segment_blocks);", "if (false) verify_appended_blocks(segment_blocks);",
+             [Test("history_tests", "UnreadablePageTest.UnreadableAppendAfterAFailedReadIsFatal")]),
     # Last, because a changed header file rebuilds the most.
     Mutation("commit-within-one-view", "src/light_node/chain/certificate.hpp",
              " && vote.justify_rank.view == vote.rank.view", "",

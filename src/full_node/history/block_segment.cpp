@@ -8,17 +8,6 @@ namespace {
 // Bounds the block data that recovery scans after a power loss.
 constexpr uint64_t checkpoint_interval_size = uint64_t{64} << 20;
 
-struct BlockOffset {
-  BlockKey key;
-  uint64_t offset = 0;
-};
-
-/// Describes one commit.
-struct OffsetRecord {
-  uint64_t committed_size = 0;
-  std::vector<BlockOffset> blocks;
-};
-
 }  // namespace
 
 Result<std::unique_ptr<BlockSegment>> BlockSegment::open(const SegmentDirectory& directory, Height first_height) {
@@ -78,6 +67,7 @@ void BlockSegment::recover_unlisted_blocks() {
 }
 
 void BlockSegment::append_blocks(std::span<const OrderedBlockPtr> blocks) {
+  last_append_offset_ = committed_size_;
   OffsetMap new_offsets;
   for (const OrderedBlockPtr& ordered : blocks) {
     const BlockKey key = ordered->block->get_key();

@@ -12,6 +12,17 @@ inline constexpr SegmentFileKind block_file_kind{
     ".blocks", {{'P', 'L', 'B', 'L', 'O', 'C', 'K', 'S'}, packed_block_format}, unpacked_block_format};
 inline constexpr SegmentFileKind offset_file_kind{".offsets", {{'P', 'L', 'O', 'F', 'F', 'S', 'E', 'T'}, 1}};
 
+struct BlockOffset {
+  BlockKey key;
+  uint64_t offset = 0;
+};
+
+/// Describes one commit.
+struct OffsetRecord {
+  uint64_t committed_size = 0;
+  std::vector<BlockOffset> blocks;
+};
+
 /// The blocks of one range of heights, on all forks: a log of blocks, and a log of their offsets that is derived from
 /// it. An offset record is written only after the sync of its blocks, so it also shows that they are durable.
 /// Blocking. Reads are thread-safe; append_blocks() needs one thread at a time.
@@ -22,6 +33,8 @@ class BlockSegment {
   BlockSegment(const SegmentDirectory& directory, Height first_height, RecordLog blocks, RecordLog offsets);
 
   void append_blocks(std::span<const OrderedBlockPtr> blocks);
+  /// Makes the next reads of the blocks of the last append_blocks() go to the disk. Needs the same exclusion.
+  void evict_last_append() { block_log_.evict_from_cache(last_append_offset_); }
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const;
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const;
   bool has_block(const BlockKey& key) const;
@@ -47,6 +60,7 @@ class BlockSegment {
   uint64_t committed_size_ = RecordLog::first_record_offset;
   /// committed_size_ at the last sync of the offset file.
   uint64_t checkpoint_size_ = 0;
+  uint64_t last_append_offset_ = 0;
   bool are_names_synced_ = false;
 
   /// Never held during I/O.

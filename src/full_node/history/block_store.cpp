@@ -1,6 +1,7 @@
 #include "history/block_store.hpp"
 
 #include <atomic>
+#include <set>
 
 #include "base/assert.hpp"
 #include "history/block_segment.hpp"
@@ -10,6 +11,11 @@ namespace proofledger {
 namespace {
 
 constexpr size_t open_segment_count_max = 16;
+
+IoError make_unreadable_copy_error(const BlockKey& key, const Error& cause) {
+  return IoError{fmt::format("the new copy of the block at height {} is unreadable too; replace the disk: {}",
+                             key.height, cause.message)};
+}
 
 /// Each block goes to the segment of its height, whenever it arrives. Segments are independent of each other, and each
 /// is recovered when it is first used.
@@ -42,6 +48,7 @@ class SegmentedBlockStore final : public BlockStore {
         throw DataDeletedError(
             fmt::format("the block segment that starts at height {} was deleted or replaced", first_height));
       }
+      verify_appended_blocks(segment_blocks);
     }
   }
 
@@ -69,9 +76,21 @@ class SegmentedBlockStore final : public BlockStore {
   }
 
   Result<OrderedBlockPtr> read_block(const BlockKey& key) const override {
-    return segments_.find_segment(key.height, "not_found").and_then([&](const auto& segment) {
+    std::unique_lock lock(failure_mutex_);
+    const bool was_rewritten = rewritten_keys_.contains(key);
+    lock.unlock();
+    auto block = segments_.find_segment(key.height, "not_found").and_then([&](const auto& segment) {
       return segment->read_block(key);
     });
+    lock.lock();
+    if (block || block.error().code != "io_error") {
+      unreadable_keys_.erase(key);
+    } else if (was_rewritten) {
+      throw make_unreadable_copy_error(key, block.error());
+    } else if (!rewritten_keys_.contains(key)) {
+      unreadable_keys_.insert(key);
+    }
+    return block;
   }
 
   Result<std::vector<Transaction>> read_transactions(const BlockKey& key, uint32_t begin, uint32_t end) const override {
@@ -108,6 +127,19 @@ class SegmentedBlockStore final : public BlockStore {
   }
 
  private:
+  /// While a block is unreadable, a new copy counts as stored only once read from disk. Needs `write_mutex_`.
+  void verify_appended_blocks(std::span<const OrderedBlockPtr> blocks) {
+    if (const std::lock_guard lock(failure_mutex_); unreadable_keys_.empty()) return;
+    active_segment_->evict_last_append();
+    for (const OrderedBlockPtr& ordered : blocks) {
+      const BlockKey key = ordered->block->get_key();
+      if (const auto copy = active_segment_->read_block(key); !copy)
+        throw make_unreadable_copy_error(key, copy.error());
+      const std::lock_guard lock(failure_mutex_);
+      if (unreadable_keys_.erase(key) != 0) rewritten_keys_.insert(key);
+    }
+  }
+
   bool needs_reopening(Height first_height, const BlockSegment& segment) const {
     return first_height < directory_.get_first_height(finalized_height_ + 1) && !segment.is_at_path();
   }
@@ -129,6 +161,13 @@ class SegmentedBlockStore final : public BlockStore {
   mutable std::mutex write_mutex_;
   /// Keeps readers of old heights from evicting the segment of the last append.
   std::shared_ptr<BlockSegment> active_segment_;
+
+  /// Never held during I/O.
+  mutable std::mutex failure_mutex_;
+  /// The blocks whose last read failed with "io_error".
+  mutable std::set<BlockKey> unreadable_keys_;
+  /// The blocks that were appended again after such a failure. Another one is fatal.
+  std::set<BlockKey> rewritten_keys_;
 };
 
 }  // namespace

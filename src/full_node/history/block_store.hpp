@@ -33,6 +33,7 @@ class BlockStore {
   virtual void remove_segment(Height height) = 0;
 
   /// Returns a durable block, checked against `key`. Fails with "not_found", "corrupt" or "io_error".
+  /// Throws IoError if the block was already appended again after an "io_error".
   virtual Result<OrderedBlockPtr> read_block(const BlockKey& key) const = 0;
   /// Returns the transactions [begin, end) of a durable block that has at least `end`. They are not checked: the caller
   /// verifies their hashes. Fails with "not_found", or "corrupt" also if the read fails.

@@ -71,6 +71,8 @@ class RecordLog {
   void truncate(uint64_t end_offset);
   /// Also evicts all but the end of a long log from the page cache.
   void sync();
+  /// Makes the next reads of synced records at or after `offset` go to the disk.
+  void evict_from_cache(uint64_t offset) { file_->evict_from_cache(offset, end_offset_ - offset); }
   /// Makes the records durable whose writes have returned. Unlike sync(), it may run concurrently with any call.
   void sync_written_records() const { file_->sync(); }
 

@@ -2,7 +2,7 @@
 // one second while the file PROOFLEDGER_SYNC_DELAY_FILE exists. libfaketime cannot shift the clock, because its
 // initialization deadlocks in a daemon. If PROOFLEDGER_SYNC_STALL_NAME is set, an fdatasync() also waits while the
 // directory of its file has an entry of that name. If PROOFLEDGER_BAD_PAGE_FILE is set, a pread() of that file fails
-// if it covers the offset PROOFLEDGER_BAD_PAGE_OFFSET or one of the 4,095 bytes after it.
+// if it covers one of the PROOFLEDGER_BAD_PAGE_COUNT pages (by default 1) from the offset PROOFLEDGER_BAD_PAGE_OFFSET.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -38,10 +38,12 @@ extern "C" int fdatasync(int descriptor) {
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   static const char* const bad_file = std::getenv("PROOFLEDGER_BAD_PAGE_FILE");
   static const char* const bad_offset_text = std::getenv("PROOFLEDGER_BAD_PAGE_OFFSET");
+  static const char* const bad_count_text = std::getenv("PROOFLEDGER_BAD_PAGE_COUNT");
   if (bad_file != nullptr && bad_offset_text != nullptr) {
     const off_t bad_offset = std::strtol(bad_offset_text, nullptr, 10);
+    const off_t bad_size = 4096 * (bad_count_text != nullptr ? std::strtol(bad_count_text, nullptr, 10) : 1);
     std::error_code error;
-    if (offset < bad_offset + 4096 && bad_offset < offset + static_cast<off_t>(size) &&
+    if (offset < bad_offset + bad_size && bad_offset < offset + static_cast<off_t>(size) &&
         std::filesystem::equivalent("/proc/self/fd/" + std::to_string(descriptor), bad_file, error)) {
       errno = EIO;
       return -1;
