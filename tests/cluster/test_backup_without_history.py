@@ -37,6 +37,13 @@ class BackupWithoutHistoryTest(ClusterTestCase):
             shutil.rmtree(self.data_directory / name)
         self.assertFalse(self.create_next_backup()["complete"])
 
+    def test_holder_with_empty_mount_points_is_incomplete(self) -> None:
+        for name in ("blocks", "headers", "snapshots"):
+            shutil.rmtree(self.data_directory / name)
+            (self.data_directory / name).mkdir()
+        report = self.cluster.run_command("backup", node="producer-0", output=self.get_path("next"))
+        self.assertEqual((report["complete"], report["final_height"]), (False, 0))
+
     def test_backup_below_its_predecessor_is_incomplete(self):
         shutil.rmtree(self.data_directory)
         self.cluster.restart_node("producer-0")

@@ -29,9 +29,10 @@ struct BackupInventory {
   /// Files whose source was corrupt. A node repairs them from its peers.
   std::vector<std::string> corrupt_paths;
 
-  /// Returns true if no file is corrupt and no height or epoch is missing, apart from the pruned heights.
+  /// Returns true if no file is corrupt and no height or epoch is missing, apart from the pruned heights. A source
+  /// without any final height cannot be told from one whose volumes are not mounted.
   bool is_complete() const {
-    return missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&
+    return final_height != 0 && missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&
            !is_snapshot_missing && corrupt_paths.empty();
   }
 };

@@ -53,7 +53,9 @@ CommandOutput summarize_backup(const BackupReport& report) {
   uint64_t size = 0;
   for (const auto& [path, file] : report.manifest) size += file.size;
   const BackupInventory& inventory = report.inventory;
-  if (!inventory.is_complete()) {
+  if (inventory.final_height == 0) {
+    print_progress("the backup is incomplete: it has no final height; were all volumes of its source mounted?");
+  } else if (!inventory.is_complete()) {
     print_progress(
         fmt::format("the backup is incomplete: it lacks {} final blocks, {} headers, {} hand-overs and {} snapshots, "
                     "and has {} corrupt files",
