@@ -221,6 +221,18 @@ TEST_F(UnreadablePageTest, FailedReadOfARepairedBlockIsFatal) {
   EXPECT_THROW(std::ignore = store->read_block(key), IoError);
 }
 
+TEST_F(UnreadablePageTest, ZeroedFirstPageKeepsAnOldFormatVersion) {
+  const auto open_log = [&](uint32_t version) {
+    return RecordLog::open(disk, "log", OpenMode::read_write_create, {{{'T'}, version}}, 1).value();
+  };
+  open_log(1).append_record(Bytes(page_size, 1));
+  const uint64_t offset = open_log(1).append_record(Bytes(1, 2));
+  disk.open_file("log", OpenMode::read_write_create)->write_at(0, Bytes(page_size));
+  const RecordLog log = open_log(2);
+  EXPECT_EQ(log.get_format_version(), 1);
+  EXPECT_TRUE(log.read_record(offset));
+}
+
 TEST_F(UnreadablePageTest, UnreadableFileHeaderAdoptsNoForeignSegment) {
   write_blocks(3);
   bad_offsets["blocks/00000000000000000001/00000000000000000001.blocks"] = {0};

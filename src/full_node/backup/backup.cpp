@@ -7,6 +7,7 @@
 
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
+#include "history/block_segment.hpp"
 #include "history/block_store.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
@@ -227,7 +228,8 @@ class BackupWriter {
     const fs::path source_path = options_.data_directory / path;
     if (fs::is_regular_file(source_path)) return {path};
     std::vector<fs::path> paths;
-    if (!fs::is_directory(source_path) || path == "lost+found") return paths;
+    if (!fs::is_directory(source_path) || path.filename() == "lost+found" || path.filename() == restore_staging_name)
+      return paths;
     for (const std::string& name : file_system_.list_directory(source_path)) {
       std::ranges::move(list_files(path / name), std::back_inserter(paths));
     }
@@ -246,10 +248,31 @@ class BackupWriter {
     current_paths_.insert(backup_path);
     BackupFile& file = report_.manifest[backup_path];
     if (version != Hash{} && (file.source_version == version || link_previous_file(backup_path, version))) return true;
-    file = copier_.copy_file(*source, options_.output_directory / backup_path);
-    file.source_version = version;
+    // A repaired block leaves its unreadable record in the file. The inventory reports one that was not repaired.
+    uint64_t unreadable_page_count = 0;
+    file = copier_.copy_file(*source, options_.output_directory / backup_path,
+                             path.extension() == block_file_kind.extension ? &unreadable_page_count : nullptr);
+    if (unreadable_page_count == 0) {
+      file.source_version = version;
+    } else {
+      // The failure may be transient, so the copy gets no source version, and no later backup links to it.
+      restore_block_file_header(options_.output_directory / backup_path);
+      file = hash_backup_file(options_.output_directory / backup_path);
+      report_.unreadable_paths.insert(path);
+    }
     copied_paths_.insert(backup_path);
     return true;
+  }
+
+  /// A node never rewrites an unreadable file header. The copy at `path` gets one with the identity of its offset file.
+  void restore_block_file_header(const fs::path& path) const {
+    const auto offset_file = open_source(fs::path(path).replace_extension(offset_file_kind.extension));
+    auto identity = offset_file ? read_file_identity(*offset_file) : std::nullopt;
+    if (!identity) return;
+    identity->format = block_file_kind.format;
+    auto log =
+        RecordLog::open(file_system_, path, OpenMode::read_write_create, *identity, block_file_kind.oldest_version);
+    if (log) log->sync();
   }
 
   /// Returns false if the previous backup lacks this version, has it damaged, or is on another file system.

@@ -2,6 +2,8 @@
 
 // Backup and restore of a node's data directory. Blocking. File system failures throw. See docs/backup.md.
 
+#include <set>
+
 #include "backup/inventory.hpp"
 
 namespace proofledger {
@@ -26,6 +28,8 @@ struct BackupReport {
   uint64_t copied_size = 0;
   /// Files of the data directory that no backup includes, such as the voting record.
   std::vector<std::string> excluded_paths;
+  /// Block files of the data directory with unreadable pages, which were copied as zeros.
+  std::set<std::string> unreadable_paths;
 };
 
 /// Copies the files in an order that makes the result a state which a crash could have left, and reads them back.

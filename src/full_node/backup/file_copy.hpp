@@ -15,8 +15,10 @@ class FileCopier {
   explicit FileCopier(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
   /// Replaces `destination` by the bytes that `source` has now, and returns their size and hash. It creates a new file,
-  /// so other links to the old one keep their content.
-  BackupFile copy_file(const File& source, const std::filesystem::path& destination);
+  /// so other links to the old one keep their content. With `unreadable_page_count`, each page of `source` that cannot
+  /// be read is copied as zeros and counted there.
+  BackupFile copy_file(const File& source, const std::filesystem::path& destination,
+                       uint64_t* unreadable_page_count = nullptr);
   uint64_t get_copied_size() const { return copied_size_; }
 
  private:
@@ -26,6 +28,9 @@ class FileCopier {
   uint64_t copied_size_ = 0;
   std::chrono::steady_clock::time_point next_time_;
 };
+
+/// Returns the size and hash of the whole file.
+BackupFile hash_backup_file(const std::filesystem::path& path);
 
 /// Reads the whole file. Fails with "backup_damaged" unless it has the size and hash of `expected`.
 Status verify_backup_file(const std::filesystem::path& path, const BackupFile& expected);

@@ -128,7 +128,29 @@ class InventoryReader {
 
   std::set<BlockKey> read_block_keys(const fs::path& path) {
     std::set<BlockKey> keys;
-    read_file(path, [&](const Record& record) { keys.insert(Reader(record.payload).read<BlockRecordPrefix>().key); });
+    std::set<uint64_t> intact_offsets;
+    read_file(path, [&](const Record& record) {
+      keys.insert(Reader(record.payload).read<BlockRecordPrefix>().key);
+      intact_offsets.insert(record.offset);
+    });
+    // A repair appends a block, and leaves the corrupt record in the file. The last listed offset of a key counts.
+    std::set<BlockKey> damaged_keys;
+    bool has_repaired_block = false;
+    read_file(fs::path(path).replace_extension(offset_file_kind.extension), [&](const Record& record) {
+      const auto commit = decode<OffsetRecord>(record.payload);
+      if (!commit) return;
+      for (const auto& [key, offset] : commit->blocks) {
+        if (intact_offsets.contains(offset)) {
+          has_repaired_block |= damaged_keys.erase(key) != 0;
+        } else {
+          damaged_keys.insert(key);
+        }
+      }
+    });
+    const std::string backup_path = backup_data_name / path.lexically_relative(data_directory_);
+    if (has_repaired_block || !damaged_keys.empty()) std::erase(inventory_.corrupt_paths, backup_path);
+    // The scan alone takes a record that was copied as zeros for padding.
+    if (!damaged_keys.empty()) inventory_.corrupt_paths.push_back(backup_path);
     return keys;
   }
 

@@ -103,7 +103,8 @@ Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem
     stored_identity = read_file_identity(*log.file_);
   } catch (const IoError&) {
     // The header may be intact, so it is not written again.
-    if (mode == OpenMode::read_only || !log.infer_identity(identity, oldest_version.value_or(identity.format.version)))
+    if (mode == OpenMode::read_only ||
+        !log.infer_identity(identity, oldest_version.value_or(identity.format.version), page_size))
       throw;
     return log;
   }
@@ -123,10 +124,10 @@ void RecordLog::set_identity(const FileIdentity& identity) {
   checksum_seed_ = compute_header_checksum(encode_file_header(identity));
 }
 
-bool RecordLog::infer_identity(const FileIdentity& identity, uint32_t oldest_version) {
+bool RecordLog::infer_identity(const FileIdentity& identity, uint32_t oldest_version, uint64_t first_offset) {
   const uint64_t end_offset = std::min(end_offset_, page_size + (2 * compute_record_size(payload_size_max)));
   FileIdentity candidate = identity;
-  for (uint64_t offset = page_size; offset < end_offset; offset += frame_size) {
+  for (uint64_t offset = first_offset; offset < end_offset; offset += frame_size) {
     for (candidate.format.version = oldest_version; candidate.format.version <= identity.format.version;
          ++candidate.format.version) {
       set_identity(candidate);
@@ -138,10 +139,8 @@ bool RecordLog::infer_identity(const FileIdentity& identity, uint32_t oldest_ver
 
 void RecordLog::write_header(const FileIdentity& identity, uint32_t oldest_version) {
   FileIdentity candidate = identity;
-  for (candidate.format.version = oldest_version; candidate.format.version < identity.format.version;
-       ++candidate.format.version) {
-    set_identity(candidate);
-    if (try_read_record(first_record_offset)) break;
+  if (oldest_version < identity.format.version && infer_identity(identity, oldest_version, first_record_offset)) {
+    candidate.format.version = format_version_;
   }
   set_identity(candidate);
   file_->write_at(0, encode_file_header(candidate));

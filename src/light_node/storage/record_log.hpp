@@ -100,9 +100,9 @@ class RecordLog {
   RecordLog(std::unique_ptr<File> file, std::filesystem::path path);
 
   void set_identity(const FileIdentity& identity);
-  /// Adopts the format version under which a record after the first page is intact. Returns false if there is none.
-  bool infer_identity(const FileIdentity& identity, uint32_t oldest_version);
-  /// Writes the header with the format version under which the first record is intact, or else that of `identity`.
+  /// Adopts the format version under which a record from `first_offset` on is intact. Returns false if there is none.
+  bool infer_identity(const FileIdentity& identity, uint32_t oldest_version, uint64_t first_offset);
+  /// Writes the header with the format version under which a record is intact, or else that of `identity`.
   void write_header(const FileIdentity& identity, uint32_t oldest_version);
   uint64_t compute_checksum(uint64_t offset, ByteSpan frames) const;
   std::optional<Record> try_read_record(uint64_t offset) const;

@@ -90,6 +90,10 @@ Result<CommandOutput> run_backup(BackupCommandOptions options) {
     CommandOutput output = summarize_backup(report);
     output.json["copied_bytes"] = report.copied_size;
     output.json["excluded_files"] = boost::json::array(report.excluded_paths.begin(), report.excluded_paths.end());
+    output.json["unreadable_files"] =
+        boost::json::array(report.unreadable_paths.begin(), report.unreadable_paths.end());
+    for (const std::string& path : report.unreadable_paths)
+      print_progress(fmt::format("{} has unreadable sectors; replace its disk", path));
     return output;
   });
 }

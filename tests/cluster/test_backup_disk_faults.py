@@ -1,0 +1,67 @@
+"""Backups of a holder with damaged block records, and restores to stores on their own volumes."""
+
+import os
+import shutil
+from pathlib import Path
+from unittest import mock
+
+from harness import BIN_DIRECTORY, ClusterTestCase, flip_bit, wait_until
+
+TARGET = "producer-2"
+PAGE_SIZE = 4096
+
+
+class BackupDiskFaultTest(ClusterTestCase):
+    def setUp(self) -> None:
+        self.cluster = self.workspace.start_cluster(validators=4, provers=1)
+        self.height = max(self.assert_payment_applies(self.cluster)["height"] for _ in range(3))
+        wait_until(f"{TARGET} has every payment",
+                   lambda: self.cluster.fetch_node_status(TARGET)["finalized_height"] >= self.height)
+        self.cluster.kill_node(TARGET)
+        self.data_directory = Path(self.cluster.get_node(TARGET)["data_directory"])
+        self.block_path = min(self.data_directory.rglob("*.blocks"))
+        self.relative_path = str(self.block_path.relative_to(self.data_directory))
+
+    def create_backup(self, name: str) -> dict:
+        return self.cluster.run_command("backup", node=TARGET, output=self.get_path(name))
+
+    def assert_repair_completes_the_backup(self, unreadable_paths: list[str]) -> None:
+        report = self.create_backup("damaged")
+        self.assertEqual((report["complete"], report["corrupt_files"]), (False, [f"data/{self.relative_path}"]))
+        self.assertGreater(self.restart_and_count_repairs(), 0)
+        report = self.create_backup("repaired")
+        self.assertTrue(report["complete"], report)
+        self.assertEqual(report["unreadable_files"], unreadable_paths)
+
+    def restart_and_count_repairs(self) -> int:
+        """Returns once the holder is ready, and so has verified or repaired every block."""
+        log_path = self.cluster.directory / f"logs/{TARGET}.log"
+        previous_count = log_path.read_text().count("repairing")
+        self.cluster.restart_node(TARGET)
+        self.cluster.wait_until_ready(TARGET)
+        wait_until(f"{TARGET} has all history",
+                   lambda: self.cluster.fetch_node_status(TARGET)["history_height"] >= self.height)
+        return log_path.read_text().count("repairing") - previous_count
+
+    def assert_unreadable_page_is_repaired(self, offset: int) -> None:
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                             PROOFLEDGER_BAD_PAGE_FILE=str(self.block_path),
+                             PROOFLEDGER_BAD_PAGE_OFFSET=str(offset)):
+            self.assert_repair_completes_the_backup([self.relative_path])
+        self.cluster.kill_node(TARGET)
+        shutil.rmtree(self.data_directory)
+        self.cluster.run_command("restore", self.get_path("repaired"), node=TARGET)
+        self.assertEqual(self.restart_and_count_repairs(), 0)
+
+    def test_backup_is_complete_once_an_unreadable_block_is_repaired(self) -> None:
+        self.assert_unreadable_page_is_repaired(PAGE_SIZE)
+
+    def test_backup_is_complete_despite_an_unreadable_file_header(self) -> None:
+        self.assert_unreadable_page_is_repaired(0)
+
+    def test_backup_is_complete_once_a_corrupt_block_is_repaired(self) -> None:
+        flip_bit(self.block_path, PAGE_SIZE + 20)
+        self.assert_repair_completes_the_backup([])
+        self.cluster.kill_node(TARGET)
+        flip_bit(self.block_path, 2 * PAGE_SIZE + 20)
+        self.assertEqual(self.create_backup("damaged-again")["corrupt_files"], [f"data/{self.relative_path}"])
