@@ -65,3 +65,23 @@ class BackupDiskFaultTest(ClusterTestCase):
         self.cluster.kill_node(TARGET)
         flip_bit(self.block_path, 2 * PAGE_SIZE + 20)
         self.assertEqual(self.create_backup("damaged-again")["corrupt_files"], [f"data/{self.relative_path}"])
+
+    def test_restore_keeps_stores_on_their_volumes(self) -> None:
+        self.create_backup("backup")
+        shutil.rmtree(self.data_directory)
+        (self.data_directory / "headers/lost+found").mkdir(parents=True)
+        volume = self.get_path("volume")
+        volume.mkdir()
+        (self.data_directory / "blocks").symlink_to(volume)
+        arguments = ("restore", self.get_path("backup"))
+        self.cluster.run_command(*arguments, node=TARGET)
+        self.assert_error(self.cluster.run_command(*arguments, node=TARGET, expected_exit_code=1),
+                          "data_directory_not_empty", "blocks/")
+        # The state after an interruption between two renames.
+        for directory in (self.data_directory, volume):
+            (directory / "restore.tmp").mkdir()
+        self.block_path.parent.rename(volume / "restore.tmp" / self.block_path.parent.name)
+        self.cluster.run_command(*arguments, node=TARGET)
+        self.assertEqual(min(volume.rglob("*.blocks")).resolve(), self.block_path.resolve())
+        self.assertEqual([*volume.rglob("restore.tmp"), *self.data_directory.rglob("restore.tmp")], [])
+        self.assertEqual(self.restart_and_count_repairs(), 0)

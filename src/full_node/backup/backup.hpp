@@ -39,7 +39,8 @@ Result<BackupReport> create_backup(const BackupOptions& options);
 Result<BackupReport> verify_backup(const std::filesystem::path& backup_directory);
 
 /// Verifies a backup and copies it into `data_directory`, which must be missing or empty, and not in use. It may
-/// also hold what an interrupted restore of the same backup has left.
+/// also hold empty store directories, which may be on other volumes, and what an interrupted restore of the same backup
+/// has left.
 Result<BackupReport> restore_backup(const std::filesystem::path& backup_directory,
                                     const std::filesystem::path& data_directory);
 
