@@ -25,12 +25,11 @@ class BackupWithoutHistoryTest(ClusterTestCase):
 
     def test_holder_without_blocks_is_incomplete(self):
         self.link_to_unmounted_volume(["blocks"])
-        self.assertFalse(self.create_next_backup().get("complete"))
+        self.assert_error(self.create_next_backup(), "data_directory_invalid", "blocks is a link to a missing path")
 
     def test_holder_without_blocks_and_index_is_incomplete(self):
         self.link_to_unmounted_volume(["blocks", "index", "snapshots"])
-        report = self.create_next_backup()
-        self.assertFalse(report.get("complete"), report)
+        self.assert_error(self.create_next_backup(), "data_directory_invalid", "is a link to a missing path")
 
     def test_holder_with_only_headers_is_incomplete(self):
         for name in ("blocks", "index", "snapshots"):
@@ -49,4 +48,4 @@ class BackupWithoutHistoryTest(ClusterTestCase):
         self.cluster.restart_node("producer-0")
         report = self.create_next_backup()
         self.assertGreater(self.previous_report["final_height"], 0)
-        self.assertFalse(report.get("complete"), report)
+        self.assert_error(report, "data_directory_invalid", "has the final height 0, below")

@@ -62,5 +62,4 @@ class RecoveryAfterReplacementsTest(ClusterTestCase):
         self.assert_error(self.apply_earlier_recovery(4), "timeout")
 
     def test_without_any_holder_of_the_genesis(self):
-        result = self.apply_earlier_recovery(5)
-        self.assertFalse(result["ok"], result.get("finalized_height"))
+        self.assert_error(self.apply_earlier_recovery(5), "timeout")
