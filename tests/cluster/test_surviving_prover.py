@@ -6,6 +6,8 @@ from harness import wait_until
 from restore_case import RestoreTestCase
 
 ATTEMPT_COUNT = 3
+# Before and after the prover has delivered its hand-over.
+REFUSAL_CODES = ["recovery_outdated", "block_data_missing"]
 
 
 class SurvivingProverTest(RestoreTestCase):
@@ -26,13 +28,15 @@ class SurvivingProverTest(RestoreTestCase):
         return survivor
 
     def try_recovery(self, **options):
-        return self.cluster.start_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5,
+        # A hand-over shortly before the survey's end leaves few reports. That warning must not be the only obstacle.
+        return self.cluster.start_command("cluster", "recover", survey_seconds=5,
+                                          accept="witnesses_missing,nodes_missing,quorum_missing",
                                           **options).wait_for_result()
 
     def test_prover_in_status_urls_stops_the_recovery(self):
         survivor = self.restore_all_but_added_prover("cluster")
         recovery = self.try_recovery(status_urls=self.cluster.get_node(survivor)["url"])
-        self.assertIn(recovery["error"]["code"], ["recovery_outdated", "block_data_missing"])
+        self.assertIn(recovery["error"]["code"], REFUSAL_CODES)
 
     def test_prover_of_the_cluster_stops_the_recovery(self):
         # The prover delivers its hand-over 2 s after its start, which is in time on a slow machine.
@@ -44,5 +48,6 @@ class SurvivingProverTest(RestoreTestCase):
                 second_payment = self.cluster.transfer(1, 3, "1.00", nonce=7)
                 self.assertNotEqual(second_payment["transaction_hash"], self.payment["transaction_hash"])
                 break
+            self.assertIn(recovery["error"]["code"], REFUSAL_CODES)
             self.cluster.stop()
         self.assertFalse(recovery["ok"])

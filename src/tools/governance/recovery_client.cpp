@@ -129,6 +129,9 @@ std::optional<Result<RecoveryDraft>> RecoveryClient::advance_draft() {
         return draft;
       }
     }
+  } else {
+    // The members of the new epoch need time to get its hand-over, and would otherwise be reported as missing.
+    deadline_ = now + drafting_->request.timeout;
   }
   start_survey();
   return std::nullopt;

@@ -11,7 +11,7 @@ struct DraftRequest {
   KeySeed key_seed;
   /// Verified finality certificates, such as those of receipts.
   std::vector<QuorumCertificate> certificates;
-  /// The surveys continue while the draft has any other warning, until `timeout`.
+  /// The surveys continue while the draft has any other warning, until `timeout`. A new epoch restarts it.
   std::vector<std::string> accepted_warnings;
   Duration timeout = 20s;
   /// By default, derive_view_floor() of the wall clock.

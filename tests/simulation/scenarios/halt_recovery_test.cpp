@@ -195,6 +195,18 @@ TEST_F(HaltRecoveryTest, ExcludedValidatorIsNoWitness) {
   cluster.finish();
 }
 
+TEST_F(HaltRecoveryTest, LateHandoverRestartsTheSurveyTimeout) {
+  Scheduler& scheduler = get_producer(0).host.get_runtime().scheduler;
+  const TimePoint change_time = scheduler.get_time() + 8s;
+  cluster.schedule_after_message(
+      [&](const SentMessage&) { return scheduler.get_time() >= change_time; },
+      [&] { cluster.change_membership({.validators = {{7, cluster.get_plan().create_validator()}}}); });
+  // The warning not_halted keeps the surveys running until the timeout.
+  const RecoveryDraft draft = governance.create_draft({.timeout = 10s});
+  EXPECT_EQ(draft.chain->membership.epoch, 1);
+  EXPECT_GE(scheduler.get_time() - change_time, 10s);
+}
+
 TEST_F(HaltRecoveryTest, AllRecordsAreLostTwiceInALaterEpoch) {
   apply_change({.validators = {{7, cluster.get_plan().create_validator()}}});
   for (int loss_count = 0; loss_count < 2; ++loss_count) {
