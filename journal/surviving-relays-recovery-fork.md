@@ -15,5 +15,4 @@ every halt; they deliver through their relays, or dial when they have no link.
 
 **Cost.** A start reads all hand-overs once more.
 
-**Limit.** Attempts are sequential, and a silent address takes 3 s, so several silent former addresses can still outlast the default survey.
-Only `--status-urls` is certain.
+**Limit.** Attempts were sequential, so [silent addresses](silent-endpoints-recovery-fork.md) could still outlast the survey.

@@ -30,6 +30,20 @@ TEST_F(TransportLinkTest, DeliversMessagesOfAllSizesInOrderOnBothConnections) {
   EXPECT_TRUE(received == expected);
 }
 
+TEST(TransportBootstrapTest, ValidatorReachesTheOnlyRespondingHolderInItsThirdAttempt) {
+  constexpr uint32_t producer_count = 16;
+  const LoopbackChain loopback({.producer_count = producer_count});
+  for (uint32_t index = 1; index < producer_count; ++index) loopback.get_port(make_producer_id(index)).listen();
+  TestHost validator(loopback.get_context(), validator_1);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    validator.connect(bootstrap_peer);
+    validator.disconnect(bootstrap_peer);
+  }
+  const TestHost holder(loopback.get_context(), producer_0);
+  validator.connect(bootstrap_peer);
+  EXPECT_TRUE(validator.wait_for_link_events(bootstrap_peer, 1));
+}
+
 TEST_F(TransportLinkTest, LinksEveryAllowedPairOfRolesInBothDirections) {
   struct Pair {
     NodeId dialler;

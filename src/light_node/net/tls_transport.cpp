@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration redial_delay_min = 20ms;
 constexpr Duration redial_delay_max = 1s;
+/// How long a bootstrap attempt dials single endpoints before it dials the others in parallel.
+constexpr Duration parallel_dial_delay = 1s;
+/// Validators without an address are so many that they dial the current holders in parallel only in one attempt of this
+/// many.
+constexpr uint64_t validator_parallel_dial_period = 3;
 constexpr size_t closing_connection_count_max = 256;
 /// For the received and unhandled messages of all clients together.
 constexpr size_t client_input_size_max = size_t{256} << 20;
@@ -66,7 +71,14 @@ void TlsTransport::connect(NodeId peer) {
   const bool has_channel = get_message_policy(environment_.chain, options_.self.role, peer.role).channel_mask != 0;
   PROOFLEDGER_ASSERT(has_slot && has_channel && peer != options_.self, "{} cannot connect to {}",
                      format_node_id(options_.self), format_node_id(peer));
-  if (!std::exchange(get_link(peer).is_requested, true)) dial_missing_connections(peer);
+  if (std::exchange(get_link(peer).is_requested, true)) return;
+  dial_missing_connections(peer);
+  if (peer != bootstrap_peer || options_.self.role == NodeRole::client) return;
+  const bool dials_current_holders = options_.self.role != NodeRole::validator || !options_.listen_address.empty() ||
+                                     ++bootstrap_request_count_ % validator_parallel_dial_period == 0;
+  scheduler_.schedule(parallel_dial_delay, [this, dials_current_holders, generation = bootstrap_generation_] {
+    if (handler_ != nullptr && generation == bootstrap_generation_) dial_bootstrap_candidates(dials_current_holders);
+  });
 }
 
 void TlsTransport::disconnect(NodeId peer) {
@@ -74,6 +86,7 @@ void TlsTransport::disconnect(NodeId peer) {
   if (link == links_.end()) return;
   const Error reason{closed_code, "the link is no longer needed"};
   link->second.is_requested = false;
+  if (peer == bootstrap_peer) finish_bootstrap_dials(nullptr);
   close_slots(link->second.dialling, reason);
   end_session(peer, reason);
 }
@@ -152,6 +165,7 @@ void TlsTransport::shut_down() {
   handler_ = nullptr;
   listener_.reset();
   links_.clear();
+  bootstrap_candidates_.clear();
   slots_.clear();
 }
 
@@ -206,13 +220,25 @@ std::string TlsTransport::select_address(NodeId peer) {
 std::string TlsTransport::select_bootstrap_address(const ChainContext& chain) {
   const uint64_t attempt = bootstrap_attempt_count_++;
   std::vector<std::string> addresses = options_.bootstrap_addresses;
-  if (addresses.empty() || attempt % 2 == 0) {
-    addresses.clear();
-    for (NodeId peer = make_producer_id(0); peer.index < chain.get_member_count(peer.role); ++peer.index) {
-      if (chain.is_member(peer) && peer != options_.self) addresses.push_back(chain.get_address(peer));
-    }
-  }
+  if (addresses.empty() || attempt % 2 == 0) addresses = list_holder_addresses(chain);
   return addresses.at((options_.bootstrap_addresses.empty() ? attempt : attempt / 2) % addresses.size());
+}
+
+std::vector<std::string> TlsTransport::list_holder_addresses(const ChainContext& chain) const {
+  std::vector<std::string> addresses;
+  for (NodeId peer = make_producer_id(0); peer.index < chain.get_member_count(peer.role); ++peer.index) {
+    if (chain.is_member(peer) && peer != options_.self) addresses.push_back(chain.get_address(peer));
+  }
+  return addresses;
+}
+
+TlsTransport::SlotPtr TlsTransport::dial_address(NodeId peer, ConnectionKind kind, const std::string& address) {
+  SlotPtr slot = add_slot(select_loop_(), address);
+  slot->peer = peer;
+  slot->is_dialled = true;
+  slot->kind = kind;
+  slot->connection->start_dialled(peer, slot->address);
+  return slot;
 }
 
 void TlsTransport::dial_missing_connections(NodeId peer) {
@@ -222,11 +248,39 @@ void TlsTransport::dial_missing_connections(NodeId peer) {
   if (address.empty()) return;
   for (const ConnectionKind kind : get_connection_kinds(peer)) {
     if (link.selected[kind] || link.dialling[kind]) continue;
-    const SlotPtr& slot = link.dialling[kind] = add_slot(select_loop_(), address);
-    slot->peer = peer;
-    slot->is_dialled = true;
-    slot->kind = kind;
-    slot->connection->start_dialled(peer, slot->address);
+    link.dialling[kind] = dial_address(peer, kind, address);
+  }
+}
+
+// A restored holder must get the later hand-overs within a recovery's survey, however many endpoints are unreachable.
+void TlsTransport::dial_bootstrap_candidates(bool dials_current_holders) {
+  std::set<std::string> addresses(options_.bootstrap_addresses.begin(), options_.bootstrap_addresses.end());
+  for (const std::string& address : list_holder_addresses(*environment_.membership.get_chain())) {
+    if (dials_current_holders) {
+      addresses.insert(address);
+    } else {
+      addresses.erase(address);
+    }
+  }
+  for (const std::string& address : addresses) {
+    if (answered_addresses_.contains(address)) continue;
+    bootstrap_candidates_.push_back(dial_address(bootstrap_peer, ConnectionKind::control, address));
+  }
+  if (bootstrap_candidates_.empty()) answered_addresses_.clear();
+}
+
+void TlsTransport::finish_bootstrap_dials(const SlotPtr& selected_slot) {
+  ++bootstrap_generation_;
+  if (selected_slot) {
+    answered_addresses_.insert(selected_slot->address);
+  } else if (!bootstrap_candidates_.empty()) {
+    answered_addresses_.clear();
+  }
+  bootstrap_candidates_.push_back(std::exchange(get_link(bootstrap_peer).dialling[ConnectionKind::control], nullptr));
+  for (const SlotPtr& slot : std::exchange(bootstrap_candidates_, {})) {
+    if (!slot || slot == selected_slot || slot->is_removed) continue;
+    slot->connection->close({closed_code, "the bootstrap connection is no longer needed"}, true);
+    remove_slot(slot);
   }
 }
 
@@ -326,6 +380,7 @@ Status TlsTransport::select_connection(const SlotPtr& slot, const Hello& hello) 
   }
   if (link.selected[slot->kind]) return make_error(duplicate_code, "the link already has this connection");
   link.selected[slot->kind] = slot;
+  if (peer == bootstrap_peer) finish_bootstrap_dials(slot);
   if (slot->is_dialled) link.dialling[slot->kind] = nullptr;
   handshake_quota_.remove_connection(slot->id);
   if (peer.role == NodeRole::client) admit_client(*slot);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <set>
 
 #include "net/client_dispatcher.hpp"
 #include "net/connection.hpp"
@@ -101,7 +102,13 @@ class TlsTransport final : public Transport {
   /// Returns an empty string if `peer` cannot be dialled.
   std::string select_address(NodeId peer);
   std::string select_bootstrap_address(const ChainContext& chain);
+  std::vector<std::string> list_holder_addresses(const ChainContext& chain) const;
+  SlotPtr dial_address(NodeId peer, ConnectionKind kind, const std::string& address);
   void dial_missing_connections(NodeId peer);
+  /// Dials all bootstrap endpoints outside `answered_addresses_` in parallel. The first that answers becomes the link.
+  void dial_bootstrap_candidates(bool dials_current_holders);
+  /// Closes the pending dials of `bootstrap_peer`, except for `selected_slot`, which may be null.
+  void finish_bootstrap_dials(const SlotPtr& selected_slot);
   void schedule_redial(NodeId peer);
 
   /// Queues the messages of a link that is up, and any event behind them. It handles the others at once.
@@ -159,6 +166,13 @@ class TlsTransport final : public Transport {
   ConnectionId next_connection_id_ = 0;
   uint32_t next_client_index_ = 0;
   uint64_t bootstrap_attempt_count_ = get_native_random_source().draw_uint64() >> 1;
+  uint64_t bootstrap_request_count_ = 0;
+  /// Incremented to cancel a scheduled dial_bootstrap_candidates().
+  uint64_t bootstrap_generation_ = 0;
+  std::vector<SlotPtr> bootstrap_candidates_;
+  /// The bootstrap endpoints that have answered since a parallel dial last found none, so that a fast endpoint cannot
+  /// starve a slow one.
+  std::set<std::string> answered_addresses_;
   /// Bytes queued for clients since the last limit_client_queues().
   size_t unchecked_client_size_ = 0;
   bool is_input_check_scheduled_ = false;
