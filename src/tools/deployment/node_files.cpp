@@ -1,5 +1,7 @@
 #include "deployment/node_files.hpp"
 
+#include <boost/algorithm/string.hpp>
+#include <set>
 #include <sstream>
 
 #include "base/parallel.hpp"
@@ -27,11 +29,10 @@ Status apply_to_nodes(std::span<const NodePlan> nodes, const std::function<Statu
   return {};
 }
 
-template <typename Value>
-Status set_config_key(const fs::path& path, std::string_view key, const Value& value) {
+Status edit_config_file(const fs::path& path, const std::function<void(toml::table&)>& edit_document) {
   auto document = read_text_file(path).and_then(parse_document);
   if (!document) return make_error("config_invalid", "configuration {}: {}", path.string(), document.error().message);
-  document->insert_or_assign(key, value);
+  edit_document(*document);
   std::ostringstream text;
   text << *document << '\n';
   replace_text_file(path, text.str(), Durability::synced);
@@ -68,18 +69,26 @@ Status set_link_loss(const Cluster& cluster, std::span<const NodePlan> nodes, ui
   }
   return apply_to_nodes(nodes, [&](const NodePlan& node) -> Status {
     if (node.id.role != NodeRole::validator) return {};
-    return set_config_key(cluster.layout.get_config_file(node.id), "link_loss_percent", loss_percent);
+    return edit_config_file(cluster.layout.get_config_file(node.id), [&](toml::table& document) {
+      document.insert_or_assign("link_loss_percent", loss_percent);
+    });
   });
 }
 
 Status update_producer_endpoints(const Cluster& cluster, std::span<const NodePlan> nodes) {
-  std::vector<std::string> addresses = cluster.list_changed_holder_addresses();
-  std::erase(addresses, "");
+  const std::vector<std::string> addresses = cluster.list_changed_holder_addresses();
   if (addresses.empty()) return {};
-  const std::string endpoints = fmt::format("{}", fmt::join(addresses, ","));
+  const auto add_endpoints = [&](toml::table& document) {
+    const std::string text = document["producer_endpoints"].value_or(std::string());
+    std::set<std::string> endpoints;
+    boost::split(endpoints, text, boost::is_any_of(", "));
+    endpoints.erase("");
+    endpoints.insert(addresses.begin(), addresses.end());
+    document.insert_or_assign("producer_endpoints", fmt::format("{}", fmt::join(endpoints, ",")));
+  };
   return apply_to_nodes(nodes, [&](const NodePlan& node) {
     const fs::path path = cluster.layout.get_config_file(node.id);
-    return fs::exists(path) ? set_config_key(path, "producer_endpoints", endpoints) : Status();
+    return fs::exists(path) ? edit_config_file(path, add_endpoints) : Status();
   });
 }
 

@@ -22,7 +22,7 @@ Result<size_t> configure_host(Cluster cluster, const std::string& host_name,
                               const std::vector<std::string>& setting_overrides,
                               const ProgressReporter& report_progress);
 
-/// Once a holder of the genesis is retired, writes the current holders' addresses into the existing configurations of
+/// Once a holder of the genesis is retired, adds the current holders' addresses to the existing configurations of
 /// `nodes`, so that they find the chain with an empty disk.
 Status update_producer_endpoints(const Cluster& cluster, std::span<const NodePlan> nodes);
 
