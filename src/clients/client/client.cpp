@@ -90,6 +90,7 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
     state->settings.producer_indexes.clear();
     for (const auto& [index, address] : *producers) state->settings.producer_indexes.push_back(index);
   }
+  std::ranges::copy(options.bootstrap_addresses, std::back_inserter(host_options.bootstrap_addresses));
   auto host = Host::create(*state->chain, host_options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
   state->host = std::move(*host);

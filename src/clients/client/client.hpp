@@ -18,6 +18,8 @@ struct ClientOptions {
   /// Threads for TLS and socket I/O; 0 runs them on the client's protocol thread.
   unsigned network_thread_count = 0;
   ClientSettings settings;
+  /// Further "host:port" endpoints to ask for hand-overs. They override no address of the membership.
+  std::vector<std::string> bootstrap_addresses;
 };
 
 /// A connection to the producers of one chain, with its own thread. Every method is thread-safe. Handlers run on that

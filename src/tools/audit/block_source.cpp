@@ -58,10 +58,11 @@ Result<std::unique_ptr<BlockSource>> connect_block_source(std::shared_ptr<const 
   return std::make_unique<RemoteBlockSource>(std::move(*client));
 }
 
-Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain,
-                                      const std::vector<std::string>& producer_addresses, bool requires_readiness) {
-  const auto client =
-      Client::create(chain, {.producer_addresses = producer_addresses, .settings = {.query_timeout = status_timeout}});
+Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain, const ClientOptions& endpoints,
+                                      bool requires_readiness) {
+  const auto client = Client::create(chain, {.producer_addresses = endpoints.producer_addresses,
+                                             .settings = {.query_timeout = status_timeout},
+                                             .bootstrap_addresses = endpoints.bootstrap_addresses});
   PROOFLEDGER_RETURN_IF_ERROR(client);
   std::vector<Result<Height>> heights;
   for (unsigned attempt = 0; attempt < attempt_count; ++attempt) {

@@ -22,8 +22,8 @@ Result<std::unique_ptr<BlockSource>> connect_block_source(std::shared_ptr<const 
                                                           ClientOptions options);
 
 /// Returns the highest height that a holder reports as final. Holders that are down or paused cost a short timeout.
-Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain,
-                                      const std::vector<std::string>& producer_addresses,
+/// Only the addresses of `endpoints` are used.
+Result<Height> fetch_finalized_height(const std::shared_ptr<const ChainContext>& chain, const ClientOptions& endpoints,
                                       bool requires_readiness = true);
 
 }  // namespace proofledger

@@ -84,14 +84,14 @@ Result<Height> fetch_current_height(const std::shared_ptr<const ChainContext>& c
 Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_audit) {
   const auto options = complete_options(given_options);
   PROOFLEDGER_RETURN_IF_ERROR(options);
-  const std::vector<std::string> addresses = list_producer_addresses(options->connection);
+  const ClientOptions endpoints = load_endpoint_options(options->connection);
   const auto chain = load_client_chain(options->connection);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
   auto client_options = load_client_options(options->connection);
   PROOFLEDGER_RETURN_IF_ERROR(client_options);
   // The replay needs the certificates of all epochs. Reaching the checkpoint confirms every header before it.
   std::optional<PinnedCheckpoint> unreached = std::exchange(client_options->settings.checkpoint, std::nullopt);
-  const auto holder_height = fetch_finalized_height(*chain, addresses);
+  const auto holder_height = fetch_finalized_height(*chain, endpoints);
   PROOFLEDGER_RETURN_IF_ERROR(holder_height);
   std::vector<std::string> urls = options->validator_urls;
   urls.insert(urls.end(), options->holder_urls.begin(), options->holder_urls.end());
@@ -134,7 +134,7 @@ Result<ReplayedChain> replay_chain(const AuditOptions& given_options, bool is_au
                         reports.highest_epoch_url, reports.highest_epoch, last_height, replay->get_checkpoint().epoch);
     }
     std::this_thread::sleep_for(epoch_poll_interval);
-    last_height = std::max(last_height, fetch_finalized_height(*chain, addresses).value_or(0));
+    last_height = std::max(last_height, fetch_finalized_height(*chain, endpoints).value_or(0));
     PROOFLEDGER_RETURN_IF_ERROR(replay->run(**source, {last_height, is_audit, on_header, options->signature_shard}));
   }
   if (unreached) {

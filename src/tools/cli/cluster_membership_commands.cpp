@@ -35,7 +35,7 @@ Result<CommandOutput> run_change(const LocalChangeOptions& options, bool is_addi
   }
   auto session = open_signing_wallet(options.sender);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, list_producer_addresses(options.sender.connection)));
+  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, load_endpoint_options(options.sender.connection)));
 
   const LocalGovernance governance{*cluster, session->wallet, governance_keys, print_progress,
                                    options.accepted_warnings};

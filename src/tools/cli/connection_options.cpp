@@ -71,18 +71,19 @@ Result<std::shared_ptr<const ChainContext>> load_client_chain(const ConnectionOp
   return chain;
 }
 
-std::vector<std::string> list_producer_addresses(const ConnectionOptions& options) {
+ClientOptions load_endpoint_options(const ConnectionOptions& options) {
   if (!options.producer_addresses.empty() || options.cluster_directory.empty() || !options.genesis_file.empty()) {
-    return options.producer_addresses;
+    return {.producer_addresses = options.producer_addresses};
   }
-  return load_cluster(options.cluster_directory).value_or(Cluster()).list_changed_holder_addresses();
+  return {.bootstrap_addresses =
+              load_cluster(options.cluster_directory).value_or(Cluster()).list_changed_holder_addresses()};
 }
 
 Result<ClientOptions> load_client_options(const ConnectionOptions& options) {
   const auto checkpoint = parse_checkpoint_option(options);
   PROOFLEDGER_RETURN_IF_ERROR(checkpoint);
-  ClientOptions client_options{.producer_addresses = list_producer_addresses(options),
-                               .settings = {.checkpoint = *checkpoint}};
+  ClientOptions client_options = load_endpoint_options(options);
+  client_options.settings.checkpoint = *checkpoint;
   std::filesystem::path token_file = options.token_file;
   if (token_file.empty()) {
     token_file = ClusterLayout{options.cluster_directory}.get_client_token_file();

@@ -49,7 +49,7 @@ Result<std::optional<PinnedCheckpoint>> parse_checkpoint_option(const Connection
 Result<ClientOptions> load_client_options(const ConnectionOptions& options);
 Result<std::filesystem::path> resolve_wallet_seed_file(const ConnectionOptions& options);
 
-/// Returns --endpoints or, by default, Cluster::list_changed_holder_addresses() of the cluster directory.
-std::vector<std::string> list_producer_addresses(const ConnectionOptions& options);
+/// Returns --endpoints or, by default, Cluster::list_changed_holder_addresses() as bootstrap addresses.
+ClientOptions load_endpoint_options(const ConnectionOptions& options);
 
 }  // namespace proofledger

@@ -40,7 +40,7 @@ Result<std::unique_ptr<Client>> connect_client(const ConnectionOptions& connecti
     return Client::create(*chain, options);
   });
   PROOFLEDGER_RETURN_IF_ERROR(client);
-  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(**client, list_producer_addresses(connection)));
+  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(**client, load_endpoint_options(connection)));
   return client;
 }
 
@@ -153,7 +153,7 @@ Result<CommandOutput> run_submit(const MembershipOptions& options) {
   }
   auto session = open_signing_wallet(options.sender);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, list_producer_addresses(options.sender.connection)));
+  PROOFLEDGER_RETURN_IF_ERROR(synchronize_epochs(*session->client, load_endpoint_options(options.sender.connection)));
   const auto receipt = submit_change(session->wallet, *draft);
   PROOFLEDGER_RETURN_IF_ERROR(receipt);
 

@@ -43,7 +43,7 @@ uint64_t get_wall_time_ms() {
 
 Result<RecoverySession> open_session(const RecoveryOptions& options) {
   return load_client_chain(options.connection).map([&](std::shared_ptr<const ChainContext> genesis) {
-    return RecoverySession{std::move(genesis), list_producer_addresses(options.connection)};
+    return RecoverySession{std::move(genesis), load_endpoint_options(options.connection)};
   });
 }
 

@@ -128,8 +128,7 @@ std::vector<std::string> Cluster::list_changed_holder_addresses() const {
   for (const NodePlan& node : nodes) {
     if (node.id.role != NodeRole::producer) continue;
     if (!node.is_added) --retired_count;
-    addresses.resize(std::max<size_t>(addresses.size(), node.id.index + 1));
-    addresses[node.id.index] = node.get_advertised_address();
+    addresses.push_back(node.get_advertised_address());
   }
   return retired_count == 0 ? std::vector<std::string>() : addresses;
 }

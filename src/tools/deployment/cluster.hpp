@@ -33,8 +33,7 @@ struct Cluster {
   bool is_http_reachable(const HostPlan& host) const { return host.has_public_http || is_local(host); }
   /// Returns the URLs of the nodes of `role` whose hosts are reachable.
   std::vector<std::string> list_reachable_urls(NodeRole role) const;
-  /// Returns each holder's address by index, with an empty one for a vacant slot. Returns none while all holders of the
-  /// genesis are left.
+  /// Returns each holder's address, or none while all holders of the genesis are left.
   std::vector<std::string> list_changed_holder_addresses() const;
   Result<NodePlan> find_node(std::string_view name) const;
   /// An empty `name` selects the only host.

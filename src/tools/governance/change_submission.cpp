@@ -104,9 +104,9 @@ Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain
 
 }  // namespace
 
-Status synchronize_epochs(Client& client, const std::vector<std::string>& producer_addresses) {
+Status synchronize_epochs(Client& client, const ClientOptions& endpoints) {
   const EpochSource& epochs = client.get_epochs();
-  const auto height = fetch_finalized_height(epochs.find_chain(0), producer_addresses);
+  const auto height = fetch_finalized_height(epochs.find_chain(0), endpoints);
   PROOFLEDGER_RETURN_IF_ERROR(height);
   if (*height == 0) return {};
   const auto finality = client.fetch_headers(*height);

@@ -6,8 +6,8 @@
 namespace proofledger {
 
 /// Returns once client.get_epochs() has every hand-over up to the highest final height that a holder reports.
-/// `producer_addresses` are those of the client's options.
-Status synchronize_epochs(Client& client, const std::vector<std::string>& producer_addresses);
+/// `endpoints` has the addresses of the client's options.
+Status synchronize_epochs(Client& client, const ClientOptions& endpoints);
 
 /// Submits the change from `wallet`, and returns its verified receipt once the wallet's client has verified the
 /// hand-over too. Fails with "change_already_applied" or "change_outdated" if the client knows that the epoch has

@@ -13,8 +13,9 @@ constexpr Duration poll_interval = 100ms;
 /// Calls `start` with a client and a completion handler, and runs the client on this thread until that is called.
 template <typename Value, typename Start>
 Result<Value> run_operation(const RecoverySession& session, Start start) {
-  HostOptions options{.producer_addresses = session.producer_addresses,
-                      .bootstrap_addresses = session.producer_addresses};
+  HostOptions options{.producer_addresses = session.endpoints.producer_addresses,
+                      .bootstrap_addresses = session.endpoints.producer_addresses};
+  std::ranges::copy(session.endpoints.bootstrap_addresses, std::back_inserter(options.bootstrap_addresses));
   std::erase(options.bootstrap_addresses, "");
   const auto host = Host::create(*session.genesis, options);
   PROOFLEDGER_RETURN_IF_ERROR(host);
@@ -46,7 +47,7 @@ Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration
   // block to become so.
   Result<Height> reported_height;
   do {
-    reported_height = fetch_finalized_height(genesis, producer_addresses, /*requires_readiness=*/false);
+    reported_height = fetch_finalized_height(genesis, endpoints, /*requires_readiness=*/false);
   } while (!reported_height && reported_height.error().code == "cluster_unreachable" &&
            std::chrono::steady_clock::now() < deadline);
   PROOFLEDGER_RETURN_IF_ERROR(reported_height);
@@ -55,7 +56,7 @@ Result<Height> RecoverySession::apply_draft(const RecoveryDraft& draft, Duration
     client.start_application(draft.signed_recovery, timeout, on_done);
   }));
   while (true) {
-    auto height = fetch_finalized_height(genesis, producer_addresses);
+    auto height = fetch_finalized_height(genesis, endpoints);
     if (height && *height > initial_height) return height;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error("timeout",

@@ -1,15 +1,16 @@
 #pragma once
 
-// The blocking forms of RecoveryClient's operations. `genesis` is the context of epoch 0, and `producer_addresses` is
-// as in ClientOptions.
+// The blocking forms of RecoveryClient's operations. `genesis` is the context of epoch 0, and only the
+// addresses of `endpoints` are used.
 
+#include "client/client.hpp"
 #include "governance/recovery_client.hpp"
 
 namespace proofledger {
 
 struct RecoverySession {
   std::shared_ptr<const ChainContext> genesis;
-  std::vector<std::string> producer_addresses;
+  ClientOptions endpoints;
 
   Result<RecoveryDraft> collect_draft(const DraftRequest& request) const;
   /// Returns a final height above both the recovery's locked block and the final height before the call.
