@@ -10,3 +10,6 @@ Two final payments used one nonce. A return to directories of 0.2.0, after the k
 **Cost.** After a copy of a cluster has run as the same user on the same machine, even as a rehearsal, the original needs a recovery.
 
 **Tests.** `FallbackStartIdTest.StartWithAnotherExternalFileSupersedesTheDirectory` and `DirectoryWithoutAnIdIsSupersededWithoutTheExternalFile`.
+
+`--initialize` does not refuse a key that only the copy knows. That is safe, because the start then ignores the new record:
+`test_start_id_copies_void_new_records_on_erased_disks`.

@@ -49,7 +49,10 @@ class VotingRecordTest(ClusterTestCase):
 
         swap_directories("new", "old")
         self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
+        swap_directories("old", "new")
+        cluster.start()
         cluster.stop()
+        swap_directories("new", "old")
         for name in names:
             (cluster.directory / f"keys/{name}.key.start-id").unlink()
         self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
@@ -72,6 +75,16 @@ class VotingRecordTest(ClusterTestCase):
             self.assertEqual(cluster.fetch_node_status(name)["joins_total"], 0)
         cluster.run_command("cluster", "recover")
         self.assert_payment_applies(cluster)
+
+    def test_start_id_copies_void_new_records_on_erased_disks(self) -> None:
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        self.assert_payment_applies(cluster)
+        cluster.stop()
+        for name in ("data", "initialized-hosts"):
+            shutil.rmtree(cluster.directory / name)
+        for path in cluster.directory.glob("keys/*.start-id"):
+            path.unlink()
+        self.assert_error(cluster.start(expected_exit_code=1), "voting_records_lost")
 
     def test_repeated_installation_keeps_the_start_id(self):
         cluster = self.workspace.add_cluster()
