@@ -38,9 +38,8 @@ deletes the copy, with which that recovery succeeds and keeps the payment.
 
 **Failed attempt.** Syncing the copy with every header put a third `fdatasync` before each receipt, and two simulations then missed their limits:
 `MisledHolderIsReadyMostOfTheTime` (5 ready seconds of 20) and `stall_relay_in_3_groups` (5,060 ms of 5,000). Whether the delay or the shifted
-random numbers did that was not traced. The copy is now synced every 1,024 heights, and otherwise left to the kernel's writeback.
+random numbers did that was not traced. Syncing it only every 1,024 heights [allowed a fork](stale-certificate-copy.md), and was undone.
 
-**Cost.** One new file, and one write to the page cache for each certificate.
+**Cost.** One new file, and one write for each certificate.
 
-**Limits.** Two disks have no evidence of their newest final heights, whose blocks look pending: one that loses `headers/` in a power loss,
-for the heights since the last writeback, and one of 0.2.0 that has lost only its newest headers.
+**Limit.** A disk of 0.2.0 that has lost only its newest headers has no evidence of their heights, whose blocks look pending.

@@ -15,7 +15,7 @@ disks of earlier versions are completed too. The holder asks the others in turn 
 A certificate is synced before a header names it. Catching up with proofs of 16 headers would need no new message, but would by calculation
 make the restoration of headers 32 times slower.
 
-**Tests.** `ReceiptsKeepTheirSize` now waits for the short receipt, since readiness does not.
+**Tests.** `ReceiptsKeepTheirSize` requires the short receipt once the history is complete.
 `ForgedCertificatesAreNotStoredAndTheScrubFindsTheMissingOnes` has lying sources, two epochs and a restart.
 
 **Cost.** Two messages, so the member protocol is version 4. One signature check and one stored certificate for 16 restored headers.

@@ -69,20 +69,20 @@ TEST_F(FinalityCopyTest, DeletedFileIsWrittenAgain) {
   const auto file = open_file();
   disk.remove_file(std::filesystem::path("data") / finality_copy_path);
   file->write_certificate(make_certificate(2));
-  file->sync_if_due();
+  file->sync();
   EXPECT_EQ(scan_height(), 2);
 }
 
 TEST_F(FinalityCopyTest, OutlivesTheHeaderStore) {
   const auto store = HeaderStore::open(disk, "data/lost-headers", chain.get_context()).value();
   attach_finality_copy(*store, open_file(), 0);
-  const FinalityProof proof = chain.make_finality_proof(make_test_headers(chain.get_context().genesis_header, 1024));
+  const FinalityProof proof = chain.make_finality_proof(make_test_headers(chain.get_context().genesis_header, 3));
   store->append(proof);
   store->sync();
   disk.lose_power();
   const auto empty_store = HeaderStore::open(disk, "data/headers", chain.get_context()).value();
   attach_finality_copy(*empty_store, open_file(), 0);
-  EXPECT_EQ(get_stored_finality(*empty_store).height, 1024);
+  EXPECT_EQ(get_stored_finality(*empty_store).height, 3);
   EXPECT_EQ(get_stored_finality(*empty_store).certificate, proof.certificate);
 }
 

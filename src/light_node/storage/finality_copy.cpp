@@ -9,7 +9,6 @@ namespace {
 constexpr FileFormat finality_copy_format{{'P', 'L', 'F', 'I', 'N', 'A', 'L', 'C'}, 1};
 /// One slot is durable, one is being synced, and one takes new writes. Each is a page, after that of the file header.
 constexpr uint64_t slot_count = 3;
-constexpr Height sync_interval_heights = 1024;
 /// Half a page holds a record without the bitmap of its signers.
 static_assert(member_count_max / 8 <= RecordLog::page_size / 2);
 
@@ -53,7 +52,6 @@ void FinalityCopyFile::replace_file() {
   auto log = RecordLog::open(file_system_, path_, OpenMode::read_write_create, {finality_copy_format, chain_id_});
   if (!log) throw IoError(log.error().message);
   log_ = std::move(*log);
-  synced_height_ = get_certified_height(value_);
 }
 
 FinalityCopy FinalityCopyFile::get_value() const {
@@ -66,24 +64,19 @@ void FinalityCopyFile::write_certificate(const QuorumCertificate& certificate) {
   if (certificate.vote.justify_tip.height <= get_certified_height(value_)) return;
   value_ = {std::max(value_.height, certificate.vote.justify_tip.height), certificate};
   log_->write_record((slot_index_ + 1) * RecordLog::page_size, encode(value_));
+  has_unsynced_write_ = true;
 }
 
 void FinalityCopyFile::sync() {
   const std::lock_guard sync_lock(sync_mutex_);
   {
     const std::lock_guard lock(mutex_);
+    const bool has_unsynced_write = std::exchange(has_unsynced_write_, false);
     if (!log_->is_at_path()) return replace_file();
-    if (std::exchange(synced_height_, get_certified_height(value_)) == get_certified_height(value_)) return;
+    if (!has_unsynced_write) return;
     slot_index_ = (slot_index_ + 1) % slot_count;
   }
   log_->sync_written_records();
-}
-
-void FinalityCopyFile::sync_if_due() {
-  std::unique_lock lock(mutex_);
-  if (get_certified_height(value_) < synced_height_ + sync_interval_heights && log_->is_at_path()) return;
-  lock.unlock();
-  sync();
 }
 
 }  // namespace proofledger

@@ -33,11 +33,8 @@ class FinalityCopyFile {
   FinalityCopy get_value() const;
   /// Ignores a certificate that finalizes no higher block than the stored one.
   void write_certificate(const QuorumCertificate& certificate);
-  /// Makes earlier writes durable.
+  /// Makes earlier writes durable, also if another process has deleted or replaced the file.
   void sync();
-  /// Calls sync() only every 1,024 heights, so that receipts need not wait for it, or if another process has deleted or
-  /// replaced the file. In between, the kernel writes the file back by itself.
-  void sync_if_due();
 
  private:
   FinalityCopyFile(FileSystem& file_system, std::filesystem::path path, const Hash& chain_id, FinalityCopy value);
@@ -55,7 +52,7 @@ class FinalityCopyFile {
   FinalityCopy value_;
   /// The slot of the next write.
   uint64_t slot_index_ = 0;
-  Height synced_height_ = 0;
+  bool has_unsynced_write_ = false;
 };
 
 }  // namespace proofledger

@@ -106,7 +106,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     // Receipts wait for append(), which must therefore not wait for the disk.
     write_lock.unlock();
     segment->sync();
-    if (finality_copy_) finality_copy_->sync_if_due();
+    if (finality_copy_) finality_copy_->sync();
   }
 
   void prune_through(Height height) override {

@@ -23,7 +23,7 @@ TEST(ReplacedDiskTest, ReceiptsKeepTheirSize) {
   producer.restore_disk({});
   producer.restart();
   expect_complete_history(cluster, producer);
-  cluster.wait_until("the receipt is short", [&] { return count_receipt_headers() <= header_count_max; }, 5s);
+  EXPECT_LE(count_receipt_headers(), header_count_max);
 }
 
 /// Sends certificates with a wrong signature.
