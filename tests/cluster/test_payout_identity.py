@@ -63,9 +63,22 @@ class PayoutIdentityTest(PayoutTestCase):
         self.run_payout(self.write_rows(INVOICES[2:]), amend=True, payout_nonce=ROW_FIRST_NONCE)
         self.assert_paid_exactly(INVOICES + [(8, -5, ""), (9, -5, "")])
 
-    def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
+    def test_file_with_edited_amounts_and_revised_references_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))
         edited_rows = [(recipient, amount + 1, reference + "b") for recipient, amount, reference in INVOICES]
+        file = self.write_rows(edited_rows)
+        for options in {}, {"name": "corrected"}, {"skip_paid": True}:
+            self.assert_error(self.run_payout(file, 1, **options), "payout_similar", "revision")
+        self.assert_error(self.run_payout(file, 1, amend=True, payout_nonce=ROW_FIRST_NONCE), "payout_row_changed")
+        self.assert_paid_exactly(INVOICES)
+        next_rows = [(recipient, amount + 2, reference + "0") for recipient, amount, reference in INVOICES]
+        self.run_payout(self.write_rows(next_rows, "next"))
+        self.run_payout(file, allow_repeats=True)
+        self.assert_paid_exactly(INVOICES + next_rows + edited_rows)
+
+    def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
+        self.run_payout(self.write_rows(INVOICES))
+        edited_rows = [(recipient, amount + 1, reference + "0") for recipient, amount, reference in INVOICES]
         self.assert_error(self.run_payout(self.write_rows(edited_rows), 1, amend=True), "payout_not_found")
         self.start_payout(self.write_rows(edited_rows)).process.communicate()
         received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]

@@ -24,7 +24,7 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
     for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
       for (const PayoutRow& row : rows.read_chunk(chunk_index)) {
         if (!search.selects_row(row)) continue;
-        transfers.push_back(row.transfer);
+        transfers.push_back(search.project_row(row));
         line_numbers.push_back(row.line_number);
       }
     }

@@ -25,6 +25,8 @@ struct HistorySearch {
   RowSelector selects_row = is_row_unpaid;
   /// Searched in addition to `payments`.
   std::vector<PaidTransfer> cosigned_legs;
+  /// Returns the fields of a selected row that are compared.
+  std::function<Transfer(const PayoutRow&)> project_row = &PayoutRow::transfer;
 
   void remove_payment(const PaidTransfer& paid) {
     if (paid.foreign_sender) {

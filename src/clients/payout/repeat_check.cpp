@@ -4,6 +4,7 @@
 #include <set>
 
 #include "ledger/amount.hpp"
+#include "payout/reference_revision.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
@@ -147,6 +148,19 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& se
               format_removal_advice() + " without --skip-paid"};
 }
 
+RepeatCheck::AdvisedSearch RepeatCheck::make_revision_search(const ComparisonSet& set) {
+  const auto has_revised_reference = [&set](const PayoutRow& row) {
+    return set.selects_row(row) && !find_original_reference(row.reference_text).empty();
+  };
+  // No payment has the amount 0, so only the original reference can match. A prefix of a valid reference is valid.
+  const auto project_row = [](const PayoutRow& row) {
+    return Transfer{row.transfer.recipient, 0, encode_reference(find_original_reference(row.reference_text)).value()};
+  };
+  return {{.payments = set.payout_payments, .selects_row = has_revised_reference, .project_row = project_row},
+          "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
+          "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
+}
+
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
   if (!selection_.payout.empty() || options_.name.empty()) return {};
   return refuse_matches(
@@ -190,6 +204,7 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
                          : "",
                      removal_advice)});
   }
+  if (selection_.payout.empty()) searches.push_back(make_revision_search(set));
   if (set.has_new_rows) {
     searches.push_back({{.payments = counted_payments, .rule = MatchRule::equal},
                         "Each is a duplicate of a paid row of the file; remove it unless it is a further payment"});
