@@ -21,10 +21,12 @@ A model tester of the operators' tools found "in dollars" above the minor units 
 
 The message quotes the word, and `--ignore-word WORD` states that it is no unit. A blanket option was rejected, because a script would always pass it.
 
-**What stays open.** "Payroll, with the last three zeros left out" is paid unscaled. Only its meaning distinguishes it from "Payroll, with the
-last three hires left out", so a rule without any vocabulary must refuse both, and with them every file with a title. Released versions read such
+"Payroll, with the last three zeros left out" was still paid unscaled, so words that describe a scale, such as "zeros" and "multiply", refuse too.
+
+**What stays open.** The Finnish "Palkat, tuhansina" (in thousands) is paid unscaled. Only its meaning distinguishes it from "Palkat, tammikuu"
+(January), so a rule without any vocabulary must refuse both, and with them every file with a title. Released versions read such
 files, and exports commonly have one, so that was rejected.
 
-**Test.** `test_payout_titles.py`, with the paraphrase as an expected failure, and `PayoutFile.NoSurroundingTextHidesAWordForAnotherUnit` with its neighbours.
+**Test.** `test_payout_titles.py`, with the Finnish title as an expected failure, and `PayoutFile.NoSurroundingTextHidesAWordForAnotherUnit` with its neighbours.
 
 **Cost.** The command links ICU. A title such as "Euro Logistics" has the form of "Euro payroll", and now needs `--ignore-word Euro` for another currency.

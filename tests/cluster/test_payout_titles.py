@@ -33,7 +33,11 @@ class PayoutTitleTest(ClusterTestCase):
     def test_ignored_word_states_no_unit(self):
         self.assertTrue(self.is_title_accepted("GBP", "Euro Logistics", ignore_word="Euro"))
 
+    def test_described_scale_is_refused(self):
+        self.assertFalse(self.is_title_accepted("GBP", "Payroll, with the last three zeros left out"))
+
     def test_unit_in_unknown_words_is_refused(self):
-        is_accepted = self.is_title_accepted("GBP", "Payroll, with the last three zeros left out")
+        # Finnish for "Salaries, in thousands".
+        is_accepted = self.is_title_accepted("GBP", "Palkat, tuhansina")
         with expect_known_failure("a unit that no known word states cannot be distinguished from a harmless title"):
             self.assertFalse(is_accepted)

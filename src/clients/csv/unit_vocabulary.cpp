@@ -47,6 +47,9 @@ constexpr std::string_view multiples =
     "b billion billions bn crore crores duizend duizenden hundreds k lac lacs lakh lakhs m migliaia mil milhares "
     "milhões milioni miljoen miljoenen mille miles milliarden milliards millier milliers million millionen millions "
     "millones mio mln mm mn mrd tausend tausenden thous thousand thousands ths tsd tys tysiącach 万 亿 億 千 萬";
+/// These describe a scale without naming it, as in "last three zeros omitted" and "two implied decimals".
+constexpr std::string_view scale_descriptions =
+    "ceros divide divided implied multiplied multiply nullen scaled zeri zeroes zeros zéros";
 /// Words that are a code after k, m or t.
 constexpr std::string_view prefixed_code_homonyms = "kang kern mall mars maud tall tang tern";
 
@@ -167,6 +170,7 @@ Vocabulary load_vocabulary() {
     add_unit_word(vocabulary, word, code, false);
   for (const std::string& word : split_words(fractions)) vocabulary[word] = {UnitKind::fraction};
   for (const std::string& word : split_words(multiples)) vocabulary[word] = {UnitKind::multiple};
+  for (const std::string& word : split_words(scale_descriptions)) vocabulary[word] = {UnitKind::multiple};
   for (const std::string& word : split_words(homonyms)) vocabulary[word].is_homonym = true;
   return vocabulary;
 }
