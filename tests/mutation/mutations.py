@@ -356,6 +356,9 @@ MUTATIONS = [
     Mutation("unreadable-copy-counts-as-stored", "src/full_node/history/block_store.cpp",
              "verify_appended_blocks(segment_blocks);", "if (false) verify_appended_blocks(segment_blocks);",
              [Test("history_tests", "UnreadablePageTest.UnreadableAppendAfterAFailedReadIsFatal")]),
+    Mutation("header-rewritten-without-redo-file", "src/light_node/storage/header_store.cpp",
+             "write_pending_records(file_system_, path_, chain_id_, records);", "",
+             [Test("storage_tests", "HeaderStoreTest.CrashWhileCertificatesAreAddedKeepsEveryHeader")]),
     # Last, because a changed header file rebuilds the most.
     Mutation("commit-within-one-view", "src/light_node/chain/certificate.hpp",
              " && vote.justify_rank.view == vote.rank.view", "",

@@ -25,15 +25,16 @@ bool run_until_crash(SimulatedFileSystem& disk, uint64_t successful_count, Workl
   return false;
 }
 
-/// Crashes `workload` on an empty disk at each of its operations, and once after the last, then calls `verify`. Seed 0
-/// ends only the process, seed 1 drops all unsynced changes, and the others tear them.
+/// Crashes `workload` on a disk with `image` at each of its operations, and once after the last, then calls `verify`.
+/// Seed 0 ends only the process, seed 1 drops all unsynced changes, and the others tear them.
 template <typename Workload, typename Verify>
-void for_each_crash(uint64_t seed_count, Workload workload, Verify verify) {
+void for_each_crash(uint64_t seed_count, Workload workload, Verify verify, const DiskImage& image = {}) {
   bool has_crashed = true;
   for (uint64_t operation_index = 0; has_crashed; ++operation_index) {
     for (uint64_t seed = 0; seed < seed_count; ++seed) {
       SCOPED_TRACE(fmt::format("crash at operation {} with seed {}", operation_index, seed));
       SimulatedFileSystem disk(operation_index * seed_count + seed);
+      if (!image.files.empty()) disk.restore_image(image);
       has_crashed = run_until_crash(disk, operation_index, workload);
       if (seed == 0) {
         disk.crash_process();

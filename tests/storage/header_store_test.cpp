@@ -1,6 +1,7 @@
 #include "storage/header_store.hpp"
 
 #include "storage/disk_faults.hpp"
+#include "storage/missing_certificates.hpp"
 #include "storage/record_log.hpp"
 #include "storage/stored_finality.hpp"
 #include "support/test_chain.hpp"
@@ -62,6 +63,31 @@ class HeaderStoreTest : public testing::Test {
       }
     }
     return corrupt_count;
+  }
+
+  QuorumCertificate make_certificate(Height height) const {
+    QuorumCertificate certificate = proofs.begin()->second.certificate;
+    certificate.vote.justify_tip = make_reference(headers.at(height));
+    return certificate;
+  }
+
+  /// Crashes `change` on a copy of `disk` at each operation. Every header from `first_height` on must stay readable.
+  void expect_crash_keeps_headers(Height first_height, const std::function<void(HeaderStore&)>& change) const {
+    const DiskImage image = disk.copy_image();
+    const auto workload = [&](SimulatedFileSystem& crashing_disk) { change(*open_store(crashing_disk)); };
+    for_each_crash(
+        24, workload,
+        [&](SimulatedFileSystem& crashed_disk) {
+          const auto recover = [&](FileSystem& target) { open_store(target); };
+          for (uint64_t count = 0; run_until_crash(crashed_disk, count, recover); ++count) crashed_disk.crash_process();
+          crashed_disk.lose_power();
+          const auto store = open_store(crashed_disk);
+          for (Height height = first_height; height < headers.size(); ++height) {
+            EXPECT_EQ(store->read_header(height).value_or(BlockHeader()), headers[height]) << "height " << height;
+            EXPECT_TRUE(store->read_finality_proof(height, 1)) << "height " << height;
+          }
+        },
+        image);
   }
 
   /// Checks a store with damage in the file at `path`, and that it accepts the dropped proofs again.
@@ -177,6 +203,27 @@ TEST_F(HeaderStoreTest, CrashKeepsSyncedProofsAndOpenMakesTheRestDurable) {
     store = open_store(crashed_disk);
     EXPECT_EQ(store->get_last_header(), headers.back());
     EXPECT_EQ(count_corrupt_heights(*store), 0);
+  });
+}
+
+TEST_F(HeaderStoreTest, CrashWhileCertificatesAreAddedKeepsEveryHeader) {
+  add_proofs({11});
+  write_store();
+  const std::array certificates{make_certificate(2), make_certificate(3), make_certificate(8), make_certificate(10)};
+  expect_crash_keeps_headers(1, [&](HeaderStore& store) {
+    add_certificates(store, certificates);
+    EXPECT_EQ(store.read_finality_proof(4, 1).value().certificate, certificates[2]);
+  });
+}
+
+TEST_F(HeaderStoreTest, CrashDuringARepairKeepsTheIntactHeaderThatGetsItsCertificate) {
+  add_proofs({11});
+  write_store();
+  disk.flip_bit("data/headers/00000000000000000001/00000000000000000001.headers", 8 * RecordLog::first_record_offset);
+  const FinalityProof proof{{headers[1], headers[2]}, make_certificate(2)};
+  expect_crash_keeps_headers(2, [&](HeaderStore& store) {
+    EXPECT_EQ(store.repair_headers(proof), 1);
+    EXPECT_EQ(store.read_finality_proof(1, 1).value().certificate, proof.certificate);
   });
 }
 

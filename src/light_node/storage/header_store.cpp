@@ -8,6 +8,7 @@
 #include "base/assert.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/missing_certificates.hpp"
+#include "storage/pending_records.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_cache.hpp"
 #include "storage/stored_finality.hpp"
@@ -47,6 +48,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     const auto pruned_height = read_pruned_height(file_system_, path_, chain_id_);
     PROOFLEDGER_RETURN_IF_ERROR(pruned_height);
     directory_.remove_segments_through(*pruned_height, certificate_file_kind);
+    PROOFLEDGER_RETURN_IF_ERROR(redo_pending_records(file_system_, path_, chain_id_, directory_));
     const auto last_height = drop_torn_suffix();
     PROOFLEDGER_RETURN_IF_ERROR(last_height);
     initial_finality_ = scan_stored_finality(file_system_, path_);
@@ -195,10 +197,11 @@ class SegmentedHeaderStore final : public HeaderStore {
   }
 
   size_t repair_headers(const FinalityProof& proof) override {
-    const std::lock_guard write_lock(write_mutex_);
+    std::unique_lock write_lock(write_mutex_);
     const Height last_height = get_last_header().height;
     std::map<Height, std::shared_ptr<HeaderSegment>> changed_segments;
     size_t repaired_count = 0;
+    bool is_last_header_uncertified = false;
     for (const BlockHeader& header : proof.headers) {
       if (header.height > last_height) break;
       if (header.height <= pruned_height_) continue;
@@ -207,11 +210,10 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (!segment) continue;
       if (const auto record = (*segment)->read_intact_record(header.height)) {
         PROOFLEDGER_ASSERT(record->header == header, "two different headers are final at height {}", header.height);
-        // The certificate of the proof replaces those that were lost before it.
-        if (&header != &proof.headers.back() || record->has_certificate() || repaired_count == 0) continue;
-      } else {
-        ++repaired_count;
+        is_last_header_uncertified = &header == &proof.headers.back() && !record->has_certificate();
+        continue;
       }
+      ++repaired_count;
       (*segment)->write_header(header, &header == &proof.headers.back() ? &proof.certificate : nullptr);
       changed_segments.emplace(directory_.get_first_height(header.height), *segment);
     }
@@ -222,6 +224,9 @@ class SegmentedHeaderStore final : public HeaderStore {
     if (const Height next_height = proof.headers.back().height + 1; next_height <= last_height) {
       check_heights({&next_height, 1});
     }
+    write_lock.unlock();
+    // The certificate of the proof replaces those that were lost before it.
+    if (is_last_header_uncertified && repaired_count != 0) add_certificates({&proof.certificate, 1});
     return repaired_count;
   }
 
@@ -233,6 +238,8 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   void add_certificates(std::span<const QuorumCertificate> certificates) {
     std::vector<std::pair<std::shared_ptr<HeaderSegment>, std::vector<Entry>>> entries_by_segment;
+    std::vector<HeaderRecord> records;
+    const std::lock_guard pending_lock(pending_records_mutex_);
     std::unique_lock write_lock(write_mutex_);
     for (const QuorumCertificate& certificate : certificates) {
       const Height height = certificate.vote.justify_tip.height;
@@ -242,13 +249,15 @@ class SegmentedHeaderStore final : public HeaderStore {
       if (!record || record->has_certificate()) continue;
       if (entries_by_segment.empty() || entries_by_segment.back().first != *segment)
         entries_by_segment.push_back({*segment, {}});
-      entries_by_segment.back().second.push_back({{record->header, (*segment)->append_certificate(certificate)},
-                                                  std::make_shared<QuorumCertificate>(certificate)});
+      records.push_back({record->header, (*segment)->append_certificate(certificate)});
+      entries_by_segment.back().second.push_back({records.back(), std::make_shared<QuorumCertificate>(certificate)});
     }
     write_lock.unlock();
+    if (records.empty()) return;
+    // Otherwise a power loss could leave intact headers that name a missing certificate.
+    for (const auto& [segment, entries] : entries_by_segment) segment->sync();
+    write_pending_records(file_system_, path_, chain_id_, records);
     for (auto& [segment, entries] : entries_by_segment) {
-      // Otherwise a power loss could leave intact headers that name a missing certificate.
-      segment->sync();
       const std::lock_guard record_lock(write_mutex_);
       if (!segment->is_at_path()) continue;
       for (Entry& entry : entries) {
@@ -258,6 +267,8 @@ class SegmentedHeaderStore final : public HeaderStore {
         if (age < recent_entries_.size()) recent_entries_[recent_entries_.size() - 1 - age] = std::move(entry);
       }
     }
+    for (const auto& [segment, entries] : entries_by_segment) segment->sync();
+    remove_pending_records(file_system_, path_);
   }
 
   /// A skip leaves segments without a file, or with a short one, until they are repaired.
@@ -451,6 +462,9 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   std::mutex prune_mutex_;
   std::atomic<Height> pruned_height_ = 0;
+
+  /// Acquired before `write_mutex_`.
+  std::mutex pending_records_mutex_;
 
   std::mutex write_mutex_;
   /// The segment of the last header.
