@@ -172,6 +172,28 @@ TEST_F(SnapshotSyncTest, CrashOfSourceFailsOver) {
   expect_recovery();
 }
 
+/// The parameter is the index of the lost chunk.
+class LostChunkTest : public SnapshotSyncTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ChunkIndexes, LostChunkTest, testing::Values(0, 1, 2));
+
+TEST_P(LostChunkTest, ReconnectRestartsTheDownloadAndBansNobody) {
+  bool has_broken_link = false;
+  cluster.get_network().add_observer([&](const SentMessage& message) {
+    if (message.channel != Channel::snapshot) return;
+    const auto chunk = decode_alternative<RecoveryMessage, SnapshotChunk>(*message.bytes);
+    if (!chunk || chunk->chunk_index != GetParam() || std::exchange(has_broken_link, true)) return;
+    SimulatedHost& source = cluster.get_member(message.sender.get_id()).host;
+    cluster.get_simulator().schedule(0s, [&] { cluster.get_network().break_link(source, target.host); });
+  });
+  erase_target();
+  wait_for_number("snapshot_syncs_total");
+  EXPECT_TRUE(has_broken_link);
+  EXPECT_EQ(target.get_number("snapshot_sync_failures_total"), 1);
+  expect_recovery();
+  EXPECT_EQ(target.get_number("banned_recovery_sources"), 0);
+}
+
 TEST_F(SnapshotSyncTest, TransferSurvivesPruning) {
   erase_target();
   cluster.wait_until("a chunk is sent", [&] { return !chunk_counts.empty(); });
