@@ -17,3 +17,7 @@ another put the earlier `handovers` file into the restored directory. Both recov
 
 **Cost.** Reports change, and the recovery file has version 2. A file of version 1 names processes that the upgrade ends. The two values
 cannot be verified, so a lying node blocks drafts until it is excluded or stopped; the error names it.
+
+**Rerun.** Paused within the headers, the backup has the later epoch and the recovery keeps every block. Paused after the hand-overs, it
+reports the earlier `final_height`, and a recovery with `--accept witnesses_missing` locks that height. Blocks that became final during the
+pause are then replaced, even if their data was still copied, because the backup has no certificate for them.
