@@ -373,7 +373,9 @@ TEST(PayoutFile, LocalAbbreviationIsTheUnitOfItsOwnCurrency) {
   }
   EXPECT_TRUE(read_text("recipient,Amount (KSh)\n2,1", {{'K', 'E', 'S'}, 2}, {.amount = "Amount (KSh)"}));
   EXPECT_TRUE(read_text("recipient,Amount (R)\n2,1", {{'Z', 'A', 'R'}, 2}, {.amount = "Amount (R)"}));
-  expect_refusals("currency_mismatch", {"recipient,amount,Paid in\n2,1,RM"});
+  expect_refusals("currency_mismatch", {"recipient,amount,Paid in\n2,1,RM", "recipient,amount,Unit\n2,1,RM"});
+  expect_refusals("ok", {"recipient,amount,Unit\n2,1,KM", "recipient,amount,Approver\n2,1,RM",
+                         "recipient,amount,note\n2,12,50 km"});
 }
 
 TEST(PayoutFile, RefusesAnotherWalletUnderEveryNameOfTheSender) {
@@ -387,7 +389,7 @@ TEST(PayoutFile, RefusesAnotherWalletUnderEveryNameOfTheSender) {
 }
 
 TEST(PayoutFile, RefusesASplitAmountWithAnyUnit) {
-  for (const char* unit : {" €", "€", " EUR", " euros", " $", " dollars"})
+  for (const char* unit : {" €", "€", " EUR", " euros", " $", " dollars", " RM"})
     expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n1,12,50{}", unit).c_str()});
   expect_refusals("ok", {"recipient,amount,reference\n1,12,50 chairs", "recipient,amount,reference\n1,12.00,50 €"});
 }

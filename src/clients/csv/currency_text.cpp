@@ -219,6 +219,14 @@ bool is_unit_name(std::string_view field) {
          (words.size() == 2 && is_unit(words.back()) && !words.back().is_code() && !words.back().is_in(surnames));
 }
 
+bool is_currency_abbreviation(std::string_view text) {
+  if (text.empty() || text.size() > unit_name_size_max) return false;
+  const std::vector<TextToken> tokens = split_tokens(text);
+  return tokens.size() == 1 && tokens.front().text.size() >= 2 &&
+         !is_listed_word("ft km", fold_case(tokens.front().text)) &&
+         !look_up_local_abbreviation(tokens.front().text).empty();
+}
+
 Status check_unit_text(std::string_view subject, std::string_view text, const AmountUnit& unit, bool is_unit_label) {
   for (const UnitMention& mention : list_unit_mentions(text, is_unit_label)) {
     const auto is_named = [&](const std::string& code) { return mention.includes_currency(code); };

@@ -30,6 +30,8 @@ bool is_code_or_symbol(std::string_view text, std::string_view code);
 std::vector<UnitMention> list_unit_mentions(std::string_view text, bool is_unit_label = false);
 /// Returns true if `field`, of a column with unknown content, is the name of a unit and nothing else.
 bool is_unit_name(std::string_view field);
+/// Returns true if `text` is only a local abbreviation such as RM, and no unit of length.
+bool is_currency_abbreviation(std::string_view text);
 
 /// The only reading of a file's amounts.
 struct AmountUnit {

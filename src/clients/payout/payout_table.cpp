@@ -222,7 +222,8 @@ class PayoutTable : public CsvTableHandler {
     const std::string joined = fmt::format("{},{}", amount, next_field);
     // The unit of 12,50 € need not be the sender's.
     const size_t number_end = joined.find_last_of(digits) + 1;
-    const bool has_unit = !is_integer && is_unit_name(std::string_view(joined).substr(number_end));
+    const std::string_view suffix = std::string_view(joined).substr(number_end);
+    const bool has_unit = !is_integer && (is_unit_name(suffix) || is_currency_abbreviation(suffix));
     const std::string_view number = std::string_view(joined).substr(0, has_unit ? number_end : joined.size());
     if (!parse_spreadsheet_amount(number, currency_, '.') && !parse_spreadsheet_amount(number, currency_, ',')) {
       split_amount_.is_refuted |=
