@@ -45,6 +45,8 @@ behind and right. It dated the last four a year late. After the upgrade, all fiv
 The outcome index stored the running maximum for each block. Rebuilding it would replay all blocks, so that field is now
 ignored, and a separate file holds only the discontinuities, from one scan of the headers.
 
+Blocks that holders checked are now [dated in one pass](clock-excursion-changes-closed-periods.md), and this inference only bounds them.
+
 ## Dates that the chain does not determine
 
 The estimate was silently wrong in three cases. In each, two different histories give the same headers, so no estimate can be right.

@@ -1,4 +1,4 @@
-# Open: an outage redates blocks that corrected clocks stamped
+# An outage redated blocks that corrected clocks stamped
 
 **Found by.** A model tester of the index and date fixes. Version 0.2.0 has this bug too.
 
@@ -8,7 +8,8 @@ late, and had left its closed period.
 **Cause.** Only the newest period has the anchor weight. After the outage, the wrong period is trusted if it has more blocks than
 the corrected one.
 
-**Fix.** None was built. The same timestamps result from a real outage of 1 h, after which the clocks were behind for a while.
-Trusting the later period would give that case wrong exact times, so a fix must keep the dates of the later period and bound both.
+**Fix.** Dates are [assigned in one pass](clock-excursion-changes-closed-periods.md), so a jump that was undone stays undone. The same
+timestamps result from a real outage of 1 h, after which the clocks were behind for a while, so the bounds cover both readings.
 
-**Test.** `LedgerTimesTest.OutageMovesNoBlockAfterClocksHaveReturnedFromTheFuture` is expected to fail.
+**Test.** `LedgerTimesTest.OutageMovesNoBlockAfterClocksHaveReturnedFromTheFuture` and
+`RangeContainsTheTrueTimeAfterMostClocksReturnAndAnOutageFollows`.

@@ -4,7 +4,6 @@
 
 #include "history/timestamp_index.hpp"
 #include "simulator/simulated_file_system.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -24,6 +23,8 @@ struct Dates {
   Seconds estimates;
   Seconds earliest;
   Seconds latest;
+  /// The highest estimate that ends a closed period.
+  int64_t closed_time = INT64_MIN;
 };
 
 /// `timestamps` and the result count seconds from the genesis.
@@ -41,6 +42,7 @@ Dates compute_dates(const Seconds& timestamps, Height checked_height, std::optio
     dates.estimates.push_back(convert_to_seconds(times.get_time_ms(header)));
     dates.earliest.push_back(convert_to_seconds(times.get_time_range(header).earliest_ms));
     dates.latest.push_back(convert_to_seconds(times.get_time_range(header).latest_ms));
+    if (!times.is_provisional(times.get_time_ms(header))) dates.closed_time = dates.estimates.back();
   }
   return dates;
 }
@@ -135,11 +137,79 @@ TEST(LedgerTimesTest, ClocksThatWereAheadForLongerThanTheirLeadMoveNoBlockAndGet
   EXPECT_EQ(dates.earliest, (Seconds{0, 0, 48, 98, 148, 198, 248, 252}));
 }
 
-TEST(LedgerTimesTest, ReturnOfMostClocksFromTheFutureMovesNoBlock) {
-  ASSERT_EQ(compute_dates({0, year}, 1).estimates[1], year);
-  const Seconds estimates = compute_dates({0, year, 4}, 1).estimates;
-  expect_known_failure("blocks are redated after most clocks jump ahead and return",
-                       [&] { EXPECT_EQ(estimates[1], year); });
+TEST(LedgerTimesTest, ReturnOfMostClocksFromTheFutureMovesNoBlockOfAClosedPeriod) {
+  EXPECT_EQ(compute_dates({0, year}, 1).closed_time, 0);
+  const Dates dates = compute_dates({0, year, 4}, 1);
+  EXPECT_EQ(dates.estimates, (Seconds{0, 0, 4}));
+  EXPECT_EQ(dates.closed_time, 4);
+}
+
+TEST(LedgerTimesTest, JumpIsConfirmedAfterItsOwnLengthOrAnHourAndThenMovesNoBlock) {
+  for (const int64_t jump : {int64_t{300}, year}) {
+    Seconds timestamps{0};
+    for (int64_t elapsed = 0; elapsed <= std::min<int64_t>(jump, 3600); elapsed += 60) {
+      ASSERT_EQ(compute_dates(timestamps, 1).closed_time, 0) << jump << " " << elapsed;
+      timestamps.push_back(jump + elapsed);
+    }
+    Seconds expected = timestamps;
+    EXPECT_EQ(compute_dates(timestamps, 1).closed_time, timestamps.back());
+    timestamps.push_back(timestamps.back() - jump);
+    expected.push_back(expected.back());
+    const Dates dates = compute_dates(timestamps, 1);
+    EXPECT_EQ(dates.estimates, expected);
+    EXPECT_LE(dates.earliest.back(), timestamps.back());
+  }
+}
+
+TEST(LedgerTimesTest, ClosedPeriodNeverChangesUnderAnyClocksAndOutages) {
+  constexpr std::array<int64_t, 8> offsets{0, 0, 0, year, 3600, 200, -200, -6 * day};
+  constexpr std::array<int64_t, 5> outages{0, 0, 100, 7200, 2 * year};
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    const uint64_t unchecked_period_count = random() % 3;
+    Height checked_height = 1;
+    Seconds timestamps;
+    Dates previous;
+    int64_t now = 0;
+    for (uint64_t period_index = 0; period_index < 9; ++period_index) {
+      now += outages.at(random() % outages.size());
+      const int64_t offset = offsets.at(random() % offsets.size());
+      for (uint64_t count = 1 + (random() % 100); count > 0; --count) timestamps.push_back((now += 50) + offset);
+      if (period_index < unchecked_period_count) {
+        checked_height = timestamps.size() + 1;
+        continue;
+      }
+      const Dates dates = compute_dates(timestamps, checked_height);
+      ASSERT_GE(dates.closed_time, previous.closed_time) << seed << " " << period_index;
+      for (size_t index = 0; index < previous.estimates.size(); ++index) {
+        ASSERT_EQ(std::min(dates.estimates[index], previous.closed_time),
+                  std::min(previous.estimates[index], previous.closed_time))
+            << seed << " " << period_index << " " << index;
+      }
+      previous = dates;
+    }
+  }
+}
+
+TEST(LedgerTimesTest, RangeContainsTheTrueTimeAfterMostClocksReturnAndAnOutageFollows) {
+  for (const int64_t lead : {int64_t{300}, int64_t{3600}, day, year}) {
+    for (const int64_t duration : {30, 600, 3000, 9000}) {
+      for (const int64_t outage : {int64_t{0}, int64_t{600}, int64_t{7200}, 2 * year}) {
+        Seconds true_times;
+        Seconds timestamps;
+        for (int64_t now = 0; now < duration + 300; now += 10) {
+          true_times.push_back(now < duration + 200 ? now : now + outage);
+          timestamps.push_back(true_times.back() + (now >= 100 && now < 100 + duration ? lead : 0));
+        }
+        const Dates dates = compute_dates(timestamps, 1);
+        for (size_t index = 0; index < true_times.size(); ++index) {
+          const std::string context = fmt::format("{} {} {} {}", lead, duration, outage, index);
+          ASSERT_LE(dates.earliest[index], true_times[index] + 60) << context;
+          ASSERT_GE(dates.latest[index], true_times[index] - 60) << context;
+        }
+      }
+    }
+  }
 }
 
 TEST(LedgerTimesTest, ClocksThatWereBehindKeepTheTrueTimeInRangeAfterTheirCorrection) {
@@ -164,8 +234,7 @@ TEST(LedgerTimesTest, OutageMovesNoBlockAfterClocksHaveReturnedFromTheFuture) {
   Seconds timestamps{0, 3602, 3610, 3620, 3630, 35, 40};
   ASSERT_EQ(compute_dates(timestamps, 1).estimates[5], 35);
   timestamps.push_back(7240);
-  const Seconds estimates = compute_dates(timestamps, 1).estimates;
-  expect_known_failure("an outage redates blocks that corrected clocks stamped", [&] { EXPECT_EQ(estimates[5], 35); });
+  EXPECT_EQ(compute_dates(timestamps, 1).estimates[5], 35);
 }
 
 TEST(LedgerTimesTest, TimeNeverDecreases) {

@@ -63,6 +63,17 @@ TEST_F(HistoryQueryTest, AdjacentTimeRangesPartitionTheChainWhenClocksJumpBack) 
   EXPECT_FALSE(std::get<StatementAnswer>(query(make_time_query(4000, 5000))).is_closed);
 }
 
+TEST_F(HistoryQueryTest, PeriodClosesOnlyOnceAJumpIsConfirmed) {
+  const auto is_closed = [&](uint64_t to_ms) {
+    return std::get<StatementAnswer>(query(make_time_query(0, to_ms))).is_closed;
+  };
+  commit_blocks_at({1000, 2000, 102'000, 152'000});
+  EXPECT_TRUE(is_closed(2000));
+  EXPECT_FALSE(is_closed(2001));
+  commit_blocks_at({202'000});
+  EXPECT_TRUE(is_closed(202'000));
+}
+
 TEST_F(HistoryQueryTest, WrongTimestampsMoveNoOtherBlockToAnotherPeriod) {
   commit_blocks_at({1000, 2000, 9'000'000, 3000, UINT64_MAX, 4000});
   EXPECT_EQ(resolve_times(0, 2000), std::pair(Height{1}, Height{1}));

@@ -11,6 +11,8 @@ namespace {
 
 /// A longer step between two blocks is an outage or a wrong clock.
 constexpr int64_t step_max_ms = 60'000;
+/// A jump is provisional until the chain has run for as long as the jump, or for this long.
+constexpr int64_t provisional_duration_max_ms = 3'600'000;
 /// Outweighs the blocks of any chain.
 constexpr uint64_t anchor_weight = uint64_t{1} << 60;
 
@@ -213,6 +215,16 @@ bool has_fixed_dates(const Period& period, const Period* next, int64_t previous_
   return period.highest_ms > previous_ms || next == nullptr || next->is_set_back;
 }
 
+/// A step forward between two periods, which is an outage unless the clocks return from it.
+struct ProvisionalJump {
+  size_t run_index = 0;
+  /// The ledger times before and after it.
+  int64_t from_ms = 0;
+  int64_t to_ms = 0;
+  /// How much longer the chain must run to confirm it.
+  int64_t remaining_ms = 0;
+};
+
 }  // namespace
 
 void TimestampRuns::add_block(Height height, uint64_t timestamp_ms) {
@@ -235,6 +247,66 @@ uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks) {
 
 LedgerTimes::LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   if (timestamps.runs.empty()) return;
+  infer_times(timestamps, evidence);
+  assign_stable_times(timestamps, evidence);
+}
+
+void LedgerTimes::assign_stable_times(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
+  std::vector<Period> periods;
+  append_periods(timestamps, periods);
+  const auto first_checked = std::ranges::lower_bound(periods, evidence.checked_height, {}, &Period::last_height);
+  if (first_checked == periods.end()) return;
+  const std::vector<TimestampRun>& runs = timestamps.runs;
+  const auto first_index = static_cast<size_t>(first_checked->runs.data() - runs.data());
+
+  // Only the first checked period has a say in the dates of the unchecked blocks.
+  LedgerTimes prefix;
+  prefix.infer_times({first_checked->last_height, {runs.data(), std::to_address(first_checked->runs.end())}},
+                     {evidence.genesis_ms, evidence.checked_height, std::nullopt});
+  std::vector<Correction> estimates;
+  for (size_t index = 0; index < first_index; ++index) estimates.push_back(prefix.runs_[index].estimate);
+  int64_t time_ms = first_index == 0 ? std::min(limit_timestamp(evidence.genesis_ms), first_checked->first_ms)
+                                     : estimates.back().apply_to(runs[first_index - 1].last_ms);
+
+  std::vector<ProvisionalJump> jumps;
+  for (const Period& period : std::span(first_checked, periods.end())) {
+    const auto undone_jump =
+        std::ranges::upper_bound(jumps, period.first_ms + step_max_ms, {}, &ProvisionalJump::to_ms);
+    if (undone_jump != jumps.end()) {
+      // A wrong clock still measures durations, so its blocks keep their intervals.
+      time_ms = undone_jump->from_ms;
+      const int64_t maximum_ms = std::max(time_ms, period.first_ms);
+      for (size_t index = undone_jump->run_index; index < estimates.size(); ++index) {
+        const int64_t first_ms = limit_timestamp(runs[index].first_ms);
+        const bool is_continuous = index > undone_jump->run_index &&
+                                   std::abs(first_ms - limit_timestamp(runs[index - 1].last_ms)) <= step_max_ms;
+        estimates[index] = {is_continuous ? estimates[index - 1].offset_ms : time_ms - first_ms, time_ms, maximum_ms};
+        time_ms = estimates[index].apply_to(runs[index].last_ms);
+      }
+      jumps.erase(undone_jump, jumps.end());
+    }
+    // Without the pruned blocks, the step from the genesis is no jump.
+    const bool has_predecessor = !estimates.empty() || runs.front().first_height == 1;
+    if (const int64_t step_ms = period.first_ms - time_ms; step_ms > step_max_ms && has_predecessor) {
+      jumps.push_back({estimates.size(), time_ms, period.first_ms, std::min(step_ms, provisional_duration_max_ms)});
+    }
+    for (const TimestampRun& run : period.runs) {
+      time_ms = estimates.emplace_back(Correction{0, time_ms, ledger_time_max_ms}).apply_to(run.last_ms);
+    }
+    for (ProvisionalJump& jump : jumps) jump.remaining_ms -= period.highest_ms - period.first_ms;
+    std::erase_if(jumps, [](const ProvisionalJump& jump) { return jump.remaining_ms <= 0; });
+  }
+  if (!jumps.empty()) provisional_after_ms_ = static_cast<uint64_t>(jumps.front().from_ms);
+
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const Correction inferred = std::exchange(runs_[index].estimate, estimates[index]);
+    for (const uint64_t timestamp_ms : {runs[index].first_ms, runs[index].last_ms}) {
+      if (inferred.apply_to(timestamp_ms) != estimates[index].apply_to(timestamp_ms)) has_uncertain_times_ = true;
+    }
+  }
+}
+
+void LedgerTimes::infer_times(const TimestampRuns& timestamps, const ClockEvidence& evidence) {
   std::vector<Period> periods = classify_periods(timestamps, evidence);
   mark_uncertain_periods(periods, evidence);
   int64_t time_ms = 0;

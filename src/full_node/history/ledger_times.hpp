@@ -43,8 +43,9 @@ bool is_clock_disputed(const TimestampRuns& timestamps, const TimeRange& clocks)
 uint64_t encode_clock_dispute(uint64_t timestamp_ms, const TimeRange& clocks);
 
 /// Dates the blocks of a chain. Ledger time never decreases. Unless timestamps fall by over a minute, it is the highest
-/// timestamp up to the block. Otherwise, the fewest blocks that explain the falls count as stamped by a wrong clock,
-/// and are dated between their neighbors. See journal/block-time.md.
+/// timestamp up to the block. Otherwise, the fewest unchecked blocks that explain the falls count as stamped by a wrong
+/// clock, and are dated between their neighbors. So are checked blocks, if the fall undoes a provisional jump. No other
+/// date ever changes. See journal/block-time.md and journal/clock-excursion-changes-closed-periods.md.
 class LedgerTimes {
  public:
   LedgerTimes(const TimestampRuns& timestamps, const ClockEvidence& evidence);
@@ -56,6 +57,8 @@ class LedgerTimes {
   TimeRange get_time_range(const BlockHeader& header) const;
   /// Returns false if every block's range is a single time.
   bool has_uncertain_times() const { return has_uncertain_times_; }
+  /// Returns true if a later block may still move a block from at or after `time_ms` to before it.
+  bool is_provisional(uint64_t time_ms) const { return time_ms > provisional_after_ms_; }
 
  private:
   /// A block's time is its timestamp plus offset_ms, within the two limits.
@@ -73,6 +76,13 @@ class LedgerTimes {
     Correction latest;
   };
 
+  LedgerTimes() = default;
+
+  /// Fills runs_ with the estimates and ranges that best explain all of `timestamps`.
+  void infer_times(const TimestampRuns& timestamps, const ClockEvidence& evidence);
+  /// Replaces the estimates with those that follow from reading `timestamps` in order. The ranges keep the inferred
+  /// ones.
+  void assign_stable_times(const TimestampRuns& timestamps, const ClockEvidence& evidence);
   const DatedRun& get_run(Height height) const;
   /// Lowers the earliest time of every block in runs_ to at most `limit_ms`.
   void limit_earliest_times(int64_t limit_ms);
@@ -81,6 +91,8 @@ class LedgerTimes {
 
   std::vector<DatedRun> runs_;
   bool has_uncertain_times_ = false;
+  /// The ledger time before the first provisional jump.
+  uint64_t provisional_after_ms_ = UINT64_MAX;
 };
 
 }  // namespace proofledger

@@ -269,7 +269,7 @@ Result<StatementAnswer> resolve_range(const HistoryReader& reader, const LedgerT
     const auto end_height = find_height_at_time(reader, times, query.to->value, finalized_height);
     PROOFLEDGER_RETURN_IF_ERROR(end_height);
     answer.last_height = *end_height - 1;
-    answer.is_closed = *end_height <= finalized_height;
+    answer.is_closed = *end_height <= finalized_height && !times.is_provisional(query.to->value);
   }
   if (query.cursor) PROOFLEDGER_RETURN_IF_ERROR(check_final(query.cursor->last_height, finalized_height));
   if (query.cursor && query.cursor->last_height < answer.last_height) {
@@ -285,6 +285,7 @@ Result<StatementAnswer> resolve_range(const HistoryReader& reader, const LedgerT
     const auto first_height = find_height_at_time(reader, times, query.from->value, finalized_height);
     PROOFLEDGER_RETURN_IF_ERROR(first_height);
     answer.first_height = *first_height;
+    if (times.is_provisional(query.from->value) && *first_height <= answer.last_height) answer.is_closed = false;
   }
   answer.first_height = std::min(answer.first_height, answer.last_height + 1);
   return answer;
