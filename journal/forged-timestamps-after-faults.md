@@ -11,6 +11,12 @@ parent needs an earlier acceptance or f + 1 attestations. Still open: a block th
 it within an outage. Refusing it would halt the chain for good if a locked block had one silent signer and one with a lost disk:
 the one remaining attestation looks like that of a liar.
 
+**Failed attempt.** A stale locked block needed two attestations, which one liar lacks. That halted the chain when one intact holder
+returned beside erased ones (`LockedTailTest`). Counting holders that report a start without the latest blocks as possible signers
+mended that case, but the chain still halted for good in `HaltRecoveryTest.MissingBlockDataKeepsTheChainHaltedUntilADiskReturns`.
+A permanent halt after honest faults is worse than a date within an outage, so both rules were undone. A sound rule needs the custody
+certificate in the validators' voting records, which is a new format.
+
 **Test.** `ForgedTimeTest.RestartedHolderAttestsNoBackdatedBlock` and `ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture`.
 `FailedViewsAdmitNoBackdatedBlock` is expected to fail.
 

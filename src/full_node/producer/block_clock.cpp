@@ -1,5 +1,7 @@
 #include "producer/block_clock.hpp"
 
+#include "availability/answer_quorums.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -80,7 +82,8 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     accepted_tip_ = {};
   }
   timely_blocks_.erase(timely_blocks_.begin(), timely_blocks_.lower_bound({.height = tree_.get_final_height() + 1}));
-  const size_t faulty_count_max = std::max<size_t>((holder_.peers.get_count() - 1) / 3, 1);
+  const Membership& membership = holder_.chain->membership;
+  const size_t faulty_count_max = std::max<size_t>((compute_answer_quorums(membership).holder_count - 1) / 3, 1);
   bool awaits_attestations = false;
   Height height = std::max(certified_height, accepted_tip_.height);
   for (; height < tree_.get_tip().height; ++height) {
@@ -92,7 +95,7 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
     if (height < locked_height) {
       // A locked block had custody, so its honest signers accepted it before the clocks were set back.
-      if ((is_out_of_range || version < final_rules_version_) && !timely_blocks_.contains(key) &&
+      if ((is_out_of_range || version != current_rules_version) && !timely_blocks_.contains(key) &&
           custody_.list_attestations(key).size() <= faulty_count_max)
         break;
     } else if (is_out_of_range) {

@@ -27,9 +27,8 @@ class BlockClock {
   /// Returns the height before the first block above `certified_height` whose timestamp is in the future, both in the
   /// past and below its parent's, or stale without evidence that the block is that old. Returns nothing until three
   /// clocks are known. Up to `locked_height`, a stale block needs no evidence, and evidence excuses any timestamp.
-  /// A block with earlier rules counts as stale, and always needs evidence once one with the current rules is final.
+  /// A block with earlier rules counts as stale, and always needs evidence.
   std::optional<Height> find_acceptable_height(Height certified_height, Height locked_height, bool is_leader);
-  void note_final_rules(RulesVersion version) { final_rules_version_ = std::max(final_rules_version_, version); }
   /// Samples the tip. Returns true if the leader of `view` keeps ordering blocks with timestamps in the past.
   bool is_leader_backdating(View view);
   /// Returns the lowest and the highest of the holders' clocks, or nothing until three are known.
@@ -61,8 +60,6 @@ class BlockClock {
   ClockSample sample_;
   /// The unfinalized blocks that this holder accepted before they were stale, or recovered from its disk.
   std::set<BlockKey> timely_blocks_;
-  /// The latest version among the blocks that this process has finalized.
-  RulesVersion final_rules_version_ = RulesVersion::version_1;
   /// The argument of has_attestation_timed_out(), and its deadline.
   BlockKey awaited_block_;
   TimePoint attestation_deadline_;

@@ -256,7 +256,6 @@ void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& droppe
 
 void OrderingService::handle_finalized(const OrderedBlock& block) {
   pool_.mark_finalized(block);
-  clock_.note_final_rules(block.block->descriptor.rules_version);
   writer_.get_fork_meter().record_finalized(block);
   tree_.advance_root(block.block->descriptor.height);
 }

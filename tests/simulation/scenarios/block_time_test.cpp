@@ -1,3 +1,4 @@
+#include "simulation/scenarios/failed_views.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
 #include "support/known_failure.hpp"
 
@@ -98,18 +99,6 @@ class ForgedTimeTest : public LoadedClusterTest {
     ASSERT_GT(forger.get_number("executed_height"), custody_height);
   }
 
-  /// Ends the forger's view, and each of the next two before it has a quorum certificate.
-  void fail_views() {
-    for (int count = 0; count < 3; ++count) {
-      const View view = cluster.get_view();
-      ClusterMember& leader = cluster.get_leader();
-      leader.host.pause();
-      for (int step = 0; step < 100'000 && cluster.get_view() == view; ++step) cluster.run_for(100us);
-      leader.host.resume();
-      ASSERT_GT(cluster.get_view(), view);
-    }
-  }
-
   /// Returns the number of final blocks with a forged timestamp.
   size_t count_misdated_blocks() {
     wait_for_progress(60s);
@@ -134,13 +123,13 @@ TEST_F(ForgedTimeTest, RestartedHolderAttestsNoBackdatedBlock) {
 
 TEST_F(ForgedTimeTest, FailedViewsAdmitNoBlockFromTheFuture) {
   forge_blocks(24h, 0h);
-  fail_views();
+  fail_views(cluster);
   EXPECT_EQ(count_misdated_blocks(), 0);
 }
 
 TEST_F(ForgedTimeTest, FailedViewsAdmitNoBackdatedBlock) {
   forge_blocks(0h, 24h);
-  fail_views();
+  fail_views(cluster);
   const size_t count = count_misdated_blocks();
   expect_known_failure("after failed views, a lying leader's block is dated within an outage",
                        [&] { EXPECT_EQ(count, 0); });
@@ -164,6 +153,61 @@ TEST_F(StaleTailTest, BlocksOrderedBeforeAnOutageBecomeFinalAfterIt) {
   EXPECT_LE(cluster.get_checker().get_ledger().get_header(height + 2).timestamp_ms, restart_ms);
   cluster.finish();
 }
+
+/// The parameter is the number of holders.
+class LockedTailTest : public LoadedClusterTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  LockedTailTest() : LoadedClusterTest({.chain = {.producer_count = GetParam()}}) {}
+
+  /// Stops all holders for a minute, while validators are locked on a block whose votes were lost.
+  void stop_holders_before_finality() {
+    bool is_proposed = false;
+    const auto is_proposal = [&](const SentMessage& message) {
+      return message.channel == Channel::consensus &&
+             has_alternative_tag<ConsensusMessage, SignedProposal>(*message.bytes);
+    };
+    cluster.schedule_after_message(is_proposal, [&] { is_proposed = true; });
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return is_proposed; }, 10s));
+    HostList holders;
+    HostList validators;
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::producer) holders.push_back(&member.host);
+      if (member.get_id().role == NodeRole::validator) validators.push_back(&member.host);
+    }
+    cluster.get_network().partition_one_way(validators, holders);
+    cluster.run_for(200ms);
+    cluster.stop_load();
+    for (SimulatedHost* host : holders) host->crash();
+    cluster.get_network().heal();
+    cluster.run_for(60s);
+  }
+
+  /// Holder 0 keeps its disk. The others get their element of `backups`.
+  void expect_progress_after_outage(const std::vector<DiskBackup>& backups) {
+    stop_holders_before_finality();
+    for (uint32_t index = 0; index < GetParam(); ++index) {
+      ClusterMember& holder = cluster.get_member(make_producer_id(index));
+      if (index != 0) holder.restore_disk(backups.at(index));
+      holder.restart();
+    }
+    wait_for_progress(200s);
+  }
+};
+
+TEST_P(LockedTailTest, OneIntactHolderAmongErasedOnesResumesTheChain) {
+  expect_progress_after_outage(std::vector<DiskBackup>(GetParam()));
+}
+
+TEST_P(LockedTailTest, OneIntactHolderAmongRestoredOnesResumesTheChain) {
+  std::vector<DiskBackup> backups;
+  for (uint32_t index = 0; index < GetParam(); ++index) {
+    backups.push_back(cluster.get_member(make_producer_id(index)).back_up_disk());
+  }
+  cluster.run_for(2s);
+  expect_progress_after_outage(backups);
+}
+
+INSTANTIATE_TEST_SUITE_P(HolderCounts, LockedTailTest, testing::Values(4, 7));
 
 using StoppedClockTest = LoadedClusterTest;
 

@@ -3,14 +3,14 @@
 #include <gtest/gtest.h>
 
 #include "history/block_store.hpp"
-#include "simulation/simulated_cluster.hpp"
+#include "simulation/scenarios/failed_views.hpp"
 
 namespace proofledger {
 namespace {
 
 /// Starts a cluster whose first `holder_count` producers, including the leader, have a block of version 1 with the
 /// current time on disk.
-bool finalizes_version_1_block(uint32_t holder_count) {
+bool finalizes_version_1_block(uint32_t holder_count, bool has_failed_views = false) {
   SimulatedCluster cluster;
   const ChainContext& chain = cluster.get_chain();
   const BlockHeader& genesis = chain.genesis_header;
@@ -26,6 +26,17 @@ bool finalizes_version_1_block(uint32_t holder_count) {
         ->append_blocks(std::array{block});
     holder.restart();
   }
+  if (has_failed_views) {
+    bool is_ordered = false;
+    const auto orders_block = [&](const SentMessage& message) {
+      if (message.channel != Channel::consensus) return false;
+      const auto certificate = decode_alternative<ConsensusMessage, QuorumCertificate>(*message.bytes);
+      return certificate && certificate->vote.tip.ordering_id == block->block->ordering_id;
+    };
+    cluster.schedule_after_message(orders_block, [&] { is_ordered = true; });
+    cluster.wait_until("a certificate orders the block", [&] { return is_ordered; });
+    fail_views(cluster);
+  }
   cluster.wait_until_ready();
   cluster.get_workload().submit_transfer(1, 2, 1);
   cluster.finish();
@@ -35,6 +46,14 @@ bool finalizes_version_1_block(uint32_t holder_count) {
 
 TEST(RulesVersionTest, LeaderCannotOrderANewBlockOfVersion1) {
   EXPECT_FALSE(finalizes_version_1_block(1));
+}
+
+TEST(RulesVersionTest, FailedViewsAdmitNoNewBlockOfVersion1) {
+  EXPECT_FALSE(finalizes_version_1_block(1, /*has_failed_views=*/true));
+}
+
+TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinalAfterFailedViews) {
+  EXPECT_TRUE(finalizes_version_1_block(3, /*has_failed_views=*/true));
 }
 
 TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
