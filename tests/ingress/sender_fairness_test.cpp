@@ -56,6 +56,20 @@ TEST_F(SenderFairnessTest, FailingTransfersOfAllSendersHaveOneShare) {
   EXPECT_EQ(std::ranges::count(lane, 0, &Transaction::sender), 64);
 }
 
+// The token of the sender may not read the debited account, whose owner has not signed either.
+TEST_F(SenderFairnessTest, RefusalDoesNotDependOnTheBalanceOfAnotherAccount) {
+  window_size = 0;
+  submit(first_client, make_transfers(0, 1000));
+  run_for();
+  const auto submit_debit = [&](Amount amount) {
+    submit(second_client, {{.sender = 0, .expiry_height = 100, .operation = AtomicTransfer{{{2, 0, amount}}}}});
+    return take_refusal_reasons(second_client);
+  };
+  const std::vector<RefusalReason> reasons = submit_debit(accounts[2].balance);
+  ASSERT_THAT(reasons, SizeIs(1));
+  EXPECT_EQ(submit_debit(accounts[2].balance + 1), reasons);
+}
+
 TEST_F(SenderFairnessTest, ForgedTransfersDoNotRaiseASendersRank) {
   window_size = 100;
   std::vector<Transaction> transfers = make_transfers(2, 2000);

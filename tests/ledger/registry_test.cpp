@@ -43,8 +43,8 @@ TEST_F(RegistryTest, ChangeNeedsGovernanceAndAppliesOnce) {
   EXPECT_EQ(execute(1, sign_delta(delta)), "applied");
   EXPECT_EQ(execute(1, sign_delta(delta)), "not_authorized");
   EXPECT_EQ(execute(0, Issue{4, 1}), "not_issuer");
-  EXPECT_EQ(execute(0, OpenAccount{.currency = peso}), "not_registrar");
-  EXPECT_EQ(execute(2, OpenAccount{.currency = peso}), "applied");
+  EXPECT_EQ(execute(0, OpenAccount{make_test_wallet_key(6).get_public_key(), peso}), "not_registrar");
+  EXPECT_EQ(execute(2, OpenAccount{make_test_wallet_key(6).get_public_key(), peso}), "applied");
 }
 
 TEST_F(RegistryTest, FailedChangeCannotBeReplayedAfterItsAccountOpens) {

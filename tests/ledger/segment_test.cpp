@@ -59,6 +59,15 @@ TEST_F(SegmentTest, RejectsABadSignatureAtEveryPosition) {
   }
 }
 
+TEST_F(SegmentTest, RejectsAnUnusableAccountKey) {
+  // The all-zero key is a point of order 4.
+  ledger.append_block(
+      {sign_operation(0, 1, OpenAccount{PublicKey{}, test_currency}), sign_operation(4, 0, RotateKey{PublicKey{}})});
+  for (const uint32_t index : {0U, 1U}) {
+    EXPECT_EQ(replay_witness(ledger.committer->build_witness({3, index, index + 1})), "signature_invalid") << index;
+  }
+}
+
 TEST_F(SegmentTest, RejectsMalformedWitnesses) {
   using Witness = SegmentWitness;
   const std::vector<std::pair<const char*, std::function<void(Witness&)>>> mutations{

@@ -2,6 +2,7 @@
 
 #include "admission/state_refusal.hpp"
 #include "base/overloaded.hpp"
+#include "ledger/unprovable_transactions.hpp"
 
 namespace proofledger {
 namespace {
@@ -29,16 +30,6 @@ constexpr size_t reserved_count_per_client = 64;
 constexpr Duration priority_interval = 1s;
 constexpr Duration release_interval = 5ms;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
-
-/// A key that can never verify would lock its account. Only the signer is harmed, and the check costs as much as a
-/// signature, so it is made here and not by every executor.
-bool assigns_unusable_key(const Operation& operation) {
-  return visit_operation(
-      operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
-      [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
-      [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
-                     ChangeRegistry> auto&) { return false; });
-}
 
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
                                                               const Hash& chain_id) {
@@ -136,7 +127,12 @@ uint64_t Admission::get_usage_key(const Transaction& transaction) const {
   const bool is_paying = visit_operation(
       transaction.operation,
       [&](const Transfer& transfer) { return can_pay({transaction.sender, transfer.recipient, transfer.amount}); },
-      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && can_pay(transfer.legs.front()); },
+      [&](const AtomicTransfer& transfer) {
+        // The key decides on refusals, so it must not depend on a balance that the client's token may not read.
+        if (!transfer.legs.empty() && transfer.legs.front().sender == transaction.sender)
+          return can_pay(transfer.legs.front());
+        return executor.get_executed_balance(transaction.sender) > 0;
+      },
       [&](const OneOf<Issue, Redeem, SetFrozen> auto&) {
         return std::ranges::count(executor.get_executed_registry().roles, transaction.sender,
                                   &RoleAssignment::account_id) != 0;

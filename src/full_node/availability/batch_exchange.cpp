@@ -1,6 +1,7 @@
 #include "availability/batch_exchange.hpp"
 
 #include "base/overloaded.hpp"
+#include "ledger/unprovable_transactions.hpp"
 
 namespace proofledger {
 namespace {
@@ -179,8 +180,8 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
     const std::span<const Transaction> transactions = evidence.batch.transactions;
     const uint32_t index = evidence.transaction_index;
     if (index >= transactions.size() ||
-        find_invalid_signatures(transactions.subspan(index, 1), signers.chain->chain_id).empty()) {
-      return make_error("evidence_invalid", "the batch has no invalid signature at transaction_index {}", index);
+        find_unprovable_transactions(transactions.subspan(index, 1), signers.chain->chain_id).empty()) {
+      return make_error("evidence_invalid", "the batch has no unprovable transaction at transaction_index {}", index);
     }
     const BatchPtr batch = hash_batch(std::move(evidence.batch));
     const CheckedBatch checked{.batch = batch, .signer = find_signer(*signers.chain, *batch), .invalid_index = index};
@@ -194,7 +195,7 @@ BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, 
 
 BatchExchange::CheckedBatch BatchExchange::check_transactions(BatchPtr batch, const Signers& signers) {
   const std::optional<PublicKey> signer = find_signer(*signers.chain, *batch);
-  const auto invalid_indexes = find_invalid_signatures(batch->batch.transactions, signers.chain->chain_id);
+  const auto invalid_indexes = find_unprovable_transactions(batch->batch.transactions, signers.chain->chain_id);
   CheckedBatch checked{.batch = std::move(batch), .signer = signer, .are_transactions_checked = true};
   if (!invalid_indexes.empty()) checked.invalid_index = invalid_indexes.front();
   return checked;

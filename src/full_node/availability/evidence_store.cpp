@@ -1,5 +1,6 @@
 #include "availability/evidence_store.hpp"
 
+#include "ledger/unprovable_transactions.hpp"
 #include "storage/record_log.hpp"
 
 namespace proofledger {
@@ -18,7 +19,7 @@ std::optional<InvalidBatch> read_evidence(FileSystem& file_system, const std::fi
   if (!content && content.error().code == "corrupt") return std::nullopt;
   if (!content) throw IoError(fmt::format("{} ({})", content.error().message, content.error().code));
   BatchPtr batch = hash_batch(std::move(*content));
-  const auto invalid_indexes = find_invalid_signatures(batch->batch.transactions, chain.chain_id);
+  const auto invalid_indexes = find_unprovable_transactions(batch->batch.transactions, chain.chain_id);
   if (!verify_batch(chain, *batch) || invalid_indexes.empty()) return std::nullopt;
   return InvalidBatch{std::move(batch), static_cast<uint32_t>(invalid_indexes.front())};
 }

@@ -11,6 +11,7 @@
 #include "ledger/packed_transactions.hpp"
 #include "ledger/partial_tree.hpp"
 #include "ledger/state_hash.hpp"
+#include "ledger/unprovable_transactions.hpp"
 
 namespace proofledger {
 namespace {
@@ -207,9 +208,10 @@ Result<BlockProgress> derive_initial_progress(const SegmentWitness& witness, con
 }
 
 Status check_signatures(const ChainContext& chain, const SegmentWitness& witness) {
-  const std::vector<uint32_t> invalid_indexes = find_invalid_signatures(witness.transactions, chain.chain_id);
+  const std::vector<uint32_t> invalid_indexes = find_unprovable_transactions(witness.transactions, chain.chain_id);
   if (invalid_indexes.empty()) return {};
-  return make_error("signature_invalid", "transaction {} of block {} has an invalid signature",
+  return make_error("signature_invalid",
+                    "transaction {} of block {} has an invalid signature or assigns an unusable key",
                     witness.data_frontier.leaf_count + invalid_indexes.front(), witness.descriptor.height);
 }
 

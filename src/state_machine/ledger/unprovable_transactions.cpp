@@ -1,0 +1,27 @@
+#include "ledger/unprovable_transactions.hpp"
+
+#include <algorithm>
+
+#include "crypto/ed25519.hpp"
+
+namespace proofledger {
+
+bool assigns_unusable_key(const Operation& operation) {
+  return visit_operation(
+      operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
+      [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
+      [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
+                     ChangeRegistry> auto&) { return false; });
+}
+
+std::vector<uint32_t> find_unprovable_transactions(std::span<const Transaction> transactions, const Hash& chain_id) {
+  std::vector<uint32_t> indexes = find_invalid_signatures(transactions, chain_id);
+  for (uint32_t index = 0; index < transactions.size(); ++index) {
+    if (assigns_unusable_key(transactions[index].operation)) indexes.push_back(index);
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  return indexes;
+}
+
+}  // namespace proofledger
