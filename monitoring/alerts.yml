@@ -24,7 +24,11 @@ groups:
           summary: The backlog is at {{ $value | humanizePercentage }} of the limit at which transfers are refused.
 
       - alert: ProofledgerStakeLow
-        expr: max by (job) (proofledger_online_stake / proofledger_membership_stake) < 0.8
+        # A producer that is cut off sees no ballot, so it keeps its last count.
+        expr: >
+          max by (job) (proofledger_online_stake / proofledger_membership_stake unless (
+            proofledger_finality_age_seconds > on (job) group_left min by (job) (proofledger_finality_age_seconds) + 10
+          )) < 0.8
         for: 2m
         labels: {severity: warning}
         annotations:

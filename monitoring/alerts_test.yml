@@ -63,6 +63,23 @@ tests:
               summary: Only 70% of the stake votes. Finality needs more than two-thirds.
       - {alertname: ProofledgerStakeLow, eval_time: 6m}
 
+  # Producer b is cut off.
+  - interval: 1m
+    input_series:
+      - {series: 'proofledger_online_stake{job="proofledger", instance="a"}', values: 70x5}
+      - {series: 'proofledger_online_stake{job="proofledger", instance="b"}', values: 100x5}
+      - {series: 'proofledger_membership_stake{job="proofledger", instance="a"}', values: 100x5}
+      - {series: 'proofledger_membership_stake{job="proofledger", instance="b"}', values: 100x5}
+      - {series: 'proofledger_finality_age_seconds{job="proofledger", instance="a"}', values: 1x5}
+      - {series: 'proofledger_finality_age_seconds{job="proofledger", instance="b"}', values: 0+60x5}
+    alert_rule_test:
+      - alertname: ProofledgerStakeLow
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning}
+            exp_annotations:
+              summary: Only 70% of the stake votes. Finality needs more than two-thirds.
+
   - interval: 1m
     input_series:
       - series: proofledger_custody_satisfiable{job="proofledger", instance="a"}

@@ -104,6 +104,19 @@ class DiagnosisAccuracyTest(ClusterTestCase):
         cluster.kill_node("validator-3")
         cluster.start(timeout=20)
 
+        def is_healthy_while_idle():
+            is_idle = cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 4000
+            return is_idle and run_diagnosis(cluster)["state"] == "healthy"
+
+        wait_until("the ledger is healthy at the end of an idle interval", is_healthy_while_idle)
+
+    def test_ledger_is_not_healthy_just_after_a_loss_of_stake(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        wait_until("the ledger is healthy", lambda: run_diagnosis(cluster)["state"] == "healthy")
+        for index in (2, 3):
+            cluster.kill_node(f"validator-{index}")
+        self.assertNotEqual(run_diagnosis(cluster)["state"], "healthy")
+
     def test_too_few_holders_for_receipts_is_a_stall(self):
         cluster = self.workspace.start_cluster(validators=4, producers=8, provers=1)
         for index in (5, 6, 7):

@@ -51,6 +51,8 @@ class Examination {
            {name}});
     }
     const uint64_t height = get_field("finalized_height");
+    diagnosis.finalized_height = height;
+    diagnosis.executed_height = get_field("executed_height");
     if (!is_stalled()) {
       diagnosis.state = diagnosis.findings.empty() ? "healthy" : "degraded";
       diagnosis.summary = fmt::format("Block {} became final {:.1f} s ago, and {:.1f}% of the stake votes.", height,

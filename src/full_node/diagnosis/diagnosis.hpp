@@ -48,6 +48,9 @@ struct Diagnosis {
   std::vector<Finding> findings;
   /// By descending stake.
   std::vector<MissingValidator> missing_validators;
+  /// Of the producer that knows most.
+  uint64_t finalized_height = 0;
+  uint64_t executed_height = 0;
 };
 
 inline constexpr Duration default_stall_duration = 10s;

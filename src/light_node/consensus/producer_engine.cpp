@@ -143,7 +143,19 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     status.numbers["stake_online"] = online_stake;
   }
 
+  void inherit_voters(const EpochEngine& previous) {
+    const SignerSet voters = previous.follower_.get_aggregator().get_participation().get_voters(context_.get_time());
+    const std::vector<ValidatorMember>& validators = context_.chain.membership.validators;
+    const std::vector<ValidatorMember>& previous_validators = previous.context_.chain.membership.validators;
+    for (uint32_t index = 0; index < std::min(validators.size(), previous_validators.size()); ++index) {
+      if (voters.contains(index) && validators[index].identity_key == previous_validators[index].identity_key) {
+        follower_.get_aggregator().get_participation().inherit_voter(index);
+      }
+    }
+  }
+
   void inherit_state(const EpochEngine& previous) {
+    inherit_voters(previous);
     follower_.inherit_state(previous.follower_);
     pacemaker_.inherit_state(previous.pacemaker_);
     may_lead_implicit_view_ = follower_.is_first_process();

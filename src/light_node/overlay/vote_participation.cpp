@@ -26,6 +26,7 @@ void VoteParticipation::note_ballot(TimePoint now) {
   std::ranges::fill(latest_masks_, 0);
   if (!is_period_complete(now)) return;
   std::erase_if(peer_reports_, [this](const auto& entry) { return entry.second.time < period_start_; });
+  if (ballot_count_ > 1) inherited_indexes_.clear();
   period_start_ = now;
   previous_masks_ = current_masks_;
   std::ranges::fill(current_masks_, 0);
@@ -52,6 +53,9 @@ SignerSet VoteParticipation::get_local_voters(TimePoint now) const {
 
 SignerSet VoteParticipation::get_voters(TimePoint now) const {
   SignerSet voters = get_local_voters(now);
+  if (ballot_count_ == 0 || !is_period_complete(now)) {
+    for (const uint32_t index : inherited_indexes_) voters.insert(index);
+  }
   for (const auto& [producer_index, report] : peer_reports_) {
     if (is_period_complete(now) && report.time < period_start_) continue;
     std::ranges::transform(voters.bits, report.voters.bits, voters.bits.begin(), std::bit_or<uint8_t>());

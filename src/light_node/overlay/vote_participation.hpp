@@ -22,6 +22,8 @@ class VoteParticipation {
   }
   /// Stores the result of another producer's get_local_voters(). Fails if `voters` has another size.
   Status set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now);
+  /// Counts a validator that voted in the previous epoch until it has had time to answer this epoch's first ballot.
+  void inherit_voter(uint32_t validator_index) { inherited_indexes_.push_back(validator_index); }
 
   /// Returns the validators whose recent votes passed through this node.
   SignerSet get_local_voters(TimePoint now) const;
@@ -48,6 +50,7 @@ class VoteParticipation {
   TimePoint latest_ballot_time_ = TimePoint::min();
   TimePoint period_start_ = TimePoint::min();
   std::map<uint32_t, PeerReport> peer_reports_;
+  std::vector<uint32_t> inherited_indexes_;
   uint64_t ballot_count_ = 0;
 };
 

@@ -1,4 +1,5 @@
 #include <set>
+#include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
@@ -9,6 +10,9 @@
 
 namespace proofledger {
 namespace {
+
+constexpr Duration poll_interval_min = 100ms;
+constexpr Duration poll_interval_max = 500ms;
 
 struct DiagnoseOptions {
   ConnectionOptions connection;
@@ -48,15 +52,39 @@ CommandOutput format_diagnosis(const Diagnosis& diagnosis) {
   return {.json = write_diagnosis_json(diagnosis), .text = text, .is_success = diagnosis.findings.empty()};
 }
 
-Result<CommandOutput> run_diagnose(const DiagnoseOptions& options) {
-  if (options.urls.empty() && options.connection.cluster_directory.empty()) {
-    return make_error(usage_error_code, "either --cluster or --urls is required");
-  }
+Result<Diagnosis> fetch_diagnosis(const DiagnoseOptions& options) {
   const auto reports = options.urls.empty()
                            ? load_cluster(options.connection.cluster_directory).and_then(fetch_cluster_reports)
                            : fetch_url_reports(options);
   PROOFLEDGER_RETURN_IF_ERROR(reports);
-  return format_diagnosis(diagnose_ledger(*reports, options.stall_seconds * 1s));
+  return diagnose_ledger(*reports, options.stall_seconds * 1s);
+}
+
+// A status describes the past, so "healthy" also needs the finality of a block that is ordered during this call.
+Result<CommandOutput> run_diagnose(const DiagnoseOptions& options) {
+  if (options.urls.empty() && options.connection.cluster_directory.empty()) {
+    return make_error(usage_error_code, "either --cluster or --urls is required");
+  }
+  Result<Diagnosis> diagnosis = fetch_diagnosis(options);
+  PROOFLEDGER_RETURN_IF_ERROR(diagnosis);
+  const uint64_t new_height = diagnosis->executed_height + 1;
+  // The next block may take one stall duration to be ordered, and one to be proven.
+  const auto timeout = 2 * (options.stall_seconds * 1s);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (Duration interval = poll_interval_min; diagnosis->findings.empty() && diagnosis->finalized_height < new_height;
+       interval = std::min(2 * interval, poll_interval_max)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      diagnosis->state = "degraded";
+      diagnosis->findings.push_back(
+          {"cause_unknown", fmt::format("Older blocks become final, but block {} has not within {} s. Check the load.",
+                                        new_height, timeout / 1s)});
+      break;
+    }
+    std::this_thread::sleep_for(interval);
+    diagnosis = fetch_diagnosis(options);
+    PROOFLEDGER_RETURN_IF_ERROR(diagnosis);
+  }
+  return format_diagnosis(*diagnosis);
 }
 
 }  // namespace

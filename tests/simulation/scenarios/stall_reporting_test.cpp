@@ -98,5 +98,26 @@ TEST_F(StallReportingTest, RestartedProducerReportsTheTrueRate) {
   cluster.finish();
 }
 
+class OnlineStakeTest : public LoadedClusterTest {
+ protected:
+  OnlineStakeTest() : LoadedClusterTest({.chain = {.governance_key_count = 1}}) {}
+};
+
+TEST_F(OnlineStakeTest, MembershipChangeKeepsTheOnlineStakeUntilVotesAreCounted) {
+  const ClusterMember& producer = get_successor();
+  const uint64_t stake = producer.get_number("stake_online");
+  CustodyPolicy policy = cluster.get_chain().membership.custody_policy;
+  ++policy.signer_count_min;
+  cluster.change_membership({.custody_policy = policy});
+  cluster.wait_until("the next epoch starts", [&] { return producer.get_number("epoch") == 1; });
+  for (int count = 0; count < 400; ++count) {
+    ASSERT_EQ(producer.get_number("stake_online"), stake) << count;
+    cluster.run_for(5ms);
+  }
+  get_validator(0).host.crash();
+  cluster.run_for(7s);
+  EXPECT_LT(producer.get_number("stake_online"), stake);
+}
+
 }  // namespace
 }  // namespace proofledger
