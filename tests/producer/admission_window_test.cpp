@@ -165,13 +165,28 @@ TEST(AdmissionWindowTest, FixedDelayAboveTheTargetIsLearnedUnderLoad) {
 }
 
 TEST(AdmissionWindowTest, FixedDelayThatBeginsUnderLoadKeepsMostOfTheGoodput) {
-  constexpr uint64_t rate = 10'000;
-  ModelledCluster cluster{.capacity = 100'000};
-  ASSERT_EQ(cluster.run_load(rate, 8s).refused_count, 0);
-  cluster.fixed_delay += 1s;
-  const auto report = cluster.run_load(rate, 30s);
-  expect_known_failure("a constant delay is taken for a queue, and cuts the goodput",
-                       [&] { EXPECT_GE(report.completed_count / 30, rate * 6 / 10); });
+  for (const uint64_t rate : {2'000, 10'000, 80'000}) {
+    for (const Duration added_delay : {350ms, 450ms, 600ms, 1000ms, 2000ms}) {
+      SCOPED_TRACE(testing::Message() << rate << " a second, " << added_delay / 1ms << " ms");
+      ModelledCluster cluster{.capacity = 100'000};
+      ASSERT_EQ(cluster.run_load(rate, 8s).refused_count, 0);
+      cluster.fixed_delay += added_delay;
+      EXPECT_GE(cluster.run_load(rate, 30s).completed_count / 30, rate * 6 / 10);
+      EXPECT_GE(cluster.run_load(rate, 30s).completed_count / 30, rate * 99 / 100);
+    }
+  }
+}
+
+// The backlog then falls while the delay stays high, as it does behind a constant delay.
+TEST(AdmissionWindowTest, FallingCapacityLeavesNoLongerQueue) {
+  for (const uint64_t step_percent : {50, 80, 90, 95, 98}) {
+    ModelledCluster cluster{.capacity = 24'000};
+    cluster.run_load(48'000, 10s);
+    for (; cluster.capacity > 3'000; cluster.capacity = cluster.capacity * step_percent / 100)
+      cluster.run_load(48'000, 250ms);
+    cluster.run_load(48'000, 20s);
+    EXPECT_LE(cluster.run_load(48'000, 20s).backlog_max, cluster.capacity * 6 / 10) << step_percent;
+  }
 }
 
 }  // namespace

@@ -53,6 +53,10 @@ constexpr double spread_block_rate_max = 150'000;
 constexpr Duration spread_block_delay_max = 130ms;
 /// It falls by this part of the elapsed time. If it followed the rate, each throttling would cause the next.
 constexpr double large_block_delay_decay = 0.01;
+/// A delay is constant while it stays within this factor of its first sample.
+constexpr double constant_delay_ratio_max = 1.25;
+/// It is confirmed to be no queue once the rate of departures has risen by this factor without a longer delay.
+constexpr double confirming_rate_factor = 1.25;
 
 }  // namespace
 
@@ -86,6 +90,7 @@ void AdmissionWindow::record_executed_batch(uint32_t lane_index, uint32_t transa
 void AdmissionWindow::add_sample(TimePoint now, const Sample& sample) {
   if (backlog_.add_sample(now, sample.backlog, history_factor * get_target_delay())) {
     update_base_delay(now, backlog_.get_delay() + sample.link_delay);
+    detect_constant_delay(now, backlog_.get_delay() + sample.link_delay);
     update_capacity(now, backlog_.get_delay() + sample.link_delay);
   } else if (const auto arrival_time = backlog_.find_oldest_arrival_time();
              arrival_time && (!saturation_ || *arrival_time > saturation_->last_queue_time)) {
@@ -192,6 +197,38 @@ void AdmissionWindow::update_base_delay(TimePoint now, Duration delay) {
   if (now - light_period_->start_time < queue_delay_max_) return;
   base_delay_ = light_period_->delay_min;
   light_period_.reset();
+}
+
+// The wait in a queue is proportional to the backlog ahead. A delay that outlasts half of that backlog is no such wait,
+// unless the capacity fell at the same pace. In that case the rate cannot rise again.
+void AdmissionWindow::detect_constant_delay(TimePoint now, Duration delay) {
+  const uint64_t backlog_count = backlog_.count_departures_since(now - delay);
+  const double rate = static_cast<double>(backlog_count) / std::chrono::duration<double>(delay + 1us).count();
+  if (unconfirmed_raise_ && rate > unconfirmed_raise_->confirming_rate) unconfirmed_raise_.reset();
+  if (delay <= get_service_delay() + queue_delay_fraction_target * queue_delay_max_) return late_period_.reset();
+  if (unconfirmed_raise_) {
+    set_base_delay(std::min(base_delay_, unconfirmed_raise_->previous_base_delay));
+    unconfirmed_raise_.reset();
+  }
+  if (!late_period_ || delay > constant_delay_ratio_max * late_period_->first_delay ||
+      constant_delay_ratio_max * delay < late_period_->first_delay) {
+    late_period_ = {.first_delay = delay, .delay_min = delay};
+  }
+  LatePeriod& period = *late_period_;
+  period.delay_min = std::min(period.delay_min, delay);
+  period.backlog_count_max = std::max(period.backlog_count_max, backlog_count);
+  if (2 * backlog_count >= period.backlog_count_max) period.last_long_backlog_time = now;
+  if (now - period.last_long_backlog_time < queue_delay_max_) return;
+  unconfirmed_raise_ = {base_delay_, confirming_rate_factor * rate};
+  set_base_delay(std::max(base_delay_, period.delay_min - large_block_delay_));
+  late_period_.reset();
+}
+
+void AdmissionWindow::set_base_delay(Duration delay) {
+  const Duration previous_target_delay = get_target_delay();
+  base_delay_ = delay;
+  // Its unit of time is the target delay.
+  capacity_ /= normalize_duration(previous_target_delay);
 }
 
 }  // namespace proofledger

@@ -76,6 +76,23 @@ class AdmissionWindow {
     Duration delay_min;
   };
 
+  /// A period in which all blocks have about the same delay, which exceeds the target for the mean.
+  struct LatePeriod {
+    Duration first_delay;
+    Duration delay_min;
+    /// The most transactions that were ahead of a block.
+    uint64_t backlog_count_max = 0;
+    /// When a block last left that had at least half as many ahead of it.
+    TimePoint last_long_backlog_time;
+  };
+
+  /// A raise of base_delay_ under load. A queue before the departures exceed `confirming_rate` reverts it.
+  struct BaseDelayRaise {
+    Duration previous_base_delay;
+    /// In transactions a second.
+    double confirming_rate = 0;
+  };
+
   /// A period with a queue. It starts with a late block: one that took longer than the target delay.
   struct Saturation {
     /// When that block would have left the backlog under a light load.
@@ -93,6 +110,8 @@ class AdmissionWindow {
   void advance_limits(double elapsed_time, const Sample& sample);
   void update_capacity(TimePoint now, Duration delay);
   void update_base_delay(TimePoint now, Duration delay);
+  void set_base_delay(Duration delay);
+  void detect_constant_delay(TimePoint now, Duration delay);
 
   Duration transfer_proving_time_;
   Duration queue_delay_max_;
@@ -105,6 +124,8 @@ class AdmissionWindow {
   TimePoint last_busy_time_ = TimePoint::min();
   TimePoint last_target_wait_time_ = TimePoint::min();
   std::optional<LightPeriod> light_period_;
+  std::optional<LatePeriod> late_period_;
+  std::optional<BaseDelayRaise> unconfirmed_raise_;
   StageMeter backlog_;
   /// By lane. They decay with the target delay as the time constant.
   std::array<double, producer_count_max> executed_counts_{};

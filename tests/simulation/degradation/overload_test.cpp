@@ -21,6 +21,9 @@ struct OverloadLimits {
   int64_t goodput_percent_min = 95;
   int64_t light_p99_ms_max = 1000;
   int64_t light_refusal_count_max = 0;
+  uint64_t view_change_count_max = 0;
+  uint64_t ordered_percent_max = 101;
+  int64_t final_p99_ms_max = 650;
 };
 
 struct OverloadFigures {
@@ -28,14 +31,15 @@ struct OverloadFigures {
   int64_t goodput = 0;
   int64_t light_p99_ms = 0;
   int64_t light_refusal_count = 0;
-  bool has_few_duplicates = false;
+  /// The ordered transactions, duplicates included, as a percentage of the transfers.
+  uint64_t ordered_percent = 0;
   int64_t final_p99_ms = 0;
   uint64_t view_change_count = 0;
 
   bool is_within(const OverloadLimits& limits) const {
     return goodput >= capacity * limits.goodput_percent_min / 100 && light_p99_ms <= limits.light_p99_ms_max &&
-           light_refusal_count <= limits.light_refusal_count_max && has_few_duplicates && final_p99_ms <= 650 &&
-           view_change_count == 0;
+           light_refusal_count <= limits.light_refusal_count_max && ordered_percent < limits.ordered_percent_max && final_p99_ms <= limits.final_p99_ms_max &&
+           view_change_count <= limits.view_change_count_max;
   }
 };
 
@@ -179,7 +183,7 @@ class OverloadScenario {
     return {.goodput = std::min(goodput, drain_goodput),
             .light_p99_ms = light_p99_ms,
             .light_refusal_count = light_refusal_count,
-            .has_few_duplicates = ordered_count < transfers.size() * 101 / 100,
+            .ordered_percent = (ordered_count + 1) * 100 / transfers.size(),
             .final_p99_ms = final_p99_ms,
             .view_change_count = cluster->get_view() - view};
   }
@@ -193,6 +197,8 @@ class OverloadScenario {
 // These miss the goals in the first seconds; see journal/admission.md. The wider limits only rule out a collapse.
 constexpr OverloadLimits protocol_thread_limits{
     .goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200};
+constexpr OverloadLimits uplink_limits{
+    .goodput_percent_min = 70, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200, .view_change_count_max = 2, .ordered_percent_max = 103, .final_p99_ms_max = 750};
 constexpr OverloadLimits disk_limits{.goodput_percent_min = 85, .light_p99_ms_max = 2000};
 
 void expect_missed_goals(const OverloadFigures& figures) {
@@ -211,7 +217,9 @@ TEST(OverloadTest, SaturatedProtocolThreadsCauseNoCollapse) {
 }
 
 TEST(OverloadTest, UplinksAreTheLimit) {
-  expect_missed_goals(OverloadScenario().saturate_uplinks());
+  const OverloadFigures figures = OverloadScenario().saturate_uplinks();
+  EXPECT_TRUE(figures.is_within(uplink_limits));
+  expect_missed_goals(figures);
 }
 
 TEST(OverloadTest, SaturatedDisksCauseNoCollapse) {
