@@ -152,12 +152,10 @@ export class TestHistory {
 
   private addRetries(): void {
     const receipt = this.getBlock(2).createReceipt(0);
-    this.addSubmission("producer-1", 2050, payment, 202, {
-      status: "pending",
-      resubmit: false,
-      outcome: "applied",
-      height: 2,
-    });
+    const pendingResult = { status: "pending", resubmit: false, outcome: "applied", height: 2 };
+    this.addSubmission("producer-1", 2050, payment, 202, pendingResult);
+    // The block of this result is dropped.
+    this.addSubmission("producer-2", 2050, payment, 202, { ...pendingResult, height: 3 });
     // This look-up begins before the first receipt has arrived.
     this.addExchange("producer-2", 2105, { type: "lookup", sender: 1, nonce: "0" }, 200, createUnknownResponse(1));
     this.addSubmission("producer-1", 2200, conflictingPayment, 409, { code: "nonce_conflict", receipt });

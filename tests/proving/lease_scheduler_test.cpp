@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "proving/proving_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -86,6 +87,15 @@ TEST_F(LeaseSchedulerTest, RepeatsAllLeasesOfALesseeAtItsFirstTimeout) {
   scheduler.update(0);
   EXPECT_EQ(scheduler.get_repeated_transaction_count(), 800);
   for (const Lease& lease : leases) EXPECT_EQ(lease.producer_index == 3, lease.is_probe);
+}
+
+TEST_F(LeaseSchedulerTest, RepeatsTheLeaseOfALesseeThatLagsBehindMostProducers) {
+  ASSERT_EQ(schedule_block(2000).size(), 4);
+  run_for(90ms);
+  for (const uint32_t index : {0, 1, 2}) peers.raise_durable_height(index, 2);
+  scheduler.update(0);
+  expect_known_failure("the lease of a lagging lessee is repeated after over 90 ms",
+                       [&] { EXPECT_GT(scheduler.get_repeated_transaction_count(), 0); });
 }
 
 TEST_F(LeaseSchedulerTest, RenewsInheritedLeasesWithoutBlamingTheirLessees) {

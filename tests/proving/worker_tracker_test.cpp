@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/simulator.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -112,7 +113,9 @@ TEST_F(WorkerTrackerTest, WorkerThatAnswersOnlyProbesIsProbedEverMoreRarely) {
 TEST_F(WorkerTrackerTest, ErraticWorkerCountsAsSlowerThanASteadyOneWithTheSameMean) {
   for (int count = 0; count < 50; ++count) record_sample(0, 100ms, 50ms);
   for (int count = 0; count < 50; ++count) record_sample(1, count % 2 == 0 ? 140ms : 60ms, 50ms);
-  EXPECT_GT(tracker.estimate_delay(1, estimate.duration), tracker.estimate_delay(0, estimate.duration) + 10ms);
+  const Duration margin = tracker.estimate_delay(1, estimate.duration) - tracker.estimate_delay(0, estimate.duration);
+  EXPECT_GT(margin, 10ms);
+  expect_known_failure("a deviation of 40 ms adds under 20 ms to a worker's delay", [&] { EXPECT_GT(margin, 20ms); });
 }
 
 TEST_F(WorkerTrackerTest, DelayDecaysWithinThreeRareSamples) {

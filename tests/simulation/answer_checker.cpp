@@ -8,7 +8,7 @@ namespace {
 constexpr Duration request_interval = 50ms;
 /// A holder stops serving 2 s after its last confirmation. The rest allows for that confirmation's own delay.
 constexpr size_t status_age_interval_count = 4s / request_interval;
-constexpr uint64_t date_error_max_ms = 60'000;
+constexpr uint64_t date_error_max_ms = 30'000;
 constexpr uint32_t client_index = 1000;
 /// The workload never reaches this nonce of the registrar.
 constexpr TransactionKey opening_key{0, Nonce{1} << 20};

@@ -96,7 +96,10 @@ void ClusterChecker::check_message(const SentMessage& message) {
   observe_finality_request(message);
   observe_finality_proof(message);
   if (sender.role == NodeRole::producer) check_producer_has_caught_up(message);
-  if (sender.role == NodeRole::producer && message.channel == Channel::client) check_new_headers(message.sender);
+  if (sender.role == NodeRole::producer && message.channel == Channel::client) {
+    check_new_headers(message.sender);
+    check_receipt_copies(message);
+  }
   if (sender.role != NodeRole::validator && receiver.role != NodeRole::validator) return;
   PROOFLEDGER_CHECK(message.channel == Channel::consensus, "a validator's link carries a message {}", format_message());
   const ClusterMember* honest_sender = is_honest(message.sender) ? find_member(message.sender) : nullptr;
@@ -137,6 +140,26 @@ void ClusterChecker::check_new_headers(const SimulatedHost& host) {
   const ClusterMember* member = find_member(host);
   const HeaderStore* store = member == nullptr ? nullptr : member->get_header_store();
   if (store != nullptr && store->get_last_header().height > ledger_.get_height()) check_headers(*member, *store);
+}
+
+void ClusterChecker::check_receipt_copies(const SentMessage& message) {
+  const auto notice = decode_alternative<ClientResponse, ReceiptNotice>(*message.bytes);
+  if (!notice || !is_honest(message.sender)) return;
+  const Height height = notice->proof.finality.headers.front().height;
+  if (!receipt_heights_.insert(height).second) return;
+  const BlockKey key{height, ledger_.get_header(height).ordering_id};
+  std::set<PublicKey> holders;
+  for (ClusterMember& member : members_) {
+    if (member.get_id().role != NodeRole::producer) continue;
+    // A holder confirms its copy once the block is final. The sender cannot know of a loss after that.
+    if (member.has_durable_block(key) || member.forges_attestations ||
+        member.find_loss_time(key) >= finality_times_.at(height - 1) - check_interval) {
+      holders.insert(member.get_identity_key());
+    }
+    if (holders.size() == copy_count_min) return;
+  }
+  throw CheckFailure(fmt::format("{} gave the first receipt for height {}, which is on {} disks, expected {}",
+                                 format_node_id(message.sender.get_id()), height, holders.size(), copy_count_min));
 }
 
 void ClusterChecker::check_membership_message(const SentMessage& message) const {

@@ -46,6 +46,8 @@ class ClusterChecker {
   void check_producer_has_caught_up(const SentMessage& message) const;
   /// Keeps the ledger at or above the height of every answer, although its sender may end before the periodic check.
   void check_new_headers(const SimulatedHost& host);
+  /// Unlike check_copy_count(), it does not count a holder that lost the block before it was final.
+  void check_receipt_copies(const SentMessage& message);
   void check_membership_message(const SentMessage& message) const;
   void check_vote(Epoch epoch, NodeId validator, std::span<const Proposal> variants);
   /// Admission control may close such a link, but never one to a home upstream.
@@ -74,6 +76,7 @@ class ClusterChecker {
   /// When each height, from 1, was first seen as final.
   std::vector<TimePoint> finality_times_;
   std::set<BlockKey> durable_blocks_;
+  std::set<Height> receipt_heights_;
   Height checked_pruned_height_ = 0;
   size_t checked_rejection_count_ = 0;
   uint64_t interval_message_count_ = 0;

@@ -71,7 +71,8 @@ void replace_disks_in_turn(SimulatedCluster& cluster, SeededRandom& random) {
   for (const NodeRole role : {NodeRole::producer, NodeRole::validator}) {
     const MemberList members = shuffle_members(cluster, role, random);
     // Each backfill lengthens the chain for the next, so the cost grows exponentially with the number of holders.
-    const size_t replacement_count = cluster.get_settings().producer.unsharded_block_count == 0 ? members.size() : 4;
+    const bool is_sharded = role == NodeRole::producer && cluster.get_settings().producer.unsharded_block_count != 0;
+    const size_t replacement_count = is_sharded ? 4 : members.size();
     const BackupMap backups = back_up_disks(members);
     cluster.run_for(random.draw_duration({0s, 2s}));
     for (ClusterMember* member : members | std::views::take(replacement_count)) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
 #include "validator/consensus_cluster.hpp"
 
 namespace proofledger {
@@ -22,7 +23,7 @@ class HubTest : public testing::Test {
     set_latency(fastest_relay, 5ms);
     set_latency(second_fastest_relay, 20ms);
     ASSERT_TRUE(cluster.wait_until_final(3s));
-    cluster.simulator.run_for(2500ms);
+    cluster.simulator.run_for(2s);
     ASSERT_EQ(list_hubs(), std::vector{fastest_relay});
   }
 
@@ -83,7 +84,11 @@ TEST_F(HubTest, HubChangesOnlyForAClearGain) {
   EXPECT_EQ(list_hubs(), std::vector{fastest_relay});
   set_latency(fastest_relay, 20ms);
   // Queueing could explain a rise of 30 ms, so it counts only after 16 samples.
-  cluster.simulator.run_for(8s);
+  cluster.simulator.run_for(3s);
+  const std::vector<uint32_t> early_hubs = list_hubs();
+  expect_known_failure("a slower hub is replaced after over 3 s",
+                       [&] { EXPECT_EQ(early_hubs, std::vector{second_fastest_relay}); });
+  cluster.simulator.run_for(5s);
   EXPECT_EQ(list_hubs(), std::vector{second_fastest_relay});
   EXPECT_EQ(cluster.get_number(hub, "upstream_count"), 2);
 }

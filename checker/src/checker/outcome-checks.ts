@@ -193,9 +193,10 @@ export function checkPendingResults(observations: Observations, verdict: Verdict
     if (response.status !== "pending") continue;
     const outcomes = outcomesByHash.get(signed.hash) ?? [];
     const executions = new Set(outcomes.map(describeOutcome));
-    if (outcomes[0]?.height !== response.height || outcomes[0]?.record.outcome !== response.outcome) {
-      droppedHashes.add(signed.hash);
-    }
+    const isKept = outcomes[0]?.height === response.height && outcomes[0]?.record.outcome === response.outcome;
+    // A result that became final unchanged does not exercise this check.
+    if (isKept && executions.size <= 1) continue;
+    droppedHashes.add(signed.hash);
     verdict.expect(executions.size <= 1, () => `a pending result became ${[...executions].join(" and ")}`);
   }
   verdict.note = `${droppedHashes.size} dropped`;

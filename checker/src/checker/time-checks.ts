@@ -5,7 +5,7 @@ import type { Observations } from "./observations.js";
 import { HeightTimeline, listFinalityGaps } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
-const DATE_ERROR_MAX_MS = 60_000;
+const DATE_ERROR_MAX_MS = 30_000;
 /** A recorder samples the height, so it sees each end of a gap up to one poll late. */
 const GAP_ERROR_MAX_MS = 1000;
 /** A client asks another holder for a receipt at the latest when its idle link closes. */

@@ -65,7 +65,7 @@ TEST(FollowerFailoverTest, SilentLesseeLosesItsLeaseBeforeTheLeaseTimeout) {
     }
   };
   cluster.run_load([&] { cluster.get_network().add_observer(observe_grant); }, 1s);
-  EXPECT_LE(repeat_delay.value() / 1ms, 130);
+  EXPECT_LE(repeat_delay.value() / 1ms, 120);
   fmt::print("the lease was repeated after {} ms\n", *repeat_delay / 1ms);
 }
 

@@ -67,6 +67,20 @@ TEST_F(FaultyMemberTest, LeasesOfAFormerLeaderDoNotBlockTheNext) {
   cluster.finish();
 }
 
+class SilentLeaderTest : public FaultyMemberTest, public testing::WithParamInterface<const char*> {};
+
+// These faults end their silence after 5 s, which progress must not depend on.
+TEST_P(SilentLeaderTest, ChainContinuesIfItNeverReturns) {
+  ClusterMember& leader = cluster.get_member(install_faulty_leader(GetParam()).get_id());
+  const View view = cluster.get_view();
+  cluster.wait_until("the faulty leader is replaced", [&] { return cluster.get_view() > view; });
+  cluster.get_network().isolate({&leader.host});
+  const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.wait_until("a later transfer has a receipt", [&] { return submission.record.has_value(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, SilentLeaderTest, testing::Values("order-oversized-batch", "order-private-forks"));
+
 class UnservingHolderTest : public FaultyMemberTest, public testing::WithParamInterface<const char*> {};
 
 // The holder must fetch the results of old blocks, because a pruned one could not recompute them.

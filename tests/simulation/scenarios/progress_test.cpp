@@ -114,7 +114,16 @@ bool drains_backlog_within_a_minute(uint64_t seed) {
   cluster.run_for(19s);
   cluster.stop_load();
   for (uint32_t index = 0; index < 10; ++index) cluster.get_member(make_validator_id(index)).host.resume();
-  cluster.run_for(1min);
+  // The rate is the tail's size divided by the time to finality, so a full tail is all that admission can provide.
+  uint64_t tail_size_sum = 0;
+  uint64_t sample_count = 0;
+  for (Duration elapsed{}; elapsed < 1min; elapsed += 100ms) {
+    cluster.run_for(100ms);
+    if (cluster.get_workload().count_unresolved() < 500) continue;
+    tail_size_sum += cluster.get_leader().get_number("unfinalized_transfers");
+    ++sample_count;
+  }
+  EXPECT_GT(tail_size_sum, sample_count * 90) << "seed " << seed;
   const bool has_drained = cluster.get_workload().count_unresolved() == 0;
   cluster.finish(2min);
   return has_drained;
