@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     Every node serves the `node` endpoints at its `http_address`; producers and archives add the `client` endpoints.
-    The `client` endpoints need a token and, from another machine, TLS (docs/access-control.md). Transactions are signed, and only a verified receipt or proof
+    Except for `getHandovers` and `getDiagnosis`, the `client` endpoints need a token and, from another machine, TLS
+    (docs/access-control.md). Transactions are signed, and only a verified receipt or proof
     is evidence: every other field is one node's claim. For bulk load, use docs/client-protocol.md.
 
     Amounts and nonces are decimal strings, as is every 64-bit integer inside a transaction, receipt or proof. Errors
@@ -223,12 +224,14 @@ paths:
       operationId: getStatement
       summary: Read a page of an account statement
       description: |
-        Lists, in ledger order, every final outcome that the account sent (failed transfers included), its credits and
-        its opening. Each end of the range is a height or a time. The default is the whole history.
+        Lists, in ledger order, every final outcome that the account sent (failed transfers included), its credits,
+        its opening, the transactions that it cosigned, and its freezes and registrar changes.
+        Each end of the range is a height or a time. The default is the whole history.
 
         A block's ledger time is the highest `timestamp_ms` up to that block, so it never decreases. Adjacent ranges of
         time therefore share no block and omit none, and a closed range has the same blocks at every producer.
-        Blocks whose timestamps later ones contradict by over a minute are dated between their neighbors.
+        Blocks whose timestamps later ones contradict by over a minute are dated between their neighbors. So that a
+        closed range never changes, `closed` stays false for up to an hour after an outage (docs/http-api.md).
       parameters:
         - {$ref: "#/components/parameters/AccountId"}
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
@@ -356,6 +359,7 @@ paths:
       tags: [client]
       operationId: getDiagnosis
       summary: Read what `proofledger diagnose` says when it asks only this producer
+      description: Unlike the command, it does not wait for a new block, so a loss of stake shows 3 s after the next ballot.
       security: []
       responses:
         "200":
@@ -402,6 +406,10 @@ paths:
           $ref: "#/components/responses/Problem"
           description: >-
             `not_found`: the height is not final at this node, or the node is a prover.
+        "410":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `pruned`: this node no longer keeps the header. Ask an archive.
         "500":
           $ref: "#/components/responses/Problem"
           description: >-
