@@ -104,7 +104,8 @@ function checkStatementRange(
   if (range.to_time && statement.closed) expectFirstBlock(statement.to_height + 1, range.to_time, "to_time");
   if (range.to_height) expectEqual(statement.to_height, range.to_height, "to_height");
   // After an outage, the height at which a time begins may still change.
-  if (!range.to_time && (!range.from_time || statement.closed)) expectEqual(statement.closed, range.to_height !== undefined, "closed");
+  if (!range.to_time && (!range.from_time || statement.closed))
+    expectEqual(statement.closed, range.to_height !== undefined, "closed");
 }
 
 export function checkStatements(observations: Observations, verdict: Verdict): void {

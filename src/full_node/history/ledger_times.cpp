@@ -264,6 +264,7 @@ void LedgerTimes::assign_stable_times(const TimestampRuns& timestamps, const Clo
   prefix.infer_times({first_checked->last_height, {runs.data(), std::to_address(first_checked->runs.end())}},
                      {evidence.genesis_ms, evidence.checked_height, std::nullopt});
   std::vector<Correction> estimates;
+  estimates.reserve(runs.size());
   for (size_t index = 0; index < first_index; ++index) estimates.push_back(prefix.runs_[index].estimate);
   int64_t time_ms = first_index == 0 ? std::min(limit_timestamp(evidence.genesis_ms), first_checked->first_ms)
                                      : estimates.back().apply_to(runs[first_index - 1].last_ms);

@@ -38,8 +38,8 @@ struct OverloadFigures {
 
   bool is_within(const OverloadLimits& limits) const {
     return goodput >= capacity * limits.goodput_percent_min / 100 && light_p99_ms <= limits.light_p99_ms_max &&
-           light_refusal_count <= limits.light_refusal_count_max && ordered_percent < limits.ordered_percent_max && final_p99_ms <= limits.final_p99_ms_max &&
-           view_change_count <= limits.view_change_count_max;
+           light_refusal_count <= limits.light_refusal_count_max && ordered_percent < limits.ordered_percent_max &&
+           final_p99_ms <= limits.final_p99_ms_max && view_change_count <= limits.view_change_count_max;
   }
 };
 
@@ -197,8 +197,12 @@ class OverloadScenario {
 // These miss the goals in the first seconds; see journal/admission.md. The wider limits only rule out a collapse.
 constexpr OverloadLimits protocol_thread_limits{
     .goodput_percent_min = 60, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200};
-constexpr OverloadLimits uplink_limits{
-    .goodput_percent_min = 70, .light_p99_ms_max = 5000, .light_refusal_count_max = 1200, .view_change_count_max = 2, .ordered_percent_max = 103, .final_p99_ms_max = 750};
+constexpr OverloadLimits uplink_limits{.goodput_percent_min = 70,
+                                       .light_p99_ms_max = 5000,
+                                       .light_refusal_count_max = 1200,
+                                       .view_change_count_max = 2,
+                                       .ordered_percent_max = 103,
+                                       .final_p99_ms_max = 750};
 constexpr OverloadLimits disk_limits{.goodput_percent_min = 85, .light_p99_ms_max = 2000};
 
 void expect_missed_goals(const OverloadFigures& figures) {

@@ -200,6 +200,7 @@ TEST_P(LockedTailTest, OneIntactHolderAmongErasedOnesResumesTheChain) {
 
 TEST_P(LockedTailTest, OneIntactHolderAmongRestoredOnesResumesTheChain) {
   std::vector<DiskBackup> backups;
+  backups.reserve(GetParam());
   for (uint32_t index = 0; index < GetParam(); ++index) {
     backups.push_back(cluster.get_member(make_producer_id(index)).back_up_disk());
   }
