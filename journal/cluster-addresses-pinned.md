@@ -9,7 +9,8 @@ all holders ran.
 in every epoch.
 
 **Fix.** They are only asked for hand-overs. The client then dials the addresses of the membership.
+Like a [node](silent-endpoints-recovery-fork.md), it asks them in parallel after 1 s without an answer, so that silent ones cannot use up its timeout.
 
-**Test.** `test_earlier_directory_copy_follows_holders_to_new_addresses`.
+**Tests.** `test_earlier_directory_copy_follows_holders_to_new_addresses` and `ClientReachesTheOnlyRespondingEndpoint`.
 
 **Cost.** Once no holder of the genesis is left, each connection of a command first waits 2 s for them.

@@ -1,6 +1,7 @@
 # A late hand-over left the survey of its epoch no time
 
-**Found by** CI: `test_prover_in_status_urls_stops_the_recovery` sometimes got `quorum_missing` instead of `block_data_missing`.
+**Found by** a run of the cluster tests: `test_prover_in_status_urls_stops_the_recovery` sometimes got `quorum_missing` instead of `block_data_missing`.
+It did in 2 of 10 repeats on a loaded machine.
 
 **Cause.** The survey's timeout ran from the start of the draft. After a hand-over near its end, the last survey named only the validators
 that had already reached the new epoch, so the draft told the operator to start validators that were running.

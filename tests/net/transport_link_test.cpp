@@ -44,6 +44,26 @@ TEST(TransportBootstrapTest, ValidatorReachesTheOnlyRespondingHolderInItsThirdAt
   EXPECT_TRUE(validator.wait_for_link_events(bootstrap_peer, 1));
 }
 
+TEST(TransportBootstrapTest, ClientReachesTheOnlyRespondingEndpoint) {
+  const LoopbackChain loopback;
+  const ChainContext& chain = loopback.get_context();
+  for (uint32_t index = 0; index < chain.get_member_count(NodeRole::producer); ++index) {
+    loopback.get_port(make_producer_id(index)).listen();
+  }
+  HostOptions client_options = make_host_options(chain, client_id);
+  std::vector<LoopbackSocket> ports;
+  for (int index = 0; index < 16; ++index) {
+    client_options.bootstrap_addresses.push_back(ports.emplace_back(LoopbackSocket::reserve_port()).get_address());
+    if (index != 0) ports.back().listen();
+  }
+  HostOptions holder_options = make_host_options(chain, producer_0);
+  holder_options.listen_address = ports.front().get_address();
+  const TestHost holder(chain, holder_options);
+  TestHost client(chain, client_options);
+  client.connect(bootstrap_peer);
+  EXPECT_TRUE(client.wait_for_link_events(bootstrap_peer, 1));
+}
+
 TEST_F(TransportLinkTest, LinksEveryAllowedPairOfRolesInBothDirections) {
   struct Pair {
     NodeId dialler;

@@ -73,9 +73,11 @@ void TlsTransport::connect(NodeId peer) {
                      format_node_id(options_.self), format_node_id(peer));
   if (std::exchange(get_link(peer).is_requested, true)) return;
   dial_missing_connections(peer);
-  if (peer != bootstrap_peer || options_.self.role == NodeRole::client) return;
-  const bool dials_current_holders = options_.self.role != NodeRole::validator || !options_.listen_address.empty() ||
-                                     ++bootstrap_request_count_ % validator_parallel_dial_period == 0;
+  if (peer != bootstrap_peer) return;
+  // A client has no hand-overs to deliver, and dials the current holders anyway.
+  const bool dials_current_holders = options_.self.role != NodeRole::client &&
+                                     (options_.self.role != NodeRole::validator || !options_.listen_address.empty() ||
+                                      ++bootstrap_request_count_ % validator_parallel_dial_period == 0);
   scheduler_.schedule(parallel_dial_delay, [this, dials_current_holders, generation = bootstrap_generation_] {
     if (handler_ != nullptr && generation == bootstrap_generation_) dial_bootstrap_candidates(dials_current_holders);
   });
