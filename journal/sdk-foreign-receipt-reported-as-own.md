@@ -16,7 +16,9 @@ ledger are exactly as if the SDK had sent it. An interrupted payment of 0.2.0 ke
 
 An expiry height that is higher than the SDK could have chosen exposes another program too. What remains is a transaction with the very bytes
 that the old SDK could have signed. Refusing it would refuse every finished payment of an old store with a caller's reference, since
-those stores record a sent and an unsent reservation alike. That case is open.
+those stores record a sent and an unsent reservation alike. That case is open. A prototype that refused it
+passed the expected failure, and gave `possible_duplicate` for the store's own finished payment in both "each key is paid once" cases of 0.1.0. No rule can pass all
+three: the store, the signer and the ledger have the same bytes whichever program sent the transaction, and the required answers differ.
 
 **Test.** `sdk/test/cluster/restored-stores.test.ts`: "another program's equal transfer". `old-stores.test.ts` has the cases of
 0.1.0, the last as an expected failure.
