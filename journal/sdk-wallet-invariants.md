@@ -9,7 +9,7 @@ twice in six ways. Version 0.2.1 replaces those rules with these.
    [never counts as another payment](sdk-pruned-receipt-hides-others.md); only `firstNonce` and `skippedNonces` exempt a nonce.
 2. Each keyed operation of another sender is indexed, whatever its kind or outcome.
 3. A store *assigns* a reserved nonce only in a window whose claim id was stored after the process started. Claim ids are random and
-   have sequence numbers, so running workers adopt the claim of one that starts.
+   have sequence numbers, so running workers adopt the claim of one that starts, if the store has `detectsRestores`.
 4. A request is signed only with an assigned nonce, after each nonce of the lower claimed windows is used or assigned in this store.
 5. A changed `instanceId`, a lower counter, or a missing record that the process has seen discards all that the process has cached.
 6. A receipt without the key's hash is the key's only if the store recorded that transaction's hash before it was sent.
@@ -47,5 +47,5 @@ A store of an older version reads the wallet's history once. `npm run bench`, on
 ## What cannot be decided
 
 A database loses committed records and keeps its `instanceId`, a running worker has seen none of them, and their transaction is still
-in flight. Everything that this worker can read is then the same as if the payment had never been requested. Only a claim for every
-batch would close that, so the store's contract requires durable commits, or a changed `instanceId`.
+in flight. Everything that this worker can read is then the same as if the payment had never been requested. So workers
+[share a window](sdk-invisible-restore.md) only if the store declares that this cannot happen.

@@ -19,6 +19,8 @@ const pageSize = 4096;
 export class FileStore implements PaymentStore {
   /** The inode number of the data file. */
   readonly instanceId: string;
+  /** A running worker keeps the data file open, so replacing that file or its directory takes no commit from it. */
+  readonly detectsRestores = true;
   /** `format_version`; `WALLET`: the next nonce; `WALLET/"KEY"`: the nonce, a space and the operation. */
   readonly #database: RootDatabase<string, string>;
 

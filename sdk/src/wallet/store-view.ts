@@ -1,3 +1,5 @@
+import { randomBytes } from "node:crypto";
+
 import { LedgerError } from "../errors.js";
 import type { RetryState } from "../transport/retry.js";
 import { ImportProgress } from "./import-progress.js";
@@ -16,6 +18,10 @@ export class StaleViewError extends LedgerError {
  * view becomes stale: it refuses writes, and its successor starts without cached state, as a new process does.
  */
 export class StoreView implements PaymentStore {
+  /** The value of this view's claim records. */
+  readonly id = randomBytes(16).toString("hex");
+  /** Whether this view may assign nonces in a window that another worker has claimed. */
+  readonly sharesWindows: boolean;
   readonly progress = new ImportProgress();
   /** The highest window that this store has claimed during the life of this view. */
   ownedWindow: bigint | undefined;
@@ -35,6 +41,7 @@ export class StoreView implements PaymentStore {
   ) {
     this.#walletStore = ensureNextNonce(store);
     this.#instanceId = store.instanceId;
+    this.sharesWindows = store.detectsRestores === true;
   }
 
   async reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint) {

@@ -24,6 +24,12 @@ export interface PaymentStore {
   readonly instanceId?: string;
 
   /**
+   * Set it to true only if no commit is ever lost under a running worker without a change of `instanceId`. Workers then
+   * share nonce windows, and pay concurrently. Otherwise they take turns, and each turn costs a claim and a fence.
+   */
+  readonly detectsRestores?: boolean;
+
+  /**
    * Returns each request's reservation. It handles the requests in order, in one serializable transaction that is
    * durable before the promise resolves:
    *

@@ -137,7 +137,7 @@ export class WindowOwner {
     const content = createCancellation(last);
     if (last === range.last) {
       content.expiryHeight = claimIdMin + (randomBytes(8).readBigUInt64LE() % claimIdMin);
-      const [record] = await insertRecords(view, [[`claim/${content.expiryHeight}`]]);
+      const [record] = await insertRecords(view, [[`claim/${content.expiryHeight}`, view.id]]);
       view.firstClaimSequence ??= record?.nonce;
     }
     return decodeClaim((await this.dependencies.submitter.consumeNonce(first, content, retryState)).transaction);
@@ -168,12 +168,16 @@ export function findAllocationStart(usedRanges: readonly UsedRange[], nonceMin: 
 /**
  * Takes the window of a claim whose id a worker stored during the life of `view`. An earlier id proves nothing: the store
  * may be a copy or a backup, whose original has assigned more nonces of that window.
+ *
+ * A view detects the loss of its own assignments, but that of another worker's only through `instanceId`. It would assign
+ * their nonces again while their transactions are in flight, so without `sharesWindows` it takes only its own claims.
  */
 async function adoptClaim(view: StoreView, { id, window }: Claim): Promise<"adopted" | "ignored" | "foreign"> {
   if (id < claimIdMin) return "ignored";
   const [record] = await findRecords(view, [`claim/${id}`]);
   if (record === undefined) return "foreign";
   if (view.firstClaimSequence === undefined || record.nonce < view.firstClaimSequence) return "ignored";
+  if (!view.sharesWindows && record.operation !== view.id) return "ignored";
   await insertLegacyClaim(view, window);
   view.ownedWindow = getMaximum(view.ownedWindow ?? window, window);
   return "adopted";

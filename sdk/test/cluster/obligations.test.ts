@@ -1,6 +1,7 @@
 // Seeded sequences of payments, kills, copies and restores. Each obligation has a hidden id, its amount, so the ledger
 // shows how often it was paid, whatever the wallet reported. PROOFLEDGER_SDK_SEEDS=FIRST-LAST selects other seeds.
-// Each seed runs a second time with pruning, an archive that is sometimes absent, connection resets and failovers.
+// Each seed runs a second time with pruning, an archive that is sometimes absent, connection resets and failovers,
+// and a third time with a store that does not report those failovers.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -18,7 +19,7 @@ import {
 } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { forwardAvailableReceipts, type MockRequest, startMockProducer } from "../support/mock-producer.js";
-import { MemoryStore, type StoreTables } from "../support/wallets.js";
+import { createDefaultStore, MemoryStore, type StoreTables } from "../support/wallets.js";
 
 const [firstSeed = 1, lastSeed = 12] = process.env.PROOFLEDGER_SDK_SEEDS?.split("-").map(Number) ?? [];
 const stepCount = 30;
@@ -70,6 +71,7 @@ class Scenario {
     private readonly account: number,
     private readonly seed: number,
     private readonly hasHistoryFaults: boolean,
+    private readonly detectsRestores: boolean,
   ) {}
 
   async runSteps(): Promise<void> {
@@ -156,7 +158,7 @@ class Scenario {
     };
     const urls = [await startMockProducer(this.context, (request) => respond(false, request))];
     if (this.hasHistoryFaults) urls.push(await startMockProducer(this.context, (request) => respond(true, request)));
-    const store = new MemoryStore(tables);
+    const store = this.detectsRestores ? new MemoryStore(tables) : createDefaultStore(tables);
     const commit: PaymentStore["reserveNonces"] = store.reserveNonces.bind(store);
     store.reserveNonces = async (...parameters) => {
       if (worker.isKilled) killWorker();
@@ -171,13 +173,13 @@ class Scenario {
     return worker;
   }
 
-  /** A restore in place keeps `instanceId`. A database that is restored under running workers reports another. */
+  /** A restore in place keeps `instanceId`. With `detectsRestores`, one under running workers changes it. */
   async #restoreStore(store: MemoryStore, areWorkersRunning: boolean): Promise<void> {
     store.restoreBackup(this.#drawItem(this.#backups.slice(-2)));
     for (const [index, worker] of this.#workers.entries()) {
       if (worker.store.tables !== store.tables) continue;
-      if (areWorkersRunning) worker.store.instanceId = `restore-${this.#drawCount}`;
-      else this.#workers[index] = await this.#startWorker(store.tables);
+      if (!areWorkersRunning) this.#workers[index] = await this.#startWorker(store.tables);
+      else if (this.detectsRestores) worker.store.instanceId = `restore-${this.#drawCount}`;
     }
   }
 
@@ -284,11 +286,16 @@ void describe("each obligation executes exactly once", { concurrency: 6 }, () =>
   before(() => cluster.start());
   after(() => cluster.stop());
 
+  const variants = [
+    ["", false, true],
+    [", with pruning, resets and failovers", true, true],
+    [", with pruning, resets and unreported failovers", true, false],
+  ] as const;
   for (let seed = firstSeed; seed <= lastSeed; seed++) {
-    for (const hasHistoryFaults of [false, true]) {
-      test(`seed ${seed}${hasHistoryFaults ? ", with pruning, resets and failovers" : ""}`, async (context) => {
-        const account = 10 + 2 * (seed - firstSeed) + Number(hasHistoryFaults);
-        const scenario = new Scenario(cluster, context, account, seed, hasHistoryFaults);
+    for (const [index, [description, hasHistoryFaults, detectsRestores]] of variants.entries()) {
+      test(`seed ${seed}${description}`, async (context) => {
+        const account = 10 + variants.length * (seed - firstSeed) + index;
+        const scenario = new Scenario(cluster, context, account, seed, hasHistoryFaults, detectsRestores);
         await scenario.runSteps().catch((error: unknown) => {
           context.diagnostic(scenario.log.join("\n"));
           throw error;

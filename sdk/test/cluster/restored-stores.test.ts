@@ -7,9 +7,9 @@ import { after, before, describe, test } from "node:test";
 import { createSigner, UnresolvedError, type WalletOptions } from "../../src/index.js";
 import { deriveKeyTag, keyTagModulus } from "../../src/wallet/intent.js";
 import { Cluster, createPayments, openingBalance } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import {
   assertPaidTotal,
+  createDefaultStore,
   createHookedSigner,
   createTransferOperation,
   listNonces,
@@ -95,21 +95,39 @@ void describe("a key that is repeated with a copied, restored or new store", { c
     assert.deepEqual((await idle.pay(createRequest("paid"))).transaction, transaction);
   });
 
-  test("an idle worker fences a payment in flight after a restore that it cannot detect", async () => {
-    const store = new MemoryStore();
-    const idle = await createWallet(36, new MemoryStore(store.tables));
-    await (await createWallet(36, store)).pay(createRequest("first"));
-    await idle.pay(createRequest("second"));
-    const backup = store.createBackup();
-    await abandonPayment(36, store, createRequest("gap"));
-    await abandonPayment(36, store, createRequest("delayed"));
-    const [reservation] = await store.findReservations(`${cluster.createClient().chainId}/36`, ["delayed"]);
-    store.restoreBackup(backup);
-    const { operation } = (await idle.pay(createRequest("delayed"))).transaction;
-    const statuses = await cluster.sendTransactions(36, [{ nonce: reservation?.nonce ?? assert.fail(), operation }]);
-    expectKnownFailure("a restore that keeps instanceId is invisible to a worker that saw no lost record", () => {
-      assert.deepEqual(statuses, ["conflict"]);
+  for (const [account, instanceId] of [
+    [36, "primary"],
+    [37, undefined],
+  ] as const) {
+    test(`an idle worker fences a payment in flight after a restore that keeps instanceId ${instanceId}`, async () => {
+      const { tables } = new MemoryStore();
+      const createStore = () => Object.assign(createDefaultStore(tables), { instanceId });
+      const store = createStore();
+      const idle = await createWallet(account, createStore());
+      await (await createWallet(account, store)).pay(createRequest("first"));
+      await idle.pay(createRequest("second"));
+      const backup = store.createBackup();
+      await abandonPayment(account, store, createRequest("gap"));
+      await abandonPayment(account, store, createRequest("delayed"));
+      const [reservation] = await store.findReservations(`${cluster.createClient().chainId}/${account}`, ["delayed"]);
+      store.restoreBackup(backup);
+      const { operation } = (await idle.pay(createRequest("delayed"))).transaction;
+      const rows = [{ nonce: reservation?.nonce ?? assert.fail(), operation }];
+      assert.deepEqual(await cluster.sendTransactions(account, rows), ["conflict"]);
+      await assertPaidTotal(idle, 3n);
     });
+  }
+
+  test("eight workers that take turns pay their own keys and common ones once", async () => {
+    const { tables } = new MemoryStore();
+    const workers = await Promise.all(Array.from({ length: 8 }, () => createWallet(38, createDefaultStore(tables))));
+    await Promise.all(
+      workers.map(async (worker, index) => {
+        listNonces(await worker.payBatch([...createPayments(5, 1, `own-${index}`), ...createPayments(5, 1, "common")]));
+        await worker.pay(createRequest(`last-${index}`));
+      }),
+    );
+    await assertPaidTotal(workers[0] ?? assert.fail(), 8n * 6n + 5n);
   });
 
   test("a wallet pays from firstNonce on, where a second store finds the payment", async () => {

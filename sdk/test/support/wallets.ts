@@ -19,7 +19,8 @@ export interface StoreTables {
 
 /** A connection to a database. Another object with the same `tables` stands for another process. */
 export class MemoryStore implements PaymentStore {
-  instanceId = "primary";
+  instanceId: string | undefined = "primary";
+  detectsRestores: boolean | undefined = true;
 
   constructor(readonly tables: StoreTables = { reservations: new Map(), nextNonces: new Map() }) {}
 
@@ -52,6 +53,11 @@ export class MemoryStore implements PaymentStore {
   restoreBackup(backup: StoreTables): void {
     Object.assign(this.tables, structuredClone(backup));
   }
+}
+
+/** Returns a connection with none of the optional properties that report a restore. */
+export function createDefaultStore(tables?: StoreTables): MemoryStore {
+  return Object.assign(new MemoryStore(tables), { instanceId: undefined, detectsRestores: undefined });
 }
 
 export async function createHookedSigner(
