@@ -100,6 +100,18 @@ class PayoutIdentityTest(PayoutTestCase):
         self.assert_error(self.run_payout(next_file, 1, amend=True, payout_nonce=ROW_FIRST_NONCE), "payout_ambiguous")
         self.assert_paid_exactly(rows + next_rows)
 
+    def test_amendment_that_equals_an_older_file_does_not_select_it(self):
+        self.run_payout(self.write_rows(SALARIES))
+        self.register_file(self.write_rows(SALARIES + [(4, 400, "salary")]), allow_repeats=True)
+        file, options = self.write_rows(SALARIES), {"amend": True, "allow_repeats": True}
+        self.assert_error(self.run_payout(file, 1, **options), "payout_ambiguous", f"--payout-nonce {LOG_FIRST_NONCE}")
+        self.assertTrue(self.run_payout(file, payout_nonce=LOG_FIRST_NONCE, **options)["is_already_paid"])
+        options["payout_nonce"] = ROW_FIRST_NONCE + len(SALARIES)
+        self.assert_error(self.run_payout(file, 1, **options), "payout_ambiguous", "add a column")
+        for _ in range(2):
+            self.run_payout(self.write_period(SALARIES, "february"), **options)
+            self.assert_paid_exactly(2 * SALARIES)
+
     def test_next_period_does_not_finish_an_interrupted_one(self):
         first_file, second_file = self.write_period(SALARIES, "week-1"), self.write_period(SALARIES, "week-2")
         self.register_file(first_file)

@@ -31,44 +31,72 @@ Result<Payout> find_payout_by_name(const PayoutLog& log, std::string_view option
   return make_error("payout_not_found", "{}: the wallet has no payout with the name \"{}\"", option, name);
 }
 
-/// Returns the payout that has paid a row of `file`, if receipts exclude all others. The log does not show the row of
-/// a nonce that paid nothing, so a payout with such a nonce is not excluded.
+/// Returns the nonce of a payment among `nonces` that matches a row of `file`, if any.
+Result<std::optional<Nonce>> find_matching_nonce(const PayoutFile& file, const NonceSet& nonces, MatchRule rule,
+                                                 PaymentHistory& history) {
+  std::optional<Nonce> matched_nonce;
+  return history
+      .search_rows(file.rows,
+                   {.payments = PaymentSet::from_nonces(nonces),
+                    .rule = rule,
+                    .selects_row = [](const PayoutRow&) { return true; }},
+                   [&](uint64_t, const PaidTransfer& paid) { matched_nonce = paid.nonce; })
+      .map([&] { return matched_nonce; });
+}
+
+/// Returns true if receipts show that `file` is an edit of no other payout than `payout`. The log does not show the row
+/// of a nonce that paid nothing, so a payout with such a nonce is not excluded.
+Result<bool> exclude_other_payouts(const PayoutFile& file, const Payout& payout, const PayoutLog& log,
+                                   const NonceSet& open_nonces, PaymentHistory& history) {
+  const NonceSet other_nonces = collect_row_nonces(log.batches) - collect_row_nonces(payout);
+  if (intersects(other_nonces, open_nonces)) return false;
+  const Result<NonceSet> unpaid_nonces = history.find_unpaid_nonces(other_nonces);
+  PROOFLEDGER_RETURN_IF_ERROR(unpaid_nonces);
+  if (!unpaid_nonces->empty()) return false;
+  return find_matching_nonce(file, other_nonces, MatchRule::similar, history).map(std::logical_not());
+}
+
+constexpr std::string_view amendment_advice =
+    "add the --name of the payout that the file replaces or, if that has none, --payout-nonce with the nonce of one of "
+    "its rows";
+
+/// `payout` has the key of `file`, but an edit of another payout's file may have had the same result.
+Status check_keyed_amendment(const PayoutFile& file, const Payout& payout, const PayoutLog& log,
+                             const NonceSet& open_nonces, PaymentHistory& history) {
+  const Result<bool> is_unique = exclude_other_payouts(file, payout, log, open_nonces, history);
+  PROOFLEDGER_RETURN_IF_ERROR(is_unique);
+  if (*is_unique) return {};
+  return make_error("payout_ambiguous",
+                    "--amend: {} is the file of a payout, but may be an edit of another one's; {}. --payout-nonce {} "
+                    "selects the former, and the wallet's latest row has the nonce {}",
+                    file.path.string(), amendment_advice, payout.front().payout_nonce,
+                    last(collect_row_nonces(log.batches)));
+}
+
+/// Returns the payout that has paid a row of `file`, if receipts exclude all others.
 Result<Payout> find_amended_payout(const PayoutFile& file, const PayoutOptions& options, const PayoutLog& log,
                                    const NonceSet& open_nonces, PaymentHistory& history) {
-  constexpr std::string_view advice =
-      "add the --name of the payout that the file replaces or, if that has none, --payout-nonce with the nonce of one "
-      "of its rows";
-  std::optional<Nonce> matched_nonce;
-  const auto search_rows = [&](const NonceSet& nonces, MatchRule rule) {
-    matched_nonce.reset();
-    return history.search_rows(file.rows,
-                               {.payments = PaymentSet::from_nonces(nonces - open_nonces),
-                                .rule = rule,
-                                .selects_row = [](const PayoutRow&) { return true; }},
-                               [&](uint64_t, const PaidTransfer& paid) { matched_nonce = paid.nonce; });
-  };
   const NonceSet row_nonces = collect_row_nonces(log.batches);
   if (row_nonces.empty()) return make_error("payout_not_found", "--amend: no payout of the wallet has sent a row");
-  PROOFLEDGER_RETURN_IF_ERROR(search_rows(row_nonces, MatchRule::equal));
-  if (!matched_nonce) {
+  const auto matched_nonce = find_matching_nonce(file, row_nonces - open_nonces, MatchRule::equal, history);
+  PROOFLEDGER_RETURN_IF_ERROR(matched_nonce);
+  if (!*matched_nonce) {
     return make_error("payout_not_found",
                       "--amend: no payout has paid a row of {} with the same recipient, amount and reference; {}. The "
                       "wallet's latest row has the nonce {}",
-                      file.path.string(), advice, last(row_nonces));
+                      file.path.string(), amendment_advice, last(row_nonces));
   }
-  const Nonce paid_nonce = *matched_nonce;
+  const Nonce paid_nonce = **matched_nonce;
   Payout payout = log.list_batches(log.find_batch(paid_nonce)->payout_nonce);
-  const NonceSet other_nonces = row_nonces - collect_row_nonces(payout);
-  if (is_identified_by_rows(file, options) && !intersects(other_nonces, open_nonces)) {
-    const Result<NonceSet> unpaid_nonces = history.find_unpaid_nonces(other_nonces);
-    PROOFLEDGER_RETURN_IF_ERROR(unpaid_nonces);
-    PROOFLEDGER_RETURN_IF_ERROR(search_rows(other_nonces, MatchRule::similar));
-    if (unpaid_nonces->empty() && !matched_nonce) return payout;
+  if (is_identified_by_rows(file, options)) {
+    const Result<bool> is_unique = exclude_other_payouts(file, payout, log, open_nonces, history);
+    PROOFLEDGER_RETURN_IF_ERROR(is_unique);
+    if (*is_unique) return payout;
   }
   return make_error("payout_ambiguous",
                     "--amend: the rows of {} do not identify one payout; {}. The payment at nonce {} equals a row, and "
                     "the wallet's latest row has the nonce {}",
-                    file.path.string(), advice, paid_nonce, last(row_nonces));
+                    file.path.string(), amendment_advice, paid_nonce, last(row_nonces));
 }
 
 Result<std::optional<PayoutBatch>> find_predecessor(const PayoutOptions& options, const PayoutLog& log,
@@ -105,9 +133,12 @@ Result<PayoutSelection> select_payout(const PayoutFile& file, const PayoutOption
     payout = find_payout_by_nonce(log, "--payout-nonce", *options.payout_nonce);
     if (payout && !keyed_payout.empty() && *payout != keyed_payout) {
       return make_error("payout_ambiguous",
-                        "--payout-nonce: {} is the file of another payout, whose rows start at nonce {}",
+                        "--payout-nonce: {} is the file of another payout, whose rows start at nonce {}. To amend the "
+                        "selected payout with these rows, add a column that distinguishes them, such as the period",
                         file.path.string(), keyed_payout.front().first_row_nonce);
     }
+  } else if (!keyed_payout.empty() && options.is_amendment && options.name.empty()) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_keyed_amendment(file, keyed_payout, log, open_nonces, history));
   } else if (keyed_payout.empty() && (options.is_amendment || options.retries_failed_rows)) {
     if (!options.name.empty()) {
       payout = find_payout_by_name(log, options.is_amendment ? "--amend" : "--retry-failed", options.name);
