@@ -97,7 +97,8 @@ Height SnapshotSync::find_local_height(Height height_max) const {
 
 void SnapshotSync::update() {
   downloader_.update();
-  if (!is_active_ && context_.host.has_current_state()) request_required_snapshot();
+  // The state need not be current: that takes a new final block, which may need the holder that awaits the snapshot.
+  if (!is_active_ && context_.pipeline.has_state()) request_required_snapshot();
   if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
   if (!unverified_heights_.empty() && *unverified_heights_.begin() <= context_.pipeline.get_finalized_height()) {

@@ -37,6 +37,37 @@ TEST(PrunedHistoryLossTest, ProducerWithCorruptSnapshotsGetsANewOneFromAPeer) {
   cluster.finish();
 }
 
+TEST(PrunedHistoryLossTest, ArchivesWriteASnapshotWhileTheChainIsHalted) {
+  ClusterOptions options = make_retention_options();
+  options.settings.producer.retention_block_count = 1;
+  SimulatedCluster cluster(options);
+  for (uint32_t index = first_archive_index; index < 8; ++index) {
+    ClusterMember& archive = cluster.get_member(make_producer_id(index));
+    archive.skips_periodic_snapshots = true;
+    archive.restart();
+  }
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 1000});
+  for (uint32_t index = 0; index < first_archive_index; ++index) {
+    cluster.wait_until("the producer has pruned",
+                       [&] { return cluster.get_member(make_producer_id(index)).get_number("pruned_height") != 0; });
+  }
+  cluster.stop_load();
+
+  for (uint32_t index = 0; index < 8; ++index) {
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    holder.restore_disk(holder.back_up_disk());
+    SimulatedFileSystem& disk = holder.host.get_file_system();
+    for (const Height height : list_snapshots(disk, "/data/snapshots")) {
+      ASSERT_LT(index, first_archive_index);
+      disk.flip_bit(get_snapshot_path("/data/snapshots", height), 8000);
+    }
+  }
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.wait_until_ready(20s);
+  cluster.finish();
+}
+
 TEST_F(RetentionTest, LostHeadersAffectOnlyTheQueriesThatNeedThem) {
   const DiskBackup backup = archive.back_up_disk();
   const Height backup_height = cluster.get_finalized_height();
