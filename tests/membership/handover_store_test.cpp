@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "simulator/simulated_file_system.hpp"
+#include "support/bad_sector_file.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -56,6 +57,48 @@ TEST_F(HandoverStoreTest, DamagedRecordIsDroppedWithItsSuccessorsAndFetchedAgain
   EXPECT_EQ(open_store()->get_chain()->membership.epoch, 1);
   ASSERT_TRUE(open_store()->append(std::span(handovers).subspan(1)));
   EXPECT_EQ(open_store()->get_chain()->membership.epoch, 4);
+}
+
+TEST_F(HandoverStoreTest, UnreadableRecordIsDroppedWithItsSuccessorsAndFetchedAgain) {
+  for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
+  std::set<uint64_t> bad_offsets;
+  DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets);
+  });
+  const DiskImage image = disk.copy_image();
+  for (Epoch epoch = 0; epoch < handovers.size(); ++epoch) {
+    disk.restore_image(image);
+    bad_offsets = {epoch * RecordLog::page_size};
+    const auto store = HandoverStore::open(file_system, "/data", chains[0].get_context()).value();
+    ASSERT_EQ(store->get_chain()->membership.epoch, epoch);
+    ASSERT_TRUE(store->append(std::span(handovers).subspan(epoch)));
+    EXPECT_EQ(encode(store->read_handovers(0, SIZE_MAX)), encode(handovers));
+  }
+}
+
+/// Fails the read after `remaining_count` others.
+class FailedReadFile final : public FileDecorator {
+ public:
+  FailedReadFile(std::unique_ptr<File> base, int& remaining_count)
+      : FileDecorator(std::move(base)), remaining_count_(remaining_count) {}
+
+  size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
+    if (remaining_count_-- == 0) throw IoError("failed read");
+    return FileDecorator::read_at(offset, output);
+  }
+
+ private:
+  int& remaining_count_;
+};
+
+TEST_F(HandoverStoreTest, SingleFailedReadDropsNoRecord) {
+  ASSERT_TRUE(open_store()->append(handovers));
+  int remaining_count = 0;
+  DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<FailedReadFile>(std::move(file), remaining_count);
+  });
+  EXPECT_EQ(HandoverStore::open(file_system, "/data", chains[0].get_context()).value()->get_chain()->membership.epoch,
+            4);
 }
 
 }  // namespace
