@@ -39,6 +39,10 @@ HolderMonitor::HolderMonitor(const RecoveryContext& context)
   });
 }
 
+Height HolderMonitor::get_reported_height() const {
+  return sampled_heights_[sample_count - 2];
+}
+
 bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t pruned_domain_count_min) const {
   const PeerTable& peers = context_.holder.peers;
   const std::vector<ProducerMember>& holders = context_.holder.chain->membership.producers;
@@ -69,9 +73,8 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
       expected_heights += holder.is_archive ? final_heights : heights & final_heights;
       continue;
     }
-    // Its heartbeat may not cover the newest blocks yet.
     if (status.history.state == HistoryState::complete) {
-      heights += HeightInterval(status.history.finalized_height + 1, UINT64_MAX);
+      heights += HeightInterval(std::max(status.history.finalized_height, get_reported_height()) + 1, UINT64_MAX);
     } else {
       // In any other state, it may claim blocks that it has not read since its start.
       heights.clear();
@@ -146,9 +149,8 @@ void HolderMonitor::add_copy_counts(NodeStatus& status) const {
     holdings.push_back(get_held_heights(peers.get_status(index)));
     stored_height = std::max(stored_height, peers.get_status(index).durable_height);
   }
-  // Heartbeats may not cover the blocks of the last second yet.
   HeightSet final_heights;
-  final_heights += HeightInterval(1, sampled_heights_[sample_count - 2] + 1);
+  final_heights += HeightInterval(1, get_reported_height() + 1);
   // The pipeline stops before a final block that no holder has.
   if (sampled_heights_.front() == context_.pipeline.get_finalized_height() &&
       stored_height < sampled_certified_heights_.front()) {

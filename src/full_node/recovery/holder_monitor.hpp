@@ -22,6 +22,8 @@ class HolderMonitor {
   void add_status(NodeStatus& status) const;
 
  private:
+  /// Returns the finalized height of 1 to 2 s ago. The heartbeats of a working holder may not cover later blocks yet.
+  Height get_reported_height() const;
   /// Returns true if, without the live holders at `removed_indexes`, too few keep some shard for three copies of it to
   /// remain when the tolerated number of them lie. It relies on no claim of blocks, which liars could withhold.
   bool removes_assigned_holders(const MembershipDelta& delta, const std::set<uint32_t>& removed_indexes) const;

@@ -39,6 +39,20 @@ class ArchiveRemovalTest : public RetentionTest {
   const MembershipDelta removal{.producers = {{.index = first_archive_index}}};
 };
 
+TEST(HolderRemovalTest, HolderWithAStalledDiskIsNoCopyOfLaterBlocks) {
+  SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 10});
+  cluster.run_for(2s);
+  cluster.get_member(make_producer_id(2)).host.settings.sync_duration = {10min, 10min};
+  cluster.run_for(3s);
+  cluster.change_membership({.producers = {{3, cluster.get_plan().create_producer(3)}}});
+  const Height height = cluster.get_finalized_height();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
+  EXPECT_GT(cluster.get_finalized_height(), height);
+}
+
 TEST_F(ArchiveRemovalTest, PrunedBlocksKeepFourCopies) {
   expect_refusal(removal);
   cancel_refused_removal(cluster);

@@ -1,0 +1,14 @@
+# A removal counted a stalled disk as a copy of all later blocks
+
+**Found by** a model tester of the core. With the disks of two of six holders stalled, the replacement of two others was applied, and
+left a final block on two members.
+
+**Cause.** The guard credited a holder with every block above its last heartbeat, however far that heartbeat lagged.
+
+**Fix.** It credits only the blocks of the last one to two seconds, as the copy counts of the status do.
+
+**Test.** `HolderRemovalTest.HolderWithAStalledDiskIsNoCopyOfLaterBlocks`.
+
+**Cost.** A removal that needs a holder waits while that holder's disk lags by over a second.
+
+**Limit.** A disk that stalls within about two seconds before the removal is ordered counts like one that fails just after it.
