@@ -825,6 +825,9 @@ components:
       additionalProperties: false
       properties:
         handovers: {type: array, items: {$ref: "#/components/schemas/Handover"}}
+    NonceOutcome:
+      description: "`cancelled` if `cancel_nonces` used the nonce, and the request named no operation."
+      anyOf: [{$ref: "#/components/schemas/Outcome"}, {enum: [cancelled]}]
     TransactionStatus:
       description: |
         | `status` | Meaning at `finalized_height` | `resubmit` |
@@ -841,7 +844,7 @@ components:
         status: {enum: [unknown, pending, final, expired, conflict]}
         resubmit: {type: boolean}
         finalized_height: {$ref: "#/components/schemas/Height"}
-        outcome: {$ref: "#/components/schemas/Outcome"}
+        outcome: {$ref: "#/components/schemas/NonceOutcome"}
         height: {$ref: "#/components/schemas/Height"}
         receipt: {$ref: "#/components/schemas/Receipt"}
     BatchRequest:
@@ -890,7 +893,7 @@ components:
       properties:
         status: {enum: [unknown, pending, final, expired, conflict, refused]}
         resubmit: {type: boolean}
-        outcome: {$ref: "#/components/schemas/Outcome"}
+        outcome: {$ref: "#/components/schemas/NonceOutcome"}
         height: {$ref: "#/components/schemas/Height"}
         proof_index: {type: integer, minimum: 0}
         record_index: {type: integer, minimum: 0}

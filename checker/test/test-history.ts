@@ -114,7 +114,8 @@ export class TestHistory {
   /** Adds a look-up of the receipt's own nonce, unless `overrides` names another. */
   addLookup(receipt: Receipt, overrides: { nonce?: string; outcome?: string } = {}): void {
     const { sender, nonce } = receipt.transaction;
-    const body = { ...createFinalResponse(receipt), finalized_height: 3, ...overrides };
+    const cancellation = receipt.transaction.operation.kind === "cancel_nonces" && { outcome: "cancelled" };
+    const body = { ...createFinalResponse(receipt), ...cancellation, finalized_height: 3, ...overrides };
     this.addExchange("producer-1", 3500, { type: "lookup", sender, nonce: overrides.nonce ?? nonce }, 200, body);
   }
 

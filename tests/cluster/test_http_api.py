@@ -11,7 +11,8 @@ from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_response
 from harness import DEFAULT_BALANCE, SMALL_CLUSTER, ClusterTestCase, wait_until
 
 # A node serves its recent headers from memory, so damage to their files is not visible here.
-UNREACHABLE_RESPONSES = {("getBlock", "500")}
+# Headers are pruned in segments of 8,192, which this chain does not reach.
+UNREACHABLE_RESPONSES = {("getBlock", "500"), ("getBlock", "410")}
 
 
 def format_time(time_ms):
@@ -171,8 +172,15 @@ class HttpApiTest(ClusterTestCase):
                          for index in range(65536 // 4)]
         for offset in range(0, len(cancellations), 4096):
             self.submit_until_final(self.sign(*cancellations[offset:offset + 4096]))
+        self.check_cancelled_nonces()
         excess = self.sign((29, 1 << 62, make_transfer(21, 1)))[0]
         self.assertEqual(self.call("submitTransaction", excess, 429)["code"], "nonce_ranges_full")
+
+    def check_cancelled_nonces(self):
+        keys = [{"sender": 29, "nonce": nonce} for nonce in ("1", "7")]
+        rows = self.call("getTransactionStatuses", {"transactions": keys})["results"]
+        rows += [self.call("getTransaction", **key) for key in keys]
+        self.assertEqual([(row["status"], row["outcome"]) for row in rows], [("final", "cancelled")] * 4)
 
     def check_batch_rows(self):
         payment, signed_again, other, failing, fresh = self.sign(

@@ -280,8 +280,10 @@ export class Observations {
       transaction: receipt.transaction,
       exchange,
     };
+    const isCancelled =
+      request.type === "lookup" && !request.transaction_hash && receipt.transaction.operation.kind === "cancel_nonces";
     if (status === 200 && response.status !== "conflict")
-      requireEqual(response.outcome, outcome.record.outcome, "outcome");
+      requireEqual(response.outcome, isCancelled ? "cancelled" : outcome.record.outcome, "outcome");
     if (status === 200) requireEqual(response.height, outcome.height, "height");
     const keys = listNonces(receipt.transaction).map((nonce) => formatNonceKey(receipt.transaction.sender, nonce));
     const requireNonce = ({ sender, nonce }: { sender: number; nonce: string }) => {

@@ -201,7 +201,7 @@ export interface TransactionResponse {
   retryable?: boolean;
   /** In a batch: the row's record in the proof. */
   record_index?: number;
-  outcome?: Outcome;
+  outcome?: Outcome | "cancelled";
   height?: number;
   finalized_height?: number;
   receipt?: Receipt;

@@ -50,7 +50,7 @@ const char* get_refusal_detail(RefusalReason reason) {
 
 json::object make_status_object(const TransactionStatus& status) {
   json::object object{{"status", get_state_name(status.state)}, {"resubmit", should_resubmit(status.state)}};
-  if (status.outcome) object["outcome"] = get_outcome_name(*status.outcome);
+  if (status.outcome) object["outcome"] = status.is_cancelled ? "cancelled" : get_outcome_name(*status.outcome);
   if (status.height) object["height"] = *status.height;
   return object;
 }

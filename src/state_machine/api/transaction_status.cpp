@@ -24,6 +24,13 @@ class NonceRangeMap {
   std::map<TransactionKey, std::pair<Nonce, Value>> entries_;
 };
 
+void set_outcome(const StatusRequest& request, const Transaction& consumer, Outcome outcome,
+                 TransactionStatus& status) {
+  if (!is_requested_operation(request, consumer)) return;
+  status.outcome = outcome;
+  status.is_cancelled = !request.operation && std::holds_alternative<CancelNonces>(consumer.operation);
+}
+
 void set_final_state(const StatusRequest& request, const BulkLookupAnswer& answer, ReceiptIndex index,
                      TransactionStatus& status) {
   const BlockReceipts& receipts = answer.receipts[index.proof_index];
@@ -32,7 +39,7 @@ void set_final_state(const StatusRequest& request, const BulkLookupAnswer& answe
   status.state = is_requested ? TransactionState::final : TransactionState::conflict;
   status.height = receipts.proof.finality.headers.front().height;
   status.receipt_index = index;
-  if (is_requested) status.outcome = receipts.proof.records[index.record_index].outcome;
+  set_outcome(request, transaction, receipts.proof.records[index.record_index].outcome, status);
 }
 
 }  // namespace
@@ -66,7 +73,7 @@ std::vector<TransactionStatus> classify_transactions(std::span<const StatusReque
     } else if (const auto* const* pending = pending_transactions.find_value(request.key)) {
       status.state = TransactionState::pending;
       status.height = (*pending)->height;
-      if (is_requested_operation(request, (*pending)->transaction)) status.outcome = (*pending)->outcome;
+      set_outcome(request, (*pending)->transaction, (*pending)->outcome, status);
     } else if (request.expiry_height && *request.expiry_height <= answer.finalized_height) {
       status.state = TransactionState::expired;
     }

@@ -51,6 +51,8 @@ struct TransactionStatus {
   /// The transaction that consumed the nonce, for `final` and `conflict`.
   std::optional<Transaction> transaction;
   std::optional<ReceiptIndex> receipt_index;
+  /// The request names no operation, and `outcome` is that of a cancellation, so it does not mean a payment.
+  bool is_cancelled = false;
 };
 
 /// Returns true if `consumer`, which consumed the requested nonce, is the requested operation. Another expiry height or
