@@ -138,6 +138,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
+- [backup-after-block-repair](backup-after-block-repair.md): No backup was complete after a block had been repaired
 - [backup-after-interrupted-restore](backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
@@ -145,57 +146,81 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backup-test-signal-race](backup-test-signal-race.md): A backup test raced with the backup
 - [balance-files-misread](balance-files-misread.md): Balance and genesis account files were misread
 - [batch-loses-row-results](batch-loses-row-results.md): An executed batch could get no row results
+- [benchmark-ok-with-missed-targets](benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
 - [bulk-status-rests-on-one-claim](bulk-status-rests-on-one-claim.md): One producer could hide a receipt from `fetch_statuses`
-- [clock-excursion-changes-closed-periods](clock-excursion-changes-closed-periods.md): Open: most clocks jump ahead and return
+- [change-starved-under-overload](change-starved-under-overload.md): A membership change starved under overload
+- [check-accepted-invalid-configuration](check-accepted-invalid-configuration.md): `--check` accepted configurations that cannot start
+- [check-refused-installed-validator](check-refused-installed-validator.md): `--check` refused a validator that 0.2.0 had installed
+- [client-with-many-wallets](client-with-many-wallets.md): One client's overload refused another's single transfers
+- [clock-excursion-changes-closed-periods](clock-excursion-changes-closed-periods.md): Most clocks jumped ahead and returned, which changed closed periods
 - [closed-standard-streams](closed-standard-streams.md): A closed standard stream released the directory lock
+- [cluster-addresses-pinned](cluster-addresses-pinned.md): `--cluster` pinned each holder's index to an outdated address
 - [compiler-hardening](compiler-hardening.md): The programs had no stack protector
+- [complete-backup-of-unmounted-volumes](complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
+- [complete-backup-without-history](complete-backup-without-history.md): A backup without any block was complete
+- [constant-delay-taken-for-queue](constant-delay-taken-for-queue.md): A constant delay was taken for a queue
 - [corrected-clocks-wrong-bounds](corrected-clocks-wrong-bounds.md): Bounds excluded the true time after clocks were set back
+- [corrupt-handover-ended-node](corrupt-handover-ended-node.md): A corrupt hand-over could end a node
 - [corrupt-handover-served-as-empty](corrupt-handover-served-as-empty.md): A corrupt hand-over was served as an empty list
-- [cosigner-statement-omits-failures](cosigner-statement-omits-failures.md): Open: a cosigner's statement omits two failures
+- [cosigner-cannot-check-first-nonce](cosigner-cannot-check-first-nonce.md): The advice for a cosigner's second signature needed the sender's token
+- [cosigner-statement-omits-failures](cosigner-statement-omits-failures.md): A cosigner's statement omitted two failures
 - [country-before-currency-name](country-before-currency-name.md): "SA Rand" was paid in dollars, and "whole dollars" was refused
+- [cut-off-producer-masks-stake-alert](cut-off-producer-masks-stake-alert.md): A cut-off producer masked the alert for low stake
 - [damaged-header-recovery-fork](damaged-header-recovery-fork.md): One damaged header on the surviving disk made a recovery fork
 - [data-directory-of-another-chain](data-directory-of-another-chain.md): A prover of another chain made a directory unstartable
 - [data-directory-of-another-role](data-directory-of-another-role.md): A producer deleted its blocks after a validator had run on its directory
 - [dead-holder-not-replaceable](dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
 - [deal-drafted-twice](deal-drafted-twice.md): A deal that was drafted again executed twice
-- [deal-repeated-by-default-sender](deal-repeated-by-default-sender.md): A default draft repeated a deal of another sender (partly open)
+- [deal-hidden-by-one-producer](deal-hidden-by-one-producer.md): One producer could hide a deal of an earlier version
+- [deal-identity](deal-identity.md): One sequence of nonces for each deal
+- [deal-repeated-by-default-sender](deal-repeated-by-default-sender.md): A default draft repeated a deal of another sender
+- [deal-repeats-pending-deal](deal-repeats-pending-deal.md): A draft repeated a pending deal that left a party's balance unchanged
 - [deal-rows-reordered](deal-rows-reordered.md): A deal executed twice if its rows were reordered
-- [default-cluster-copies](default-cluster-copies.md): The default cluster has two copies if one holder lies
+- [default-cluster-copies](default-cluster-copies.md): The default cluster had two copies if one holder lies
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
 - [diagnosis-misses-lost-final-blocks](diagnosis-misses-lost-final-blocks.md): `diagnose` missed the loss of the newest final blocks
+- [document-contradictions](document-contradictions.md): Contradictions between the documents, and limits of the promises
 - [draft-expires-early](draft-expires-early.md): A draft expires before `--valid-for` (partly open)
-- [draft-repeats-deal-after-failure](draft-repeats-deal-after-failure.md): A deal executes twice after a failed draft (open)
-- [draft-repeats-direct-redemption](draft-repeats-direct-redemption.md): A draft repeats the same issuer's direct redemption (open)
+- [draft-repeats-deal-after-failure](draft-repeats-deal-after-failure.md): A deal executes twice after a failed draft
+- [draft-repeats-direct-redemption](draft-repeats-direct-redemption.md): A draft repeats the same issuer's direct redemption
 - [drafts-share-a-nonce](drafts-share-a-nonce.md): Two drafts with one nonce both reported `applied`
+- [dual-stack-listener](dual-stack-listener.md): A dual-stack listener refused a local proxy
 - [earlier-rules-version](earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [empty-option-value-pays](empty-option-value-pays.md): An empty option value paid
 - [empty-stream-page](empty-stream-page.md): The stream returned an empty page before its end
 - [explorer-failed-issuance](explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
 - [explorer-filter-misses](explorer-filter-misses.md): The filter reported false misses
 - [explorer-frozen-blocks](explorer-frozen-blocks.md): The latest blocks froze under the pointer
+- [explorer-leg-currency](explorer-leg-currency.md): The explorer showed a failed leg in the wrong currency
 - [explorer-old-balance](explorer-old-balance.md): The explorer kept an old balance
 - [explorer-pruned-statement](explorer-pruned-statement.md): A pruning producer showed no statement
 - [explorer-scroll-and-restart](explorer-scroll-and-restart.md): The explorer misled on phones and after a restart
 - [export-balances-stale](export-balances-stale.md): `export balances` omitted a payment that had a receipt
-- [failed-draft-loses-outcome](failed-draft-loses-outcome.md): A failed draft is reported as a duplicate (open)
+- [failed-draft-loses-outcome](failed-draft-loses-outcome.md): A failed draft is reported as a duplicate
 - [failed-open-discarded-index](failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
 - [failed-write-zeroed-attested-block](failed-write-zeroed-attested-block.md): A holder overwrote a new block with zeros, and attested it
 - [false-key-rotation](false-key-rotation.md): One producer faked a key rotation
+- [fatal-error-with-unread-log](fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
 - [faulty-leader-reuses-attestations](faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
+- [flood-evicts-authenticated-clients](flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [foreign-currency-paid](foreign-currency-paid.md): A file in another currency was paid in the sender's
 - [foreign-snapshots](foreign-snapshots.md): Snapshots of another chain displaced a producer's own
 - [forged-timestamps-after-faults](forged-timestamps-after-faults.md): A lying leader misdated blocks after a restart or failed views
 - [frozen-recipient-is-visible](frozen-recipient-is-visible.md): A payer can learn that a recipient is frozen
+- [full-store-volume](full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [future-statement-is-final](future-statement-is-final.md): A statement that begins in the future was called final
 - [genesis-clock-redates-blocks](genesis-clock-redates-blocks.md): A genesis from a fast clock redated blocks
 - [halt-moves-validators](halt-moves-validators.md): A long halt moved the validators to the producers
 - [halted-survivor-recovery-fork](halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [handover-only-on-removed-members](handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
 - [handovers-not-scrubbed](handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
+- [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
+- [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
 - [honest-snapshot-source-banned](honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
+- [http-cancelled-nonce-called-applied](http-cancelled-nonce-called-applied.md): The HTTP API called a cancelled nonce `applied`
 - [http-header-limit-bypassed](http-header-limit-bypassed.md): The HTTP header limit was not cumulative
 - [index-ingestion-read-error](index-ingestion-read-error.md): A failed read during ingestion listed payments twice
 - [index-log-write-abort](index-log-write-abort.md): A failed write to RocksDB's text log aborted the producer
@@ -203,14 +228,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [index-warning-not-json](index-warning-not-json.md): Warnings of the storage were not JSON records
 - [interrupted-initialization](interrupted-initialization.md): A failed `--initialize` could not be repeated
 - [invalid-registry-ends-producer](invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
+- [late-handover-shortens-survey](late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-validator-halt](late-validator-halt.md): A validator that starts late cannot restore a quorum (open)
+- [locked-removal-halt](locked-removal-halt.md): A power loss during the removal of a holder halted the chain
+- [locked-removal-with-survivor](locked-removal-with-survivor.md): A locked removal halted the chain if one holder had not restarted
 - [long-idle-interval](long-idle-interval.md): A long idle interval looked like a stall
 - [long-poll-exhausts-quota](long-poll-exhausts-quota.md): One long poll blocked all reads of its token
 - [long-poll-outlives-token](long-poll-outlives-token.md): A long poll outlived its revoked token
+- [long-stalls](long-stalls.md): Stalls of a minute from raised timeouts
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
+- [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
+- [member-exceeds-budgets](member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
+- [member-occupies-protocol-thread](member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [merged-report-finality-gap](merged-report-finality-gap.md): A merged report understated the finality gap
 - [misled-holder-unready](misled-holder-unready.md): A lying leader kept one holder unready
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
@@ -220,14 +252,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [nonce-without-reference](nonce-without-reference.md): Two callers got `applied` for one payment
 - [note-between-line-breaks-refused](note-between-line-breaks-refused.md): A quoted note between two line breaks was refused
 - [old-producer-on-upgraded-data](old-producer-on-upgraded-data.md): A producer of 0.1.0 opened an upgraded directory
+- [old-rules-after-failed-views](old-rules-after-failed-views.md): A lying leader could choose the rules of 0.1.0 after failed views
 - [opening-currency-blocks-stream](opening-currency-blocks-stream.md): One opening with a currency that is not ASCII stopped the outcome stream
 - [ordinary-files-refused](ordinary-files-refused.md): Ordinary spreadsheet files were refused
-- [outage-redates-corrected-blocks](outage-redates-corrected-blocks.md): Open: an outage redates blocks that corrected clocks stamped
+- [outage-before-handover](outage-before-handover.md): A membership change prolonged an outage by up to a minute
+- [outage-redates-corrected-blocks](outage-redates-corrected-blocks.md): An outage redated blocks that corrected clocks stamped
 - [output-destroys-file](output-destroys-file.md): Outputs destroyed keys, tokens and earlier results
+- [output-replaces-genesis](output-replaces-genesis.md): An output replaced the genesis, and an error was not valid JSON
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
 - [permanent-refusal-of-salting](permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
+- [power-loss-tore-old-header](power-loss-tore-old-header.md): A power loss destroyed an old, durable header
+- [producer-endpoints-overwritten](producer-endpoints-overwritten.md): `cluster remove` overwrote `producer_endpoints`
 - [promoted-archive-ready-too-early](promoted-archive-ready-too-early.md): A producer that became an archive was ready without its pruned blocks
 - [prover-ignores-stop-signal](prover-ignores-stop-signal.md): A prover ignored stop signals until its segment was proven
 - [prover-partition](prover-partition.md): A prover that only one follower reached got no work
@@ -242,57 +279,85 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
 - [redemption-draft-needs-history](redemption-draft-needs-history.md): A lost block stopped drafts of redemptions (partly open)
+- [redemption-with-scoped-issuer](redemption-with-scoped-issuer.md): An issuer with a scoped token repeated a redemption
+- [refusal-revealed-balance](refusal-revealed-balance.md): An overload refusal depended on another account's balance
+- [refused-key-could-execute](refused-key-could-execute.md): A permanently refused account key could execute
 - [reinstallation-keeps-outdated-start-id](reinstallation-keeps-outdated-start-id.md): A second installation kept an outdated start id
+- [removal-counted-stalled-disk](removal-counted-stalled-disk.md): A removal counted a stalled disk as a copy of all later blocks
 - [removal-guard-counted-unverified-copies](removal-guard-counted-unverified-copies.md): The removal guard counted copies that were not verified
 - [removal-guard-lapse](removal-guard-lapse.md): The guard against removing the last copies lapsed
 - [repeat-after-key-rotation](repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
 - [replaced-disk-receipt-size](replaced-disk-receipt-size.md): Receipts grow after a disk replacement
+- [replaced-producers-unreachable](replaced-producers-unreachable.md): No command found a local cluster whose producers had all been replaced
 - [replaced-segment-files](replaced-segment-files.md): A holder attested into a replaced block file
 - [request-flood-stops-finality](request-flood-stops-finality.md): A client without a token stopped finality
-- [restart-hides-stall](restart-hides-stall.md): Open: a restart hides a stall without a release quorum
+- [restart-dropped-stored-tail](restart-dropped-stored-tail.md): A restart of all holders dropped a deep tail
+- [restart-hides-stall](restart-hides-stall.md): A restart hid a stall without a release quorum
 - [restart-reported-validators-missing](restart-reported-validators-missing.md): Running validators were reported missing after the holders restarted
 - [restart-without-endorsement-quorum](restart-without-endorsement-quorum.md): A restart halts the chain while 2 of 7 holders are absent (open)
+- [restart-without-usable-snapshots](restart-without-usable-snapshots.md): A restart of all nodes halted the chain if the pruned producers had no usable snapshot
 - [restore-across-handover-fork](restore-across-handover-fork.md): A whole-cluster restore forked although a later member had every block
+- [restore-refused-store-volumes](restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
 - [retry-after-upgrade-refused](retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
 - [retry-with-printed-nonce](retry-with-printed-nonce.md): A retry with the printed nonce paid twice
 - [review-accepts-foreign-key](review-accepts-foreign-key.md): `transaction review` counted any key as a wallet's
 - [review-missed-halting-changes](review-missed-halting-changes.md): The review did not warn of four changes that halt the chain
-- [rollback-across-handover-fork](rollback-across-handover-fork.md): A rollback across a hand-over forks the chain (open)
+- [rollback-across-handover-fork](rollback-across-handover-fork.md): A rollback across a hand-over forked the chain
 - [rolled-back-disk-images](rolled-back-disk-images.md): A rolled-back site forked the chain
 - [rolling-upgrade-procedure](rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
 - [salt-tail-memory](salt-tail-memory.md): The tail took more memory than its limit assumed
 - [scoped-cosigner-cannot-draft](scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](scoped-draft-refused.md): A scoped token could not draft with `--nonce`
 - [secret-key-as-other-input](secret-key-as-other-input.md): A secret key was printed, or taken as a public key
+- [settings-that-stop-payments](settings-that-stop-payments.md): Accepted settings stopped all payments
 - [sharded-backup-lacked-replayed-blocks](sharded-backup-lacked-replayed-blocks.md): A sharding producer's backup lacked the blocks above its snapshot
 - [sharding-during-removal](sharding-during-removal.md): Does a lagging holder delete a shard whose other holders are being removed?
 - [sharding-stalled-by-honest-failures](sharding-stalled-by-honest-failures.md): Honest holders kept a sharded holder from deleting its surplus blocks
-- [slow-bootstrap-peer](slow-bootstrap-peer.md): A slow bootstrap peer delays a new holder (open)
+- [signer-constant-time](signer-constant-time.md): The bulk signer had no constant-time check
+- [silent-endpoints-recovery-fork](silent-endpoints-recovery-fork.md): Silent endpoints kept a relay from stopping a recovery
+- [simulator-exemptions-removed](simulator-exemptions-removed.md): Exemptions in the simulator hid bugs
+- [skipped-transfer-refused-after-receipt](skipped-transfer-refused-after-receipt.md): A lagging holder refused a paid transfer that a block had skipped
+- [slow-bootstrap-peer](slow-bootstrap-peer.md): A slow bootstrap peer delayed a new holder
 - [slow-clocks-lost-bounds](slow-clocks-lost-bounds.md): Clocks that were behind gave wrong times that counted as exact
 - [slow-link-fallback](slow-link-fallback.md): A validator with a long round trip never fell back
+- [slow-link-never-caught-up](slow-link-never-caught-up.md): A producer on a slow link never caught up
 - [snapshot-large-account](snapshot-large-account.md): One wallet with scattered nonces broke snapshot sync
+- [softened-fault-tests-reviewed](softened-fault-tests-reviewed.md): Review of softened fault tests
 - [split-amounts-and-totals-rows](split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
+- [stake-low-after-membership-change](stake-low-after-membership-change.md): `diagnose` reported `stake_low` after each membership change
+- [stale-certificate-copy](stale-certificate-copy.md): A stale certificate copy let a recovery lock less than a receipt
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled
+- [start-id-copy-ignored](start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [statement-counterparties](statement-counterparties.md): A JSON statement named one of several counterparties
+- [statement-leap-seconds](statement-leap-seconds.md): Leap seconds in `TZ` shifted a statement's times
 - [statement-on-slow-link](statement-on-slow-link.md): A long statement timed out on a slow link
 - [statement-skips-proof](statement-skips-proof.md): A lying producer bypassed a statement's proof
 - [status-response-exhausts-memory](status-response-exhausts-memory.md): One status request exhausted a producer's memory
+- [stop-signal-during-start](stop-signal-during-start.md): SIGTERM during a start was not a graceful stop
 - [stopping-a-copied-cluster](stopping-a-copied-cluster.md): `cluster down` on a copy stopped the original
 - [superseded-data-directory](superseded-data-directory.md): A return to superseded data directories forked the chain
 - [survey-blocked-by-fast-clock](survey-blocked-by-fast-clock.md): One draft from a fast clock blocked all later drafts
+- [surviving-prover-recovery-fork](surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
+- [surviving-relays-recovery-fork](surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
 - [token-registry-not-retried](token-registry-not-retried.md): A revoked token stayed valid after a transient read error
 - [transfer-writes-payout-log](transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
+- [transient-full-disk](transient-full-disk.md): A disk that was full for milliseconds ended the producer
 - [truncated-headers-backup-complete](truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 - [two-candidate-columns](two-candidate-columns.md): The wrong of two columns was paid
 - [unconfirmed-negative-answer](unconfirmed-negative-answer.md): One producer's negative answer was accepted
 - [unknown-during-snapshot-load](unknown-during-snapshot-load.md): A producer called a paid transfer unknown while it loaded a snapshot
 - [unread-responses-exhaust-memory](unread-responses-exhaust-memory.md): Small unread responses took gigabytes
-- [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector ends the producer after every start
+- [unread-standard-error](unread-standard-error.md): A node hung while nobody read its standard error
+- [unreadable-handover-sector](unreadable-handover-sector.md): An unreadable sector in `handovers` ended the node at every start
+- [unreadable-holder-counted-as-copy](unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
+- [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
+- [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [validator-ahead-of-reads](validator-ahead-of-reads.md): Open: a validator shows a final block that reads omit
 - [validator-header-gap](validator-header-gap.md): A validator that keeps all headers had a permanent gap
+- [validators-in-higher-view](validators-in-higher-view.md): Validators stayed in a higher view and stopped voting
 - [weighted-quota-burst](weighted-quota-burst.md): The burst of a submission quota ignored weights
 - [wrong-clock-distorts-ages](wrong-clock-distorts-ages.md): One wrong clock hid a stall or reported a backlog
 - [zero-scrub-interval](zero-scrub-interval.md): `scrub_interval_ms = 0` hung the producer
@@ -301,17 +366,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
+- [payout-amend-equals-older-file](payout-amend-equals-older-file.md): An amendment that equalled an older file reported that payout's receipts
 - [payout-amend-selects-wrong-payout](payout-amend-selects-wrong-payout.md): An unnamed `--amend` selected an unrelated payout
 - [payout-amended-pending-row-paid-twice](payout-amended-pending-row-paid-twice.md): Correcting a pending row paid both versions
-- [payout-amendment-after-conflict](payout-amendment-after-conflict.md): An amendment is refused after a failed transfer took a row's nonce (open)
+- [payout-amendment-after-conflict](payout-amendment-after-conflict.md): An amendment was refused after a failed transfer took a row's nonce
+- [payout-busy-recipient](payout-busy-recipient.md): A recipient with many nonce ranges stopped a payout
 - [payout-cache-after-restore](payout-cache-after-restore.md): After a restore, an old cache paid a file twice
-- [payout-cache-exceeds-query-quota](payout-cache-exceeds-query-quota.md): A wallet's second payout fails under a very small query quota (open)
+- [payout-cache-exceeds-query-quota](payout-cache-exceeds-query-quota.md): A wallet's second payout failed under a very small query quota
 - [payout-cache-overrides-cosigned-height](payout-cache-overrides-cosigned-height.md): `--cosigned-from-height` had no effect with a cache
 - [payout-cancelled-row-paid-after-sorting](payout-cancelled-row-paid-after-sorting.md): A cancelled row was paid if the file was continued in another order
 - [payout-cancelled-row-verifies-as-applied](payout-cancelled-row-verifies-as-applied.md): A cancelled row verified as `applied`
 - [payout-checkpoint-without-cache](payout-checkpoint-without-cache.md): With `--checkpoint` and no cache, a wallet with earlier payouts could not pay
 - [payout-concurrent-skip-paid](payout-concurrent-skip-paid.md): Of two concurrent `--skip-paid` runs, one reported paid rows as unpaid
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
+- [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
@@ -320,48 +388,65 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
+- [payout-own-query-debt](payout-own-query-debt.md): Under a query quota, a large payout failed on every run
+- [payout-pending-leg-without-net-change](payout-pending-leg-without-net-change.md): A continued payout missed a pending leg that a credit offset
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
+- [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
+- [payout-sender-and-account-columns](payout-sender-and-account-columns.md): Columns of the payer and of the account were ignored
 - [payout-skip-paid-counts-earlier-period](payout-skip-paid-counts-earlier-period.md): `--skip-paid` counted last month's salaries
 - [payout-skip-paid-counts-earlier-retry](payout-skip-paid-counts-earlier-retry.md): `--skip-paid` counted January's retry for February
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
 - [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
-- [payout-title-misread](payout-title-misread.md): A title selects the wrong currency or scale (open)
+- [payout-split-amount-with-unit](payout-split-amount-with-unit.md): `1,12,50 €` paid 12 dollars
+- [payout-subtotal-with-recipient](payout-subtotal-with-recipient.md): Subtotals with a recipient were paid, and `TotalEnergies` was refused
+- [payout-subtotals](payout-subtotals.md): Subtotal rows were paid, and three smaller misreadings
+- [payout-superseded-amendment](payout-superseded-amendment.md): A superseded `--amend` run paid a withdrawn row
+- [payout-title-misread](payout-title-misread.md): A title selected the wrong currency or scale
 - [payout-token-quota](payout-token-quota.md): Under a quota, a payout failed on every repetition
 - [payout-two-edited-fields](payout-two-edited-fields.md): An unnamed file with two edited fields in every row is paid again
+- [payout-unknown-unit-abbreviation](payout-unknown-unit-abbreviation.md): `Amount (RM)` was paid in dollars
+- [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
 
 ### SDK
 
 - [sdk-account-stream-blocked](sdk-account-stream-blocked.md): An exchange ended an account's verified stream
+- [sdk-batch-on-slow-uplink](sdk-batch-on-slow-uplink.md): A large batch made no progress on a slow uplink
+- [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
 - [sdk-copied-store-pays-twice](sdk-copied-store-pays-twice.md): A copied store paid a key twice
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
+- [sdk-fence-exhausts-quota](sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
 - [sdk-first-nonce-not-applied](sdk-first-nonce-not-applied.md): A wallet paid below its `firstNonce`
 - [sdk-foreign-receipt-reported-as-own](sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
-- [sdk-invisible-restore](sdk-invisible-restore.md): A restore that keeps `instanceId` can repeat a payment in flight
+- [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
 - [sdk-own-missing-receipt-blocks-wallet](sdk-own-missing-receipt-blocks-wallet.md): A pruned or lost receipt of the store's last payment blocked the wallet
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
-- [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): One pruned receipt made the import discard available ones
+- [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
+- [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
 - [sdk-request-read-late](sdk-request-read-late.md): A reused request object was read after the call had returned
 - [sdk-response-exhausts-heap](sdk-response-exhausts-heap.md): One response exhausted the client's heap
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
+- [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
+- [sdk-signer-change-repeats-key](sdk-signer-change-repeats-key.md): `allowDuplicate` repeated a key of 0.1.0 after a change of signer
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments
-- [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned (open)
+- [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
+- [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners
@@ -369,8 +454,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-stream-time-bounds](sdk-stream-time-bounds.md): The verified stream accepted forged time bounds
 - [sdk-surrogate-keys-share-reference](sdk-surrogate-keys-share-reference.md): Keys that differ in an unpaired surrogate shared a receipt
 - [sdk-timestamp-nonces](sdk-timestamp-nonces.md): The SDK could not pay beside a sender that uses timestamps as nonces
-- [sdk-upgrade-needs-every-producer](sdk-upgrade-needs-every-producer.md): A store's upgrade waits for a stopped producer (open)
-- [sdk-upgrade-queries-pruned-fence](sdk-upgrade-queries-pruned-fence.md): A pruned fence delays a store's upgrade (open)
+- [sdk-upgrade-needs-every-producer](sdk-upgrade-needs-every-producer.md): A store's upgrade waits for a stopped producer
+- [sdk-upgrade-queries-pruned-fence](sdk-upgrade-queries-pruned-fence.md): A pruned fence delays a store's upgrade
 - [sdk-upgrade-response-hangs](sdk-upgrade-response-hangs.md): One HTTP 101 response blocked a wallet
 - [sdk-upgraded-store-misses-transfer](sdk-upgraded-store-misses-transfer.md): An upgraded store paid again what `transfer` had paid
 - [sdk-wallet-invariants](sdk-wallet-invariants.md): The invariants of the SDK's wallet

@@ -7,7 +7,7 @@ left a final block on two members.
 
 **Fix.** It credits only the blocks of the last one to two seconds, as the copy counts of the status do.
 
-**Test.** `HolderRemovalTest.HolderWithAStalledDiskIsNoCopyOfLaterBlocks`.
+**Test.** `HolderRemovalTest.HolderWithAStalledDiskIsNoCopyOfLaterBlocks`. The tester's two scripts, one of them with pruning, now pass.
 
 **Cost.** A removal that needs a holder waits while that holder's disk lags by over a second.
 
