@@ -19,6 +19,9 @@ constexpr int relative_silence_divisor = 3;
 /// In multiples of estimate_relay_delay(): two for the leader's pacing, and one for the next proposal's transfer.
 constexpr int relay_delay_count = 3;
 
+/// After a halt, the progress timeout keeps at least this many times the duration of the first finalizing round.
+constexpr int timeout_round_count = 4;
+
 }  // namespace
 
 int AdaptiveTimeout::get_exponent(TimePoint now) const {
@@ -33,6 +36,13 @@ int AdaptiveTimeout::get_exponent(TimePoint now) const {
 void AdaptiveTimeout::back_off(TimePoint now) {
   exponent_ = std::min(get_exponent(now) + 1, backoff_exponent_max);
   change_time_ = now;
+}
+
+void AdaptiveTimeout::reduce_to(Duration duration_min, TimePoint now) {
+  while (get_exponent(now) > 0 && get_duration(now) >= 2 * duration_min) {
+    exponent_ = get_exponent(now) - 1;
+    change_time_ = now;
+  }
 }
 
 Pacemaker::Pacemaker(ConsensusContext& context, const SigningKey& identity_key)
@@ -80,6 +90,9 @@ void Pacemaker::handle_disconnection(uint32_t producer_index) {
 void Pacemaker::raise_view(View view, std::vector<ViewRequest> view_requests) {
   if (view_requests.empty()) view_limiter_.trust_view(view);
   if (view <= view_) return;
+  if (!has_view_finality_ && !timeout_before_halt_) {
+    timeout_before_halt_ = progress_timeout_.get_duration(context_.get_time());
+  }
   if (suspicion_ && suspicion_->timeout != nullptr) suspicion_->timeout->back_off(context_.get_time());
   const bool has_view_failed = view_ != 0 && !is_view_certified_;
   failed_view_count_ = has_view_failed && view <= find_next_live_view() ? failed_view_count_ + 1 : 0;
@@ -100,6 +113,8 @@ void Pacemaker::set_view(View view, std::vector<ViewRequest> view_requests) {
   view_ = view;
   view_time_ = context_.get_time();
   is_view_certified_ = false;
+  first_certificate_time_.reset();
+  has_view_finality_ = false;
   view_requests_ = std::move(view_requests);
   suspicion_.reset();
   reported_reason_end_ = TimePoint::min();
@@ -214,7 +229,20 @@ void Pacemaker::set_own_request(std::optional<View> view) {
   }
 }
 
+// Views fail because too many nodes are down, or because they are slow. Only a finalizing round shows which. The
+// back-off of a view that finalized stays, so the timeout still grows until it suffices for the blocks too.
+void Pacemaker::undo_halt_backoff(const Progress& progress) {
+  const TimePoint now = context_.get_time();
+  if (progress.has_quorum_certificate && !first_certificate_time_) first_certificate_time_ = now;
+  has_view_finality_ = progress.has_finality_certificate;
+  if (!has_view_finality_ || !timeout_before_halt_) return;
+  const Duration round_duration = now - first_certificate_time_.value_or(now);
+  progress_timeout_.reduce_to(std::max(*timeout_before_halt_, timeout_round_count * round_duration), now);
+  timeout_before_halt_.reset();
+}
+
 void Pacemaker::update_view(const Progress& progress) {
+  undo_halt_backoff(progress);
   is_view_certified_ = progress.is_certified;
   // Every process of a later epoch holds the certificate of the implicit view, however far the validators have moved.
   if (is_view_certified_ && (view_ != implicit_view || !context_.epoch.base_certificate)) is_starting_ = false;

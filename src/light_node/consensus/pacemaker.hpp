@@ -16,6 +16,8 @@ class AdaptiveTimeout {
 
   Duration get_duration(TimePoint now) const { return base_ * (1 << get_exponent(now)); }
   void back_off(TimePoint now);
+  /// Halves the timeout for as long as the result is at least `duration_min`.
+  void reduce_to(Duration duration_min, TimePoint now);
   /// Returns true if back_off() was called less than get_duration() ago.
   bool is_running(TimePoint now) const { return exponent_ > 0 && now < change_time_ + get_duration(now); }
 
@@ -40,6 +42,8 @@ class Pacemaker {
     bool is_leading = false;
     /// When the leader last had work that it has not completed since.
     std::optional<TimePoint> waiting_since;
+    bool has_quorum_certificate = false;
+    bool has_finality_certificate = false;
   };
 
   Pacemaker(ConsensusContext& context, const SigningKey& identity_key);
@@ -99,6 +103,8 @@ class Pacemaker {
   std::vector<ViewRequest> collect_requests(View view_min) const;
   void enter_requested_view();
   void set_view(View view, std::vector<ViewRequest> view_requests);
+  /// At the first finality certificate of a view, takes back what the preceding halt has added to progress_timeout_.
+  void undo_halt_backoff(const Progress& progress);
 
   ConsensusContext& context_;
   const SigningKey& identity_key_;
@@ -107,6 +113,11 @@ class Pacemaker {
   ViewLimiter view_limiter_;
   AdaptiveTimeout silence_timeout_;
   AdaptiveTimeout progress_timeout_;
+  /// The duration of progress_timeout_ after the last view that finalized, if views have failed since.
+  std::optional<Duration> timeout_before_halt_;
+  /// When view_ got its first quorum certificate.
+  std::optional<TimePoint> first_certificate_time_;
+  bool has_view_finality_ = false;
   /// The shortest interval between two replacements of a slow leader. It grows if leading is what makes them slow.
   AdaptiveTimeout replacement_interval_{2s};
   LeaderPreference preference_;

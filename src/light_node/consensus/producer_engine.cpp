@@ -282,6 +282,11 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     return pacemaker_.get_view() != 0 && follower_.get_certified_view() == pacemaker_.get_view();
   }
 
+  bool has_view_finality() const {
+    const std::optional<QuorumCertificate>& finality = follower_.get_finality_certificate();
+    return finality && finality->vote.rank.view == entered_view_;
+  }
+
   void monitor_progress() {
     const TimePoint now = context_.get_time();
     waiting_since_ = stall_detector_.measure_stall(follower_, host_, now);
@@ -357,8 +362,11 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       pacemaker_.raise_view(pending->request.join.view, pending->request.view_requests);
     }
     enter_view();
-    pacemaker_.update_view(
-        {.is_certified = is_view_certified(), .is_leading = leader_.has_value(), .waiting_since = waiting_since_});
+    pacemaker_.update_view({.is_certified = is_view_certified(),
+                            .is_leading = leader_.has_value(),
+                            .waiting_since = waiting_since_,
+                            .has_quorum_certificate = highest_rank.view == entered_view_,
+                            .has_finality_certificate = has_view_finality()});
     if (pacemaker_.get_view() != entered_view_) needs_update_ = true;
     enter_view();
   }

@@ -1,7 +1,6 @@
 // A timeout that an earlier fault has raised must not delay the recovery from the next fault.
 
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -23,9 +22,8 @@ TEST_F(LongStallTest, OutageDoesNotProlongTheNextRestart) {
   for (const uint32_t index : {0, 1}) get_validator(index).host.crash();
   cluster.run_for(70s);
   EXPECT_LE(measure_restart_latency_ms(), latency_ms_max);
-  const int64_t latency_ms = measure_restart_latency_ms();
+  EXPECT_LE(measure_restart_latency_ms(), latency_ms_max);
   cluster.finish();
-  expect_known_failure("the outage has raised the progress timeout", [&] { EXPECT_LE(latency_ms, latency_ms_max); });
 }
 
 }  // namespace
