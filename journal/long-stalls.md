@@ -1,20 +1,8 @@
 # Stalls of a minute from raised timeouts
 
 **Found by** models, in the [history checker's runs](history-checker.md), the [pacemaker's code](model-checking.md) and [random seeds](seed-ranges.md#left-as-it-is).
-Three now reproduce in the simulator, and are **open**. In each, finality resumed without an operator.
-
-## A restart after an outage
-
-Half of the stake is down for 70 s. After its return, a transfer takes 0.57 s. After a second restart, one takes 64.5 s (`OutageDoesNotProlongTheNextRestart`).
-The views without a certificate have raised the progress timeout to its limit, and the restarted validators vote only after it has ended the view.
-
-**Failed attempt.** A separate back-off for views without a certificate brought the stall under 5 s. `SlowDiskTest` with four validators and syncs of 20 s then timed out
-after 400 s, presumably because the two timeouts must grow one after the other. It was reverted.
-
-## Skipped views
-
-Sixteen producers need 65.5 s to reach a view 1,600 higher that only the validators have joined, if the leader has crashed
-(`ViewThatOnlyValidatorsHaveJoinedIsReachedWithoutBackoff`). They skip only after f + 1 views have failed, with doubling timeouts. No fix was tried.
+Three reproduced in the simulator. [A restart after an outage](outage-prolonged-restart.md) and [skipped views](view-known-only-to-validators.md) are fixed, and the third is **open**.
+In each, finality resumed without an operator.
 
 ## A flood of jobs
 

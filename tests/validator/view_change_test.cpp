@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "support/known_failure.hpp"
 #include "validator/consensus_cluster.hpp"
 
 namespace proofledger {
@@ -234,6 +233,12 @@ TEST_F(ViewChangeTest, FalseRefusalDoesNotLetOneProducerKeepTheLeadership) {
 }
 
 TEST_F(ViewChangeTest, ProducersReachAViewThatOnlyValidatorsHaveJoined) {
+  // A validator that has voted in its view no longer has the requests to report.
+  for (uint32_t index = 0; index < 4; ++index) {
+    cluster.filters[make_validator_id(index)] = [](NodeId, const ConsensusMessage& message) {
+      return !std::holds_alternative<ViewReport>(message);
+    };
+  }
   const Validator& validator = cluster.get_validator_host(0).get_node<Validator>();
   constexpr View view = 1001;
   const auto proof = validator.get_header_store().read_finality_proof(2, 1);
@@ -250,24 +255,41 @@ TEST_F(ViewChangeTest, ProducersReachAViewThatOnlyValidatorsHaveJoined) {
 class SixteenProducerViewChangeTest : public ViewChangeTest {
  protected:
   SixteenProducerViewChangeTest() : ViewChangeTest({.producer_count = 16}) {}
+
+  /// Only the validators join high_view, and its leader crashes.
+  void join_high_view(Height base_height) {
+    const Validator& validator = cluster.get_validator_host(0).get_node<Validator>();
+    std::vector<ViewRequest> requests(get_view_request_threshold(cluster.chain.get_context()));
+    for (uint32_t index = 0; index < requests.size(); ++index) requests[index] = sign_request(index, high_view);
+    send_join(validator.get_header_store().read_finality_proof(base_height, 1).value().certificate, requests,
+              {make_validator_id(0), make_validator_id(1), make_validator_id(2), make_validator_id(3)});
+    cluster.simulator.run_for(100ms);
+    cluster.get_producer_host(0).crash();
+  }
+
+  void expect_finality_in_high_view() {
+    cluster.add_blocks(1);
+    EXPECT_TRUE(cluster.wait_until_final(10s));
+    EXPECT_GE(cluster.get_number(make_producer_id(1), "view"), high_view);
+  }
+
+  static constexpr View high_view = 1601;
 };
 
 TEST_F(SixteenProducerViewChangeTest, ViewThatOnlyValidatorsHaveJoinedIsReachedWithoutBackoff) {
-  const Validator& validator = cluster.get_validator_host(0).get_node<Validator>();
-  constexpr View view = 1601;
-  const auto proof = validator.get_header_store().read_finality_proof(2, 1);
-  ASSERT_TRUE(proof);
-  std::vector<ViewRequest> requests(get_view_request_threshold(cluster.chain.get_context()));
-  for (uint32_t index = 0; index < requests.size(); ++index) requests[index] = sign_request(index, view);
-  send_join(proof->certificate, requests,
-            {make_validator_id(0), make_validator_id(1), make_validator_id(2), make_validator_id(3)});
-  cluster.simulator.run_for(100ms);
-  cluster.get_producer_host(0).crash();
+  join_high_view(2);
+  expect_finality_in_high_view();
+}
+
+TEST_F(SixteenProducerViewChangeTest, ViewThatOnlyRestartedValidatorsHaveJoinedIsReachedWithoutBackoff) {
+  const uint64_t join_count = cluster.sum_validator_numbers("joins_total");
+  cluster.simulator.run_for(1s);
   cluster.add_blocks(1);
-  const bool is_final_in_time = cluster.wait_until_final(10s);
-  ASSERT_TRUE(cluster.wait_until_final(200s));
-  expect_known_failure("f + 1 views time out before the skip", [&] { EXPECT_TRUE(is_final_in_time); });
-  EXPECT_GE(cluster.get_number(make_producer_id(1), "view"), view);
+  ASSERT_TRUE(cluster.wait_until_final(1s));
+  join_high_view(3);
+  ASSERT_EQ(cluster.sum_validator_numbers("joins_total"), join_count + 4);
+  for (uint32_t index = 0; index < 4; ++index) cluster.get_validator_host(index).restart();
+  expect_finality_in_high_view();
 }
 
 TEST_F(ViewChangeTest, HugeViewFromLyingProducersIsNotJoined) {

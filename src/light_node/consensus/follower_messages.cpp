@@ -181,7 +181,10 @@ Status Follower::handle_join_request(NodeId peer, JoinRequest request) {
       std::max({get_certified_view(), certificates_.get_highest_rank().view, joins_.get_pending_view()});
   const bool is_retry = joins_.get_pending() && view == joins_.get_pending()->request.join.view;
   if (view < known_view || (view == certificates_.get_highest_rank().view && view > get_certified_view())) {
-    if (guard_.try_admit(peer)) context_.send(peer, JoinRefusal{known_view, certificates_.get_highest()});
+    if (!guard_.try_admit(peer)) return {};
+    context_.send(peer, JoinRefusal{known_view, certificates_.get_highest()});
+    // Unlike the refusal, these requests prove the higher view.
+    if (view < joins_.get_pending_view()) context_.send(peer, ViewReport{get_pending_join()->request.view_requests});
     return {};
   }
   if ((is_retry ? request.attempt <= joins_.get_pending()->request.attempt : view == known_view) ||

@@ -142,6 +142,7 @@ void Voter::consider_join() {
   } else {
     dependencies_.context.runtime.logger.debug("refused to join view {}: {}", join.view, status.error().message);
     follower.refuse_join(rules_.get_record().view);
+    if (status.error().code == "view_left") report_joined_view();
   }
 }
 
