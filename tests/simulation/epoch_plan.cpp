@@ -75,15 +75,15 @@ Result<MembershipChange> EpochPlan::add_change(MembershipDelta delta) {
   return change;
 }
 
-SigningKey EpochPlan::get_governance_key(uint32_t key_index) const {
-  const auto seed = key_seeds_.find(get_last_chain().membership.governance_keys.at(key_index));
+SigningKey EpochPlan::get_governance_key(const Membership& membership, uint32_t key_index) const {
+  const auto seed = key_seeds_.find(membership.governance_keys.at(key_index));
   return seed != key_seeds_.end() ? SigningKey(seed->second) : make_test_governance_key(key_index);
 }
 
 std::vector<GovernanceSignature> EpochPlan::sign_claim(const Hash& claim) const {
   std::vector<GovernanceSignature> signatures(get_last_chain().membership.governance_threshold);
   for (uint32_t index = 0; index < signatures.size(); ++index) {
-    signatures[index] = {index, get_governance_key(index).sign(claim.bytes)};
+    signatures[index] = {index, get_governance_key(get_last_chain().membership, index).sign(claim.bytes)};
   }
   return signatures;
 }

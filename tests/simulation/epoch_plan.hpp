@@ -29,8 +29,7 @@ class EpochPlan {
   const ChainContext& get_chain(Epoch epoch) const { return *get_epoch(epoch).chain; }
   const ChainContext& get_last_chain() const { return get_chain(get_last_epoch()); }
   const KeySeed& get_key_seed(const PublicKey& identity_key) const { return key_seeds_.at(identity_key); }
-  /// `key_index` refers to the last epoch.
-  SigningKey get_governance_key(uint32_t key_index) const;
+  SigningKey get_governance_key(const Membership& membership, uint32_t key_index) const;
   /// Signs with the threshold of the last epoch's governance keys.
   std::vector<GovernanceSignature> sign_claim(const Hash& claim) const;
 

@@ -27,7 +27,7 @@ RecoveryDraft RecoveryOperator::create_draft(DraftRequest request) {
   });
   PROOFLEDGER_CHECK(draft, "cannot draft a recovery: {}", draft.error().message);
   for (uint32_t index = 0; index < draft->chain->membership.governance_threshold; ++index) {
-    const Status status = draft->add_signature(plan.get_governance_key(index));
+    const Status status = draft->add_signature(plan.get_governance_key(draft->chain->membership, index));
     PROOFLEDGER_CHECK(status, "cannot sign the recovery: {}", status.error().message);
   }
   return std::move(*draft);

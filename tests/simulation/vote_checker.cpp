@@ -18,9 +18,12 @@ void VoteChecker::observe_message(const SentMessage& message, const ClusterMembe
   const Epoch epoch = chain_.membership.epoch;
   if (auto signed_proposal = decode_alternative<ConsensusMessage, SignedProposal>(*message.bytes)) {
     if (signed_proposal->proposal.justify.vote.epoch != epoch) return;
+    observe_certificate(signed_proposal->proposal.justify);
     observe_proposal(message, std::move(signed_proposal->proposal));
+  } else if (const auto certificate = decode_alternative<ConsensusMessage, QuorumCertificate>(*message.bytes)) {
+    if (certificate->vote.epoch == epoch) observe_certificate(*certificate);
   } else if (const auto request = decode_alternative<ConsensusMessage, JoinRequest>(*message.bytes)) {
-    if (request->join.epoch == epoch) observe_join(request->join);
+    if (request->join.epoch == epoch) observe_join(*request);
   } else if (honest_sender != nullptr && sender.role == NodeRole::validator && chain_.is_member(sender) &&
              chain_.get_identity_key(sender) == honest_sender->get_identity_key()) {
     const auto batch = decode_alternative<ConsensusMessage, VoteBatch>(*message.bytes);
@@ -100,9 +103,24 @@ void VoteChecker::observe_proposal(const SentMessage& message, Proposal proposal
   variants_by_receiver_[{receiver, entry->first}].push_back(message.bytes);
 }
 
-void VoteChecker::observe_join(const Join& join) {
-  const bool is_new = joins_.try_emplace(hash_join(chain_.chain_id, join), join, clock_.get_time()).second;
+void VoteChecker::observe_join(const JoinRequest& request) {
+  const Join& join = request.join;
+  const auto [entry, is_new] = joins_.try_emplace(hash_join(chain_.chain_id, join), join, clock_.get_time());
   if (is_new && join.challenge_root != Hash()) challenge_ranks_.emplace(clock_.get_time(), Rank{join.view, 0});
+  TimePoint& endorsement_time = entry->second.endorsement_time;
+  if (!request.endorsements.empty() && endorsement_time == TimePoint::min()) endorsement_time = clock_.get_time();
+}
+
+void VoteChecker::observe_certificate(const QuorumCertificate& certificate) {
+  const Rank& rank = certificate.vote.rank;
+  const auto known = certified_votes_.find(rank);
+  if ((known != certified_votes_.end() && known->second == certificate.vote) ||
+      !verify_quorum_certificate(chain_, certificate)) {
+    return;
+  }
+  PROOFLEDGER_CHECK(known == certified_votes_.end(), "two different proposals of epoch {} have a certificate at {}",
+                    chain_.membership.epoch, format_rank(rank));
+  certified_votes_.emplace(rank, certificate.vote);
 }
 
 void VoteChecker::observe_signature(const ClusterMember& validator, const Hash& digest) {
@@ -126,8 +144,22 @@ VoteChecker::History& VoteChecker::get_history(const ClusterMember& validator) {
   if (std::exchange(history.data_loss_count, validator.data_loss_count) != validator.data_loss_count) {
     history.bases.clear();
     if (!history.votes.empty()) history.lost_rank = history.votes.rbegin()->first;
+    history.lost_vote_time = history.last_vote_time;
   }
   return history;
+}
+
+// If no remaining disk has a vote, a rollback looks like a power loss before that vote, and its view starts again.
+// Holders acknowledge a proposal before its certificate, so they endorse no Join that forgets a certified vote.
+void VoteChecker::erase_forgotten_votes(History& history, View view) const {
+  for (const auto& [digest, observed] : joins_) {
+    if (observed.endorsement_time <= history.lost_vote_time || observed.join.view > view) continue;
+    const Rank first_rank{observed.join.view, 0};
+    std::erase_if(history.votes, [&](const auto& entry) {
+      return entry.first > first_rank && entry.first <= history.lost_rank && !certified_votes_.contains(entry.first);
+    });
+    history.lost_rank = std::min(history.lost_rank, first_rank);
+  }
 }
 
 void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& proposal) {
@@ -155,6 +187,8 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
                     "{} before its restart challenge was confirmed", format_vote());
 
   History& history = get_history(validator);
+  if (rank.view <= history.lost_rank.view) erase_forgotten_votes(history, rank.view);
+  history.last_vote_time = clock_.get_time();
   const auto [entry, is_new] = history.votes.emplace(rank, make_vote(chain_, proposal));
   PROOFLEDGER_CHECK(is_new, "{} for two different proposals", format_vote());
   // The justify stands for the votes up to its rank, which the loop below omits.

@@ -50,6 +50,8 @@ class VoteChecker {
     Join join;
     TimePoint send_time;
     std::set<uint32_t> signers;
+    /// When it was first sent with endorsements.
+    TimePoint endorsement_time = TimePoint::min();
   };
   /// What one validator has signed.
   struct History {
@@ -61,6 +63,9 @@ class VoteChecker {
     uint64_t data_loss_count = 0;
     /// The last vote before the last loss of data.
     Rank lost_rank;
+    TimePoint last_vote_time;
+    /// When the vote at lost_rank was sent.
+    TimePoint lost_vote_time = TimePoint::max();
   };
   /// The last process of a validator that has answered a survey.
   struct SurveyedProcess {
@@ -76,9 +81,12 @@ class VoteChecker {
   /// of a process that started at `time`.
   bool may_be_covered_earlier(TimePoint time) const;
   void observe_proposal(const SentMessage& message, Proposal proposal);
-  void observe_join(const Join& join);
+  void observe_join(const JoinRequest& request);
+  void observe_certificate(const QuorumCertificate& certificate);
   void observe_signature(const ClusterMember& validator, const Hash& digest);
   History& get_history(const ClusterMember& validator);
+  /// Erases the lost votes without a certificate from the lowest view up to `view` that has started again.
+  void erase_forgotten_votes(History& history, View view) const;
   void check_vote(const ClusterMember& validator, const Proposal& proposal);
   void check_join(const ClusterMember& validator, const ObservedJoin& observed);
   /// Returns true if the process of `validator` may have seen a finality certificate that ends its restart, below
@@ -95,6 +103,8 @@ class VoteChecker {
   std::map<Hash, ObservedProposal> proposals_;
   std::map<std::pair<NodeId, Hash>, std::vector<SharedBytes>> variants_by_receiver_;
   std::map<Hash, ObservedJoin> joins_;
+  /// The valid certificates that were sent to a validator.
+  std::map<Rank, Vote> certified_votes_;
   /// The ballots with a challenge root, by the time of their first message.
   std::multimap<TimePoint, Rank> challenge_ranks_;
   /// When the latest proposal with a challenge root, and a tip that does not end the epoch, was first sent.

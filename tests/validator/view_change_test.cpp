@@ -198,6 +198,49 @@ TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
   EXPECT_EQ(cluster.get_producer(3).started_views.back().base.height, 3);
 }
 
+TEST_F(ViewChangeTest, HolderEndorsesNoSecondStartOfAnAcknowledgedView) {
+  const ChainContext& chain = cluster.chain.get_context();
+  const NodeId holder = make_producer_id(3);
+  std::optional<JoinRequest> request;
+  bool is_proposed = false;
+  cluster.filters[make_producer_id(1)] = [&](NodeId receiver, const ConsensusMessage& message) {
+    if (const auto* sent = std::get_if<JoinRequest>(&message)) request = *sent;
+    is_proposed = is_proposed || std::holds_alternative<SignedProposal>(message);
+    return !is_proposed || receiver == holder;
+  };
+  cluster.get_producer_host(0).crash();
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return is_proposed; }, 1s));
+  cluster.simulator.run_for(50ms);
+  ASSERT_EQ(request.value().join.view, 2);
+
+  std::set<Hash> endorsed_digests;
+  cluster.filters[holder] = [&](NodeId, const ConsensusMessage& message) {
+    const auto* status = std::get_if<ProducerStatus>(&message);
+    if (status != nullptr && status->endorsed_join) endorsed_digests.insert(status->endorsed_join->join_digest);
+    return true;
+  };
+  for (SimulatedHost* host : cluster.simulator.get_hosts()) {
+    if (host->get_id() != holder) cluster.filters[host->get_id()] = [](NodeId, ConsensusMessage&) { return false; };
+  }
+  cluster.get_producer_host(holder.index).restart();
+  cluster.simulator.run_for(500ms);
+  const auto is_endorsed = [&](View view) {
+    const NodeId leader = make_producer_id(chain.get_leader(view));
+    request->endorsements.clear();
+    request->join.view = view;
+    request->join.challenge_root = make_test_hash(1);
+    request->view_requests = {sign_request(0, view), sign_request(1, view)};
+    request->signature = cluster.chain.get_signing_key(leader).sign(hash_join_request(chain.chain_id, *request).bytes);
+    const SharedBytes message = encode_consensus_message(*request);
+    EXPECT_EQ(get_error_code(cluster.get_producer(holder.index).on_message(leader, Channel::consensus, *message)),
+              "ok");
+    cluster.simulator.run_for(200ms);
+    return endorsed_digests.contains(hash_join(chain.chain_id, request->join));
+  };
+  EXPECT_FALSE(is_endorsed(2));
+  EXPECT_TRUE(is_endorsed(3));
+}
+
 TEST_F(ViewChangeTest, BackoffLetsASlowNetworkFinalize) {
   for (uint32_t index = 0; index < 4; ++index) cluster.get_validator_host(index).settings.job_duration = {700ms, 900ms};
   cluster.add_blocks(1);

@@ -344,6 +344,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   bool has_state_above_base(const Join& join) const {
+    // A view with an acknowledged proposal may have a certificate that its leader has forgotten.
+    if (acknowledger_.get_view() >= join.view) return true;
     // The certificate of the final header may be damaged, or from an epoch whose hand-over is lost.
     return follower_.get_highest_certificate().vote.rank > join.base_rank ||
            follower_.get_headers().get_final_header().height > join.base_tip.height;
