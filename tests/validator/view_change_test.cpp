@@ -57,6 +57,40 @@ class ViewChangeTest : public testing::Test {
   ConsensusCluster cluster;
 };
 
+class SevenProducerRestartTest : public ViewChangeTest {
+ protected:
+  SevenProducerRestartTest() : ViewChangeTest({.producer_count = 7}) {}
+
+  /// Restarts three holders. Two others endorse every Join, and acknowledge nothing up to `last_silent_view`.
+  void restart_beside_silent_holders(View last_silent_view) {
+    for (const uint32_t index : {5U, 6U}) {
+      cluster.filters[make_producer_id(index)] = [=, this](NodeId, ConsensusMessage& message) {
+        if (cluster.get_producer(index).started_views.back().view > last_silent_view) return true;
+        if (auto* status = std::get_if<ProducerStatus>(&message)) status->acknowledgement = {};
+        return !std::holds_alternative<Acknowledgement>(message);
+      };
+    }
+    // The endorsements precede the view certificate.
+    for (uint32_t index = 0; index < 4; ++index)
+      cluster.get_validator_host(index).settings.sync_duration = {100ms, 100ms};
+    for (const uint32_t index : {0U, 3U, 4U}) cluster.get_producer_host(index).restart();
+    cluster.add_blocks(1);
+  }
+};
+
+TEST_F(SevenProducerRestartTest, RunningValidatorsNeedNoEndorsementQuorumOfAcknowledgements) {
+  restart_beside_silent_holders(UINT64_MAX);
+  // A silent holder that leads view 6 would count its own acknowledgement.
+  EXPECT_TRUE(cluster.wait_until_final(3s));
+}
+
+TEST_F(SevenProducerRestartTest, RestartedValidatorsGetEndorsementsAgainAfterAViewWithoutThem) {
+  restart_beside_silent_holders(2);
+  for (uint32_t index = 0; index < 4; ++index) cluster.get_validator_host(index).restart();
+  EXPECT_TRUE(cluster.wait_until_final(20s));
+  EXPECT_GE(cluster.get_number(make_producer_id(1), "view"), 4);
+}
+
 TEST_F(ViewChangeTest, ClosedConnectionReplacesTheLeaderAtOnce) {
   cluster.get_producer_host(0).crash();
   cluster.add_blocks(1);

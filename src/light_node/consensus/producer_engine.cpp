@@ -212,6 +212,19 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
                                              proposal.vote.justify_rank.view != view && may_be_endorsed);
   }
 
+  // Holders can endorse a Join and then acknowledge nothing. Running validators need neither, so the view after such a
+  // failure goes without endorsements. If it gets no view certificate, the next one has them again.
+  Status add_endorsement(const EndorsedJoin& endorsed_join) {
+    const auto lacks_only_endorsement_quorum = [this](const auto& item) {
+      const Hash& digest = item.second->digest;
+      return acknowledgements_.is_acknowledged(digest, false) && !acknowledgements_.is_acknowledged(digest, true);
+    };
+    const bool has_opening_failed = previous_view_ == follower_.get_certified_view() &&
+                                    follower_.get_highest_certificate().vote.rank.view < previous_view_ &&
+                                    std::ranges::any_of(follower_.get_proposals(), lacks_only_endorsement_quorum);
+    return leader_ && !has_opening_failed ? leader_->add_endorsement(endorsed_join) : Status();
+  }
+
   Acknowledgement make_acknowledgement() const {
     return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value()};
   }
@@ -236,7 +249,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       PROOFLEDGER_RETURN_IF_ERROR(follower_.get_aggregator().get_participation().set_peer_voters(
           peer.index, *status.voters, context_.get_time()));
     }
-    if (leader_ && status.endorsed_join) PROOFLEDGER_RETURN_IF_ERROR(leader_->add_endorsement(*status.endorsed_join));
+    if (status.endorsed_join) PROOFLEDGER_RETURN_IF_ERROR(add_endorsement(*status.endorsed_join));
     PROOFLEDGER_RETURN_IF_ERROR(on_acknowledgement(peer, status.acknowledgement));
     request_missed_state(peer, status.state);
     if (status.view_request || !status.is_leading || status.is_draining) update_engine();
@@ -323,7 +336,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
       report_to_host();
       endorse_pending_join();
       if (leader_) {
-        if (endorsed_join_) std::ignore = leader_->add_endorsement(*endorsed_join_);
+        if (endorsed_join_) std::ignore = add_endorsement(*endorsed_join_);
         if (const auto next_time = leader_->advance()) schedule_update(*next_time - context_.get_time());
       }
     }
@@ -376,7 +389,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   void enter_view() {
     const View view = pacemaker_.get_view();
     if (view != entered_view_) {
-      entered_view_ = view;
+      previous_view_ = std::exchange(entered_view_, view);
       entry_rank_ = follower_.get_highest_certificate().vote.rank;
       leader_.reset();
       stall_detector_ = {};
@@ -509,6 +522,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   Rank recovery_rank_;
   BlockKey recovery_block_;
   View entered_view_ = 0;
+  /// The view that was entered before entered_view_.
+  View previous_view_ = 0;
   /// Rank of the highest certificate when entered_view_ was entered.
   Rank entry_rank_;
   Hash join_digest_;
