@@ -2,6 +2,7 @@
 
 #include "consensus/voting_record.hpp"
 #include "simulator/simulated_file_system.hpp"
+#include "support/bad_sector_file.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -15,7 +16,8 @@ class StartIdTest : public testing::Test {
     const ChainContext& context = chain.get_context();
     const StartId::Options options{directory, external_file, context.chain_id, key, make_test_hash(++start_count),
                                    0,         fallback_file};
-    return VotingRecordFile::open(disk, directory, context, key, StartId::load(disk, options).value()).value();
+    return VotingRecordFile::open(faulty_disk, directory, context, key, StartId::load(faulty_disk, options).value())
+        .value();
   }
 
   /// Cuts the power at each step of a first write in /first, and calls `check_result` after each attempt.
@@ -38,6 +40,10 @@ class StartIdTest : public testing::Test {
   TestChain chain;
   PublicKey key{{1}};
   SimulatedFileSystem disk;
+  std::map<std::filesystem::path, std::set<uint64_t>> bad_offsets;
+  DecoratedFileSystem faulty_disk{disk, [this](std::unique_ptr<File> file, const std::filesystem::path& path) {
+                                    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets[path]);
+                                  }};
   uint64_t start_count = 0;
   std::filesystem::path external_file = "/keys/id";
   std::filesystem::path fallback_file;
@@ -121,6 +127,35 @@ TEST_F(FallbackStartIdTest, DirectoryWithoutAnIdIsSupersededWithoutTheExternalFi
   VotingRecordFile::open(disk, "/old", chain.get_context(), key).value()->write_record({.view = 1});
   remove_external_file();
   EXPECT_FALSE(open_file("/old")->get_loaded_record());
+}
+
+TEST_F(FallbackStartIdTest, UnreadableFileSupersedesTheDirectoryWithoutEndingTheStart) {
+  for (const std::filesystem::path& path :
+       {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
+    SCOPED_TRACE(path);
+    bad_offsets = {{path, {0}}};
+    EXPECT_FALSE(open_file("/first")->get_loaded_record());
+    bad_offsets.clear();
+    EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
+  }
+}
+
+TEST_F(StartIdTest, UnreadablePageOfTheRecordLosesNoUpdate) {
+  open_file("/first")->write_record({.view = 2});
+  const DiskImage image = disk.copy_image();
+  const std::filesystem::path path = "/first/voting-record";
+  for (const uint64_t offset : {0, 4096, 8192, 12288}) {
+    SCOPED_TRACE(offset);
+    disk.restore_image(image);
+    bad_offsets = {{path, {offset}}};
+    const auto file = open_file("/first");
+    EXPECT_EQ(file->get_loaded_record(), VotingRecord{.view = 2});
+    file->write_record({.view = 3});
+    EXPECT_TRUE(bad_offsets[path].empty());
+    EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 3});
+  }
+  bad_offsets = {{path, {0, 4096}}};
+  EXPECT_THROW(open_file("/first"), IoError);
 }
 
 TEST_F(FallbackStartIdTest, OutdatedFallbackDoesNotOverrideTheExternalFile) {

@@ -134,6 +134,21 @@ void append_slot(Writer& writer, ByteSpan data, uint64_t sequence) {
   }
 }
 
+/// Replaces an unreadable copy by the other one. Throws if neither is readable.
+Bytes read_slot(const File& file, size_t index) {
+  constexpr size_t copy_size = slot_size / copy_count;
+  Bytes bytes(slot_size);
+  for (size_t copy = 0; copy < copy_count; ++copy) {
+    const std::span<uint8_t> output = std::span(bytes).subspan(copy * copy_size, copy_size);
+    try {
+      file.read_at(index * slot_size + copy * copy_size, output);
+    } catch (const IoError&) {
+      file.read_at(index * slot_size + (1 - copy) * copy_size, output);
+    }
+  }
+  return bytes;
+}
+
 /// Returns true if `slot` is complete, and no synced write to `other` can have followed it.
 bool is_newest(const Slot& slot, const Slot& other) {
   if (!slot.data || other.sequences.empty()) return false;
@@ -173,10 +188,8 @@ Status VotingRecordFile::load_record() {
   std::array<Slot, slot_count> slots;
   std::array<Bytes, slot_count> slot_bytes;
   for (size_t index = 0; index < slot_count; ++index) {
-    Bytes& bytes = slot_bytes[index];
-    bytes.resize(slot_size);
-    file_->read_at(index * bytes.size(), bytes);
-    auto slot = decode_slot(bytes, path);
+    slot_bytes[index] = read_slot(*file_, index);
+    auto slot = decode_slot(slot_bytes[index], path);
     PROOFLEDGER_RETURN_IF_ERROR(slot);
     slots[index] = std::move(*slot);
     sequence_ = std::max(sequence_, slots[index].get_sequence());
