@@ -14,3 +14,5 @@ The tester's case now finalizes in under 5 s.
 **Not changed.** View timeouts double during any halt, so f + 1 more views can take minutes after a long one.
 
 **Test.** `LockedRemovalTest.HolderThatOutlivesThePowerLossAttestsTheChange`.
+
+**Review.** A model reviewer who did not write the change found no fault, and no changed test. Up to f liars count as catching up, so one restarted honest holder can complete that third.

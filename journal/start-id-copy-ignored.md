@@ -13,3 +13,6 @@ Two final payments used one nonce. A return to directories of 0.2.0, after the k
 
 `--initialize` does not refuse a key that only the copy knows. That is safe, because the start then ignores the new record:
 `test_start_id_copies_void_new_records_on_erased_disks`.
+
+**Review.** A model reviewer who did not write the change found the helper `roll_back_nodes` as strict as before. A rolled-back machine has an old copy of the start id too. Without the
+removal of the copies, the rollback would be detected, and its tests would no longer reach the endorsements.

@@ -39,3 +39,19 @@ now cuts the power at any moment.
 
 **Seeds.** Of 91000001 to 91000400, none forked and nine failed another check. Eight could not read an old header, and in one, a rolled-back
 validator voted again at a rank that it had forgotten. Both failures also occur without this change, in seeds 91000084 and 91000379.
+
+## Review
+
+A model reviewer who did not write the change read the code and the changed tests. It found that [a view could start twice](repeated-view-after-rollback.md), without a fork.
+
+| Test | Verdict |
+|---|---|
+| `understate-heights` forges acknowledgements | Stricter: the liar can do more, and no assertion changed. Otherwise the read behind a lying leader would only seem fixed. |
+| `test_damaged_survivor.py` deletes `consensus/` | As strict for a disk without any certificate. With that directory, the old tests locked the payment or stopped with `block_data_missing`. No test covered that, so `test_lock_in_the_voting_record_does_not_hide_a_final_block` was added. |
+| `UnreleasedFinalBlockIsKept`, with syncs of 300 ms | As strict: the mutation `acknowledgement` makes it fork. |
+| `DeadSuccessorIsSkipped`, with seven producers | Same limit and assertions. It no longer shows finality with two of four holders, which is the cost above. It now asserts that the two crashed producers were the validators' only upstreams. |
+| `NewLeaderRetriesWithTheValidatorsLock` | As strict: it still asserts that only the validators have the certificate. |
+| `finalize_change_without_release_quorum` | As strict: its callers still assert that the next epoch waits. |
+| The rollback phase of the random scenarios | Stricter: it no longer waits for a release. |
+
+`acknowledgement.pml` has one proposal in flight, and assumes that every Join is endorsed. Rule 3 therefore has only its unit test and its mutation.

@@ -66,6 +66,18 @@ class DamagedSurvivorTest(RestoreTestCase):
         self.remove_certificate_copy()
         self.assert_survivor_stops_recovery()
 
+    def test_lock_in_the_voting_record_does_not_hide_a_final_block(self):
+        self.restore_all_but_survivor().with_suffix(".certificates").unlink()
+        (self.get_data_directory(SURVIVOR) / "blocks/final-certificate").unlink()
+        # Whether the lock commits the payment depends on when its block was proven.
+        output = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
+                                            survey_seconds=20).wait_for_result()
+        if "error" in output:
+            self.assert_error(output, "recovery_outdated", SURVIVOR)
+        else:
+            self.assertGreaterEqual(output["lock_height"], int(self.payment["height"]))
+            self.assertEqual(self.assert_payment_applies(self.cluster, nonce=20)["height"], self.payment["height"])
+
     def test_certificate_copy_replaces_lost_certificates(self):
         self.restore_all_but_survivor().with_suffix(".certificates").unlink()
         self.assert_recovery_keeps_payment()

@@ -113,6 +113,9 @@ TEST(SevenProducerViewChangeTest, DeadSuccessorIsSkipped) {
   ConsensusCluster cluster({.producer_count = 7});
   cluster.add_blocks(2);
   ASSERT_TRUE(cluster.wait_until_final(1s));
+  for (uint32_t index = 0; index < 7; ++index) {
+    ASSERT_EQ(cluster.get_number(make_producer_id(index), "subscriber_count"), index < 2 ? 4 : 0);
+  }
   cluster.get_producer_host(1).crash();
   cluster.simulator.run_for(100ms);
   cluster.get_producer_host(0).crash();
