@@ -34,3 +34,15 @@ raise it. The test now also requires a tail that is 90% full on average.
 
 It counted every pending result as a case, so it reported `held` without a dropped one. It now reports `not exercised` then.
 The short history check now includes `lose-tail`, which dropped 19 results in a run of its own.
+
+## Review of these changes, and of the dates and the admission window
+
+A model reviewer who wrote none of them read the changed tests.
+
+| Test | Verdict |
+|---|---|
+| `ClusterChecker`, the date limits, `block_time_test.cpp`, `AdmissionWindowTest` | As strict or stricter |
+| `OverloadTest` | The goals are unchanged, and the new bound for uplinks is an additional assertion |
+| `pending-results` | It fails on the same histories |
+| `ReturnOfMostClocksFromTheFutureMovesNoBlockOfAClosedPeriod` | Narrower than the expected failure that it replaces: a block of an open period can still be redated. The promise concerns closed periods, and a random test now checks it. |
+| `closed` in the statement check | Weaker for `from_time` with `to_height`: it accepts an open statement at any time, not only after a jump |
