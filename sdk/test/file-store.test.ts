@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
-import { rmSync, statSync } from "node:fs";
+import { readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+
+import { open } from "lmdb";
 
 import { FileStore } from "../src/index.js";
 import { createTemporaryDirectory, runProgram } from "./support/cluster.js";
@@ -65,6 +67,35 @@ test("a transaction that fails reserves nothing", async (context) => {
   assert.deepEqual(await store.findReservations("wallet", ["a"]), [undefined]);
 });
 
+for (const [description, oldText, newText] of [
+  ["key", '"invoice-1042"', '"invoice-1043"'],
+  ["nonce", "7 abcd", "6 abcd"],
+  ["digest's key", "format_version", "format_versioo"],
+] as const) {
+  test(`a store with a flipped bit in a ${description} is refused`, async (context) => {
+    const directory = createStoreDirectory(context);
+    const store = new FileStore(directory);
+    await store.reserveNonces("wallet", [{ idempotencyKey: "invoice-1042", operation: "abcd" }], 7n);
+    await store.close();
+    const path = join(directory, "data.mdb");
+    writeFileSync(path, readFileSync(path, "latin1").replaceAll(oldText, newText), "latin1");
+    assert.throws(() => new FileStore(directory), { code: "store_invalid", message: /is damaged/ });
+  });
+}
+
+test("a store that has lost a record is refused, also if version 0.2.0 created it", async (context) => {
+  const path = createStoreDirectory(context);
+  const database = open<string, string>({ path, noSubdir: false, encoding: "string", overlappingSync: false });
+  database.putSync("format_version", "1");
+  database.putSync('wallet/"old"', "0 00");
+  const keys = ["\ud800", "\u007f\uffff😀", "a\0", "é".repeat(255)];
+  const requests = keys.map((idempotencyKey) => ({ idempotencyKey, operation: "00" }));
+  await new FileStore(path).reserveNonces("wallet", requests, 1n);
+  assert.deepEqual(await new FileStore(path).findReservations("wallet", ["old"]), [{ operation: "00", nonce: 0n }]);
+  database.removeSync('wallet/"old"');
+  assert.throws(() => new FileStore(path), { code: "store_invalid", message: /is damaged/ });
+});
+
 test("processes that are killed while they write agree on one nonce for each key", async (context) => {
   const keyCount = 1000;
   const workers = new WorkerGroup("store-worker.js", [createStoreDirectory(context), String(keyCount)]);
@@ -75,7 +106,9 @@ test("processes that are killed while they write agree on one nonce for each key
 
 /** Returns the arguments of a Node process that runs `script` with `store` open on `directory`. */
 function createScriptArguments(directory: string, script: string): string[] {
-  const prologue = `import { FileStore } from "${new URL("../src/index.js", import.meta.url).href}";
+  const prologue = `import { open } from "lmdb";
+
+import { FileStore } from "${new URL("../src/index.js", import.meta.url).href}";
     const store = new FileStore(process.argv[1]);`;
   return ["--input-type=module", "--eval", prologue + script, directory];
 }

@@ -1,13 +1,18 @@
+import { createHash } from "node:crypto";
 import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync, statSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
 import { open, type RootDatabase } from "lmdb";
 
-import { LedgerError } from "../errors.js";
+import { LedgerError, toError } from "../errors.js";
 import { createArgumentError } from "../format/text.js";
 import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
 
-const formatVersion = "1";
+const formatKey = "format_version";
+/** Versions 0.1.0 and 0.2.0 have no digest. They refuse any other value, so they cannot invalidate one. */
+const legacyFormat = "1";
+/** The version, and the XOR of the hashes of all other records. */
+const formatPattern = /^2 ([0-9a-f]+)$/;
 /** Each open `FileStore` takes one of LMDB's reader slots, which have 64 bytes each in the lock file. */
 const readerCountMax = 4000;
 const pageSize = 4096;
@@ -15,6 +20,9 @@ const pageSize = 4096;
 /**
  * A store in a directory on a local disk, which up to 4,000 processes on one machine may share. It is an LMDB
  * database: a commit is synced, and a process that dies inside a transaction releases the write lock.
+ *
+ * LMDB has no checksums, and a damaged file, such as a copy that was made during a commit, can lack a key that has been paid.
+ * So each commit updates a digest of all records, and the constructor reads them all to check it.
  */
 export class FileStore implements PaymentStore {
   /** The inode number of the data file. */
@@ -43,10 +51,41 @@ export class FileStore implements PaymentStore {
     chmodSync(dataPath, 0o600);
     this.instanceId = String(statSync(dataPath, { bigint: true }).ino);
     syncDirectories(path, dirname(firstCreatedPath ?? path));
-    const storedVersion = this.#database.get("format_version") ?? formatVersion;
-    if (storedVersion !== formatVersion) {
-      throw new LedgerError("store_invalid", `${path} has format version ${storedVersion}, expected ${formatVersion}`);
+    try {
+      this.#database.resetReadTxn();
+      const [storedDigest, digest] = [this.#readDigest(), this.#computeDigest()];
+      if ((storedDigest ?? digest) !== digest) throw new Error("its records do not have the stored digest");
+    } catch (cause) {
+      void this.#database.close();
+      const remedy = "Use an empty directory, or a copy that was made while no worker ran";
+      const message = `${path} is damaged or of a later version: ${toError(cause).message}. ${remedy}`;
+      throw new LedgerError("store_invalid", message, { cause });
     }
+  }
+
+  /** Returns undefined for an empty store, and for one of `legacyFormat`. */
+  #readDigest(): bigint | undefined {
+    const format = this.#database.get(formatKey);
+    if (format === legacyFormat || (format === undefined && this.#getRecordCount() === 0)) return undefined;
+    const digest = formatPattern.exec(format ?? "")?.[1];
+    if (digest === undefined) throw new Error(`its ${formatKey} is ${format?.slice(0, 40)}, expected 1 or 2`);
+    return BigInt(`0x${digest}`);
+  }
+
+  /** A scan does not use the keys of branch pages, so each record is also looked up. */
+  #computeDigest(): bigint {
+    let remainingCount = this.#getRecordCount();
+    let digest = 0n;
+    for (const { key, value } of this.#database.getRange()) {
+      if (remainingCount-- === 0 || this.#database.get(key) !== value) throw new Error("its tree is inconsistent");
+      if (key !== formatKey) digest ^= hashRecord(key, value);
+    }
+    if (remainingCount !== 0) throw new Error(`${remainingCount} of its records are missing`);
+    return digest;
+  }
+
+  #getRecordCount(): number {
+    return (this.#database.getStats() as { entryCount: number }).entryCount;
   }
 
   reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]> {
@@ -61,17 +100,23 @@ export class FileStore implements PaymentStore {
    */
   #commitReservations(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Reservation[] {
     return this.#database.transactionSync(() => {
+      let digest = this.#readDigest() ?? this.#computeDigest();
+      const putRecord = (key: string, value: string) => {
+        const oldValue = this.#database.get(key);
+        digest ^= hashRecord(key, value) ^ (oldValue === undefined ? 0n : hashRecord(key, oldValue));
+        this.#database.putSync(key, value);
+      };
       const storedNextNonce = BigInt(this.#database.get(walletId) ?? 0);
       let nextNonce = storedNextNonce > nonceMin ? storedNextNonce : nonceMin;
       const reservations = requests.map(({ idempotencyKey, operation, consumedNonce }) => {
         const stored = this.#readReservation(walletId, idempotencyKey);
         if (stored !== undefined && stored.nonce !== consumedNonce) return stored;
         const reservation = { operation: stored?.operation ?? operation, nonce: nextNonce++ };
-        this.#database.putSync(getRecordKey(walletId, idempotencyKey), `${reservation.nonce} ${reservation.operation}`);
+        putRecord(getRecordKey(walletId, idempotencyKey), `${reservation.nonce} ${reservation.operation}`);
         return reservation;
       });
-      this.#database.putSync(walletId, String(nextNonce));
-      this.#database.putSync("format_version", formatVersion);
+      putRecord(walletId, String(nextNonce));
+      this.#database.putSync(formatKey, `2 ${digest.toString(16)}`);
       return reservations;
     });
   }
@@ -108,6 +153,10 @@ export class FileStore implements PaymentStore {
   #readReservation(walletId: string, idempotencyKey: string): Reservation | undefined {
     return parseReservation(this.#database.get(getRecordKey(walletId, idempotencyKey)));
   }
+}
+
+function hashRecord(key: string, value: string): bigint {
+  return createHash("sha256").update(`${key}\n${value}`).digest().readBigUInt64LE();
 }
 
 function parseReservation(value: string | undefined): Reservation | undefined {
