@@ -10,6 +10,7 @@ import {
   type AccountReport,
   batchResponse,
   type BatchResponse,
+  blockReport,
   handoverPage,
 } from "./transport/responses.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
@@ -114,6 +115,32 @@ export class Session {
     this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
     const decimalCount = getDecimalCount(this.chain, account.currency);
     return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
+  }
+
+  /**
+   * Returns whether the chain has another header than `headerHash` at the final `height`. The answers have no proof, so two
+   * must agree unless there is only one, and a tie gives true. It is false if the header is pruned at every reachable producer.
+   */
+  async isHeaderReplaced(height: bigint, headerHash: string): Promise<boolean> {
+    const queryProducer = async (producer: Producer) => {
+      const request = {
+        path: `/v1/blocks/${height}`,
+        response: blockReport,
+        timeoutMs: this.timeouts.attemptTimeoutMs,
+      };
+      return { producer, isReplaced: (await producer.sendRequest(request)).header_hash !== headerHash };
+    };
+    const first = await this.pool.runOptionalQuery(this.timeouts.timeoutMs, queryProducer);
+    if (first === undefined) return false;
+    let disagreementCount = 0;
+    const confirmAnswer = async (producer: Producer) => {
+      if ((await queryProducer(producer)).isReplaced === first.isReplaced) return first;
+      disagreementCount++;
+      throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
+    };
+    const confirmation = await this.pool.runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs);
+    if (confirmation !== undefined || disagreementCount === 0) return first.isReplaced;
+    return disagreementCount === 1 || !first.isReplaced;
   }
 
   fetchRegistry(): Promise<FinalRegistry> {

@@ -42,6 +42,8 @@ const timestamp: Parser<number> = {
 
 export const handoverPage = defineResponse({ handovers: defineListParser(handoverCodec) });
 
+export const blockReport = defineResponse({ header_hash: bytes32 });
+
 export const accountReport = defineResponse({
   pending: defineResponse({
     balance: uint64,

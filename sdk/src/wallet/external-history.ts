@@ -1,8 +1,10 @@
 import { LedgerError } from "../errors.js";
+import type { Header } from "../format/chain.js";
 import { encodeOperation, getLastNonce } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
 import { isHistoryUnavailable } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
+import { loadAnchor, verifyAnchor } from "./chain-anchor.js";
 import { indexOutcomes } from "./external-index.js";
 import { listEnclosingRanges } from "./import-progress.js";
 import {
@@ -60,10 +62,8 @@ export class ExternalHistory {
 
   /** Returns the used nonces from `firstNonce` on, once each is a claim, is skipped, is the store's own or is indexed. */
   async synchronizeStore(view: StoreView, options: SynchronizationOptions = {}): Promise<UsedRange[]> {
-    const { session, accountId, firstNonce, skippedNonces } = this.dependencies;
-    const account = options.waitsForPending
-      ? await this.#waitForPendingNonces(view)
-      : (await session.fetchRecentAccount(accountId)).account;
+    const { session, firstNonce, skippedNonces } = this.dependencies;
+    const account = await this.#fetchAnchoredAccount(view, options);
     const legacyNonceEnd = await loadLegacyNonceEnd(view);
     const usedRanges = await fetchUsedRanges(session, account, firstNonce);
     const ranges = subtractRanges(usedRanges, mergeRanges([claimNonces, ...skippedNonces]));
@@ -80,6 +80,21 @@ export class ExternalHistory {
         `${this.#unassignedNonce}. Check that it is the wallet's store, and that urls has a running archive if ` +
         `producers prune. A retry resumes the import`,
     );
+  }
+
+  /** Returns the account at a header of the store's chain, at or above all that the store had recorded. */
+  async #fetchAnchoredAccount(view: StoreView, options: SynchronizationOptions): Promise<FinalAccount> {
+    const { session, accountId } = this.dependencies;
+    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
+    const anchor = await loadAnchor(view);
+    for (;;) {
+      const account = options.waitsForPending
+        ? await this.#waitForPendingNonces(view)
+        : (await session.fetchRecentAccount(accountId)).account;
+      if (await verifyAnchor(session, view, anchor, account.proof.finality.headers[0] as Header)) return account;
+      session.pool.reportFailure(session.pool.getProducer());
+      await retryState.waitBeforeRetry(new Error(`no producer has proved the store's height ${anchor?.height}`));
+    }
   }
 
   async #importRanges(view: StoreView, ranges: UsedRange[], legacyNonceEnd: bigint): Promise<void> {

@@ -43,7 +43,7 @@ export async function indexOutcomes(
     const stored = legacyOperations?.get(BigInt(nonce));
     const isLegacy = stored !== undefined && matchesStoredOperation(stored, operation, getKeyTag(outcome.transaction));
     const keys = listOutcomeKeys(outcome, isLegacy);
-    return keys.map((key) => ({ idempotencyKey: key, operation: value }));
+    return keys.map((key) => ({ idempotencyKey: view.getGenerationKey(key), operation: value }));
   });
   if (entries.length > 0) await view.reserveNonces(`${view.walletId}/external`, entries, 0n);
 }
@@ -94,7 +94,10 @@ function getFailureKey(operation: Operation): string {
 }
 
 async function readEntries(view: StoreView, keys: string[]): Promise<(ExternalTransaction | undefined)[]> {
-  const entries = await view.findReservations(`${view.walletId}/external`, keys);
+  const entries = await view.findReservations(
+    `${view.walletId}/external`,
+    keys.map((key) => view.getGenerationKey(key)),
+  );
   return entries.map(
     (entry) =>
       entry && {

@@ -51,11 +51,11 @@ export class NonceAllocator {
     retryState: RetryState,
   ): Promise<ReservationResult[]> {
     const intents = attempts.map(({ intent }) => intent);
+    const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
     await indexOutcomes(
       view,
       attempts.flatMap(({ conflict }) => conflict?.outcome ?? []),
     );
-    const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
     // The windows below this counter are fenced and imported, so it is read before the index. It can be raised after
     // a restore that has lost that work, so it counts only with its record.
     const fenceCounter = new StoredCounter(view, `${view.walletId}/fenced`);

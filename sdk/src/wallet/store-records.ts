@@ -17,13 +17,28 @@ const pageSize = 1024n;
 /** The value of a dependent record: a byte that no operation begins with, the id of its marker, and the value proper. */
 const dependentValuePattern = /^ff(.{16})(.*)$/;
 
-export async function insertRecords(view: StoreView, records: readonly StoreRecord[]): Promise<Reservation[]> {
+export function insertRecords(view: StoreView, records: readonly StoreRecord[]): Promise<Reservation[]> {
+  return insertPermanentRecords(
+    view,
+    records.map(([key, value]): StoreRecord => [view.getGenerationKey(key), value]),
+  );
+}
+
+export function findRecords(view: StoreView, keys: readonly string[]): Promise<(Reservation | undefined)[]> {
+  return findPermanentRecords(
+    view,
+    keys.map((key) => view.getGenerationKey(key)),
+  );
+}
+
+/** These records hold in every generation. */
+async function insertPermanentRecords(view: StoreView, records: readonly StoreRecord[]): Promise<Reservation[]> {
   if (records.length === 0) return [];
   const requests = records.map(([idempotencyKey, operation = "00"]) => ({ idempotencyKey, operation }));
   return view.reserveNonces(`${view.walletId}/records`, requests, 0n);
 }
 
-export function findRecords(view: StoreView, keys: readonly string[]): Promise<(Reservation | undefined)[]> {
+function findPermanentRecords(view: StoreView, keys: readonly string[]): Promise<(Reservation | undefined)[]> {
   return view.findReservations(`${view.walletId}/records`, keys);
 }
 
@@ -119,16 +134,16 @@ export async function listAssignedRanges(
 /** Records, before they are sent, transactions whose operations do not identify their idempotency keys. */
 export async function insertSignedTransactions(view: StoreView, transactions: readonly Transaction[]): Promise<void> {
   const records = transactions.map((transaction): StoreRecord => [getTransactionKey(transaction)]);
-  await insertRecords(view, records);
+  await insertPermanentRecords(view, records);
 }
 
 export async function hasSignedTransactions(view: StoreView, transactions: readonly Transaction[]): Promise<boolean[]> {
-  return (await findRecords(view, transactions.map(getTransactionKey))).map((record) => record !== undefined);
+  return (await findPermanentRecords(view, transactions.map(getTransactionKey))).map((record) => record !== undefined);
 }
 
 /**
  * Returns the nonce above those that versions 0.1.0 and 0.2.0 reserved. They stored no assignments, so the store's first
- * use by this version records their reservations by nonce.
+ * use by this version records their reservations by nonce. So does a new generation.
  */
 export async function loadLegacyNonceEnd(view: StoreView): Promise<bigint> {
   const key = "legacy-nonce-end";

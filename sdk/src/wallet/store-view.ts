@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 
 import { LedgerError } from "../errors.js";
 import type { RetryState } from "../transport/retry.js";
+import type { Anchor } from "./chain-anchor.js";
 import { ImportProgress } from "./import-progress.js";
 import { ensureNextNonce } from "./next-nonce-store.js";
 import { getMaximum } from "./nonce-gaps.js";
@@ -9,7 +10,7 @@ import type { PaymentStore, Reservation, ReservationRequest, StoreWithNextNonce 
 
 export class StaleViewError extends LedgerError {
   constructor() {
-    super("store_invalid", "the store has lost a committed reservation, or its instanceId has changed");
+    super("store_invalid", "the store has lost a committed reservation, or its instanceId or chain has changed");
   }
 }
 
@@ -27,6 +28,10 @@ export class StoreView implements PaymentStore {
   ownedWindow: bigint | undefined;
   /** The sequence number of the first claim id that this view stored. */
   firstClaimSequence: bigint | undefined;
+  /** The last anchor that this view has seen. */
+  anchor: Anchor | undefined;
+  /** How often the store has discarded its records of the ledger. It is set by `loadAnchor`, and never changes. */
+  generation: number | undefined;
   isStale = false;
 
   readonly #walletStore: StoreWithNextNonce;
@@ -42,6 +47,11 @@ export class StoreView implements PaymentStore {
     this.#walletStore = ensureNextNonce(store);
     this.#instanceId = store.instanceId;
     this.sharesWindows = store.detectsRestores === true;
+  }
+
+  /** Returns the key of a record that is true only on the chain of this view's generation. */
+  getGenerationKey(key: string): string {
+    return this.generation === 0 ? key : `generation-${this.generation}/${key}`;
   }
 
   async reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint) {

@@ -51,9 +51,9 @@ export interface PaymentStore {
   getNextNonce?(walletId: string): Promise<bigint>;
 
   /**
-   * Yields, in pages, each reservation of exactly this `walletId`; the store is written between pages. Called once, for
-   * the data of version 0.1.0 or 0.2.0. Without this method, their payments count as another program's, so an equal
-   * request with a new key throws `possible_duplicate`.
+   * Yields, in pages, each reservation of exactly this `walletId`; the store is written between pages. Called once for
+   * the data of version 0.1.0 or 0.2.0, and after a restore of the cluster. Without this method, the earlier payments
+   * then count as another program's, so an equal request with a new key throws `possible_duplicate`.
    */
   listReservations?(walletId: string): Iterable<Reservation[]> | AsyncIterable<Reservation[]>;
 }

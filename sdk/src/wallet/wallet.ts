@@ -1,4 +1,5 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
+import type { Header } from "../format/chain.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
@@ -8,6 +9,7 @@ import type { BatchProgress } from "../transport/deadline.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
+import { raiseAnchor } from "./chain-anchor.js";
 import {
   type AtomicTransferRequest,
   createAtomicTransfer,
@@ -78,6 +80,11 @@ export interface UnresolvedRow {
 interface SignedTransaction {
   view: StoreView;
   transaction: Transaction;
+}
+
+interface OwnOutcome {
+  view: StoreView;
+  outcome: FinalOutcome;
 }
 
 /** Bounds the memory of a batch beyond its requests and results. */
@@ -241,7 +248,7 @@ export class Wallet {
     const external = await findByReference(view, deriveReference(idempotencyKey));
     if (external === undefined) return status;
     if (hasAmbiguousHash(idempotencyKey)) throw this.#createDuplicateError(idempotencyKey, external);
-    return this.#outcomeReader.fetchOutcome(external.nonce);
+    return checkExternalOutcome(external, await this.#outcomeReader.fetchOutcome(external.nonce));
   }
 
   /** A cancellation of a used nonce cannot execute, and its response has that nonce's receipt at no query quota. */
@@ -373,8 +380,7 @@ export class Wallet {
         : await this.#findOrigin(view, intent.idempotencyKey, reservation, outcome);
     if (origin === "uncertain") return this.#createOriginError(intent.idempotencyKey, reservation);
     if (origin === "own") {
-      view.progress.addRange({ first: nonce, last: nonce });
-      await this.#progressBatcher.processItem(view);
+      await this.#progressBatcher.processItem({ view, outcome });
       return outcome;
     }
     // Only this verified receipt of another transaction makes a second nonce safe.
@@ -391,7 +397,7 @@ export class Wallet {
     const { idempotencyKey, operation, keyTag } = intent;
     if (keyTag !== undefined) return this.#createDuplicateError(idempotencyKey, external);
     if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
-    return this.#fetchOutcome(external.nonce, retryState);
+    return checkExternalOutcome(external, await this.#fetchOutcome(external.nonce, retryState));
   }
 
   /** `allowDuplicate` permits an equal request of another key, and this transaction may be the same key's. */
@@ -423,10 +429,28 @@ async function recordTransactions(items: SignedTransaction[]): Promise<SignedTra
   return items;
 }
 
-async function recordProgress(views: StoreView[]): Promise<StoreView[]> {
+async function recordProgress(items: OwnOutcome[]): Promise<OwnOutcome[]> {
+  const recordOutcomes = async (view: StoreView) => {
+    const outcomes = items.flatMap((item) => (item.view === view ? item.outcome : []));
+    const { receipt } = outcomes.reduce((left, right) => (left.height > right.height ? left : right));
+    await raiseAnchor(view, receipt.proof.finality.headers[0] as Header);
+    for (const { transaction } of outcomes) {
+      view.progress.addRange({ first: BigInt(transaction.nonce), last: BigInt(transaction.nonce) });
+    }
+    await saveProgress(view);
+  };
   // The outcomes are verified, so a failure must not hide them. It costs only another query for their receipts.
-  await Promise.allSettled([...new Set(views)].map(saveProgress));
-  return views;
+  await Promise.allSettled([...new Set(items.map(({ view }) => view))].map(recordOutcomes));
+  return items;
+}
+
+/** The index can be of a replaced chain if it precedes the store's anchors, or if no producer had the last anchor. */
+function checkExternalOutcome({ nonce, operation }: ExternalTransaction, outcome: FinalOutcome): FinalOutcome {
+  if (encodeOperation(outcome.transaction.operation) === operation) return outcome;
+  throw new LedgerError(
+    "store_invalid",
+    `the store has another transaction for nonce ${nonce} than the ledger; use a new store`,
+  );
 }
 
 /** Adds the index of the request to the message of an error. */

@@ -32,6 +32,7 @@ export interface ClusterNode {
   role: string;
   pid: number;
   url: string;
+  data_directory: string;
 }
 
 export function createTemporaryDirectory(): string {

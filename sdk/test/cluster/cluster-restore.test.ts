@@ -1,0 +1,157 @@
+import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import { type Client, deriveReference, type LedgerError, type Wallet } from "../../src/index.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
+import { startMockProducer } from "../support/mock-producer.js";
+import { assertPaidTotal, createTransferOperation, MemoryStore } from "../support/wallets.js";
+
+const createRequest = (idempotencyKey: string, reference?: string) => ({
+  idempotencyKey,
+  recipient: 1,
+  minorUnits: 1n,
+  reference,
+});
+const payoutNonce = 2n ** 63n + 2n ** 32n;
+
+class ListingStore extends MemoryStore {
+  *listReservations(walletId: string) {
+    yield [...this.tables.reservations].flatMap(([key, value]) => (key.startsWith(`${walletId} `) ? value : []));
+  }
+}
+
+// Each test has its own account. The first test runs while the restored chain is lower than the lost one.
+void describe("a store that has seen blocks which a restore of the cluster lost", () => {
+  const cluster = new Cluster();
+  const stores = new Map<number, MemoryStore>();
+  let runningWallet: Wallet;
+  let lostHeight: number;
+
+  /** Returns a wallet of a new process with the account's store. */
+  function createWallet(account: number, client?: Client) {
+    const store = new ListingStore(stores.get(account)?.tables);
+    stores.set(account, store);
+    return cluster.createWallet(account, client, { store });
+  }
+  const createOtherWallet = (account: number) => cluster.createWallet(account);
+  const fetchHeight = async () => (await cluster.createClient().getAccount(0)).height;
+  const getBackupPath = (name: string) => join(cluster.rootDirectory, `backup-${name}`);
+
+  /** Each transaction takes a block. */
+  async function advanceChain(height: number) {
+    await waitUntil(async () => {
+      const account = await cluster.createClient().getAccount(2);
+      await cluster.sendTransactions(2, [{ nonce: account.nextNonce, operation: createTransferOperation("filler") }]);
+      return account.height > height;
+    });
+  }
+
+  async function restoreCluster() {
+    await cluster.runCommand("cluster", "down");
+    for (const { data_directory } of [...cluster.listNodes("producer"), ...cluster.listNodes("validator")])
+      rmSync(data_directory, { recursive: true });
+    for (const { name } of cluster.listNodes("producer"))
+      await cluster.runCommand("restore", getBackupPath(name), "--node", name);
+    await cluster.runCommand("cluster", "up", "--no-wait");
+    await cluster.runCommand("cluster", "recover", "--accept", "witnesses_missing");
+  }
+
+  before(async () => {
+    await cluster.start();
+    for (const account of [14, 15]) await (await createWallet(account)).pay(createRequest("january", "rent"));
+    await cluster.waitForProducers();
+    await cluster.runCommand("cluster", "down");
+    for (const { name } of cluster.listNodes("producer"))
+      await cluster.runCommand("backup", "--node", name, "--output", getBackupPath(name));
+    await cluster.runCommand("cluster", "up");
+
+    await advanceChain((await fetchHeight()) + 30);
+    await (await cluster.createWallet(11, undefined, { store: new MemoryStore() })).pay(createRequest("invoice"));
+    await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-0") }]);
+    await cluster.waitForProducers();
+    await Promise.all(
+      [10, 11, 12, 14, 16].map(async (account) => (await createWallet(account)).pay(createRequest("lost"))),
+    );
+    runningWallet = await createWallet(13);
+    await runningWallet.pay(createRequest("lost"));
+    lostHeight = await fetchHeight();
+    await restoreCluster();
+  });
+  after(() => cluster.stop());
+
+  async function assertInvoiceIsPaidOnce(wallet: Wallet) {
+    const { transaction } = await (await createOtherWallet(wallet.accountId)).pay(createRequest("invoice"));
+    assert.deepEqual((await wallet.pay(createRequest("invoice"))).transaction, transaction);
+    await assertPaidTotal(wallet, 1n);
+  }
+
+  test("finds a key that another store paid with a reused nonce", async () => {
+    await assertInvoiceIsPaidOnce(await createWallet(10));
+  });
+
+  test("does not report the receipt of a reused nonce for a lost payment", async () => {
+    await advanceChain(lostHeight);
+    await cluster.sendTransactions(11, [{ nonce: 0n, operation: createTransferOperation("other") }]);
+    const wallet = await createWallet(11);
+    assert.equal(await wallet.getStatus("invoice"), undefined);
+    assert.deepEqual((await wallet.pay(createRequest("invoice"))).transaction.operation, {
+      ...createTransferOperation("other"),
+      reference: deriveReference("invoice"),
+    });
+  });
+
+  test("finds a payout row with a reused nonce", async () => {
+    await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-1") }]);
+    await assert.rejects((await createWallet(12)).pay(createRequest("a", "INV-1")), { code: "possible_duplicate" });
+  });
+
+  test("detects the restore under a running worker", () => assertInvoiceIsPaidOnce(runningWallet));
+
+  test("keeps its surviving payments, and pays a lost one and the next equal one once", async () => {
+    for (let run = 0; run < 2; run++) {
+      const wallet = await createWallet(14);
+      assert.equal((await wallet.pay(createRequest("january", "rent"))).transaction.nonce, "0");
+      await wallet.pay(createRequest("lost"));
+      await wallet.pay(createRequest("february", "rent"));
+      if (run === 1) await assertPaidTotal(wallet, 3n);
+    }
+  });
+
+  test("reads no receipt again if it has seen no lost block, although one producer lies", async (context) => {
+    for (let liarIndex = 0; liarIndex < 3; liarIndex++) {
+      const urls = await Promise.all(
+        [0, 1, 2].map((index) =>
+          startMockProducer(context, ({ path, body, forward }) => {
+            if (path === "/v1/transactions/status" && body.includes('"nonce":"0"'))
+              return { status: 410, code: "pruned", detail: "pruned", retryable: true };
+            const isForged = index === liarIndex && path.startsWith("/v1/blocks/");
+            return isForged ? { header_hash: "00".repeat(32) } : forward(cluster.listUrls()[0]);
+          }),
+        ),
+      );
+      await advanceChain(await fetchHeight());
+      const wallet = await createWallet(15, cluster.createClient({ urls }));
+      assert.equal((await wallet.pay(createRequest(`month-${liarIndex}`, "rent"))).outcome, "applied");
+    }
+  });
+
+  test("does not pay twice if the replaced header is pruned at every URL", async (context) => {
+    const url = await startMockProducer(context, ({ path, forward }) =>
+      path.startsWith("/v1/blocks/")
+        ? { status: 410, code: "pruned", detail: "pruned", retryable: true }
+        : forward(cluster.listUrls()[0]),
+    );
+    await cluster.sendTransactions(16, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
+    const wallet = await createWallet(16, cluster.createClient({ urls: [url] }));
+    const result = await wallet.pay(createRequest("a", "INV-1")).then(
+      ({ outcome }) => outcome,
+      (error: unknown) => (error as LedgerError).code,
+    );
+    expectKnownFailure("a store trusts its records if no producer has the header of its anchor", () => {
+      assert.notEqual(result, "applied");
+    });
+  });
+});
