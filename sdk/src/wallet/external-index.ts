@@ -73,7 +73,7 @@ function listOutcomeKeys({ transaction, outcome }: FinalOutcome, isLegacy: boole
   if (isLegacy && operation.kind !== "rotate_key") {
     return [...references, encodeTaggedOperation(operation, getKeyTag(transaction))];
   }
-  return [...references, outcome === "applied" ? encodeOperation(operation) : getFailureKey(operation)];
+  return [...references, outcome === "applied" ? getOperationKey(operation) : getFailureKey(operation)];
 }
 
 /** In order of precedence. */
@@ -82,15 +82,27 @@ function listIntentKeys({ idempotencyKey, operation, keyTag, allowDuplicate }: I
   if (keyTag === undefined) return references;
   if (allowDuplicate === true) return [];
   return [
-    encodeOperation(operation),
+    getOperationKey(operation),
     encodeTaggedOperation(operation, keyTag),
     getFailureKey(operation),
     ...references.filter((reference) => reference === deriveReference(idempotencyKey)),
   ];
 }
 
+/** Atomic transfers with one reference and the same legs in any order are one deal. */
+export function getOperationKey(operation: Operation): string {
+  if (operation.kind !== "atomic_transfer") return encodeOperation(operation);
+  const legs = [...operation.legs].sort(
+    (left, right) =>
+      left.sender - right.sender ||
+      left.recipient - right.recipient ||
+      Number(BigInt(left.amount) - BigInt(right.amount)),
+  );
+  return encodeOperation({ ...operation, legs });
+}
+
 function getFailureKey(operation: Operation): string {
-  return `failed/${encodeOperation(operation)}`;
+  return `failed/${getOperationKey(operation)}`;
 }
 
 async function readEntries(view: StoreView, keys: string[]): Promise<(ExternalTransaction | undefined)[]> {

@@ -20,6 +20,7 @@ import {
   type SupplyRequest,
 } from "./currency-requests.js";
 import { CurrencyCache } from "./currency-cache.js";
+import { DealSearch } from "./deal-search.js";
 import { ExternalHistory, type WalletDependencies } from "./external-history.js";
 import { type ExternalTransaction, findByReference } from "./external-index.js";
 import { getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
@@ -103,6 +104,7 @@ export class Wallet {
   readonly #externalHistory: ExternalHistory;
   readonly #windowOwner: WindowOwner;
   readonly #allocator: NonceAllocator;
+  readonly #dealSearch: DealSearch;
   readonly #outcomeReader: OutcomeReader;
   readonly #reservationBatcher = new Batcher(
     { batchSizeMax: 2048, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
@@ -137,6 +139,7 @@ export class Wallet {
       skippedNonces,
     });
     this.#externalHistory = new ExternalHistory(dependencies);
+    this.#dealSearch = new DealSearch(session, accountId);
     this.#outcomeReader = new OutcomeReader(session, accountId);
     this.#windowOwner = new WindowOwner(dependencies);
     this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner);
@@ -343,8 +346,12 @@ export class Wallet {
         return createConflictError(intent.idempotencyKey);
       }
       try {
-        const outcome = await this.#consumeReservation(attempt, result, retryState);
+        const needsSignature = result.isSignable && !result.isUsed;
+        const dealError = needsSignature ? await this.#dealSearch.findDuplicate(result.view, intent) : undefined;
+        const isSignable = result.isSignable && dealError === undefined;
+        const outcome = await this.#consumeReservation(attempt, { ...result, isSignable }, retryState);
         if (outcome !== undefined) return outcome;
+        if (dealError !== undefined) return dealError;
         if (external !== undefined) return await this.#resolveExternalMatch(intent, external, retryState);
       } catch (error) {
         if (!(error instanceof StaleViewError)) throw error;
