@@ -2,7 +2,8 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { VerificationError } from "./errors.js";
+import { LedgerError, VerificationError } from "./errors.js";
+import { hashHeader, type Header } from "./format/chain.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "./format/fields.js";
 import { listStatementAccounts } from "./format/statement-accounts.js";
 import { type AccountName, createArgumentError, parseAccountName } from "./format/text.js";
@@ -36,7 +37,7 @@ export interface StreamOptions {
 }
 
 export interface StreamedOutcome extends OutcomeEntry {
-  /** Resumes the stream after this outcome, at any producer. */
+  /** Resumes the stream after this outcome, at any producer. That of a verified outcome names its block too. */
   cursor: string;
   receipt?: FinalOutcome["receipt"];
 }
@@ -72,6 +73,8 @@ interface StreamPage {
   isCaughtUp: boolean;
 }
 
+/** The height, the index and, in the cursor of a verified outcome, a prefix of the header hash. */
+const cursorPattern = /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?$/;
 /** A `time_ms` without bounds is accurate to about a minute. */
 const timeAccuracyMs = 60_000;
 
@@ -117,7 +120,9 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
   validateFields("option_invalid", "options", options, streamFields);
   const { follow = true, verify = true, signal } = options;
   const account = options.account === undefined ? undefined : parseAccountName(options.account);
-  let position = parseCursor(options.cursor ?? "1-0");
+  let lastCursor = options.cursor ?? "1-0";
+  let position = parseCursor(lastCursor);
+  await checkCursorBlock(session, lastCursor);
   // Nothing proves that the range up to a `next_cursor` is empty, so one producer's cursor applies only to that producer.
   const claimedPositions = new Map<Producer, Position>();
   const pageLimit = new PageLimit(verify ? 1000 : 10_000, session.timeouts.attemptTimeoutMs);
@@ -139,13 +144,26 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
     if (page === undefined) return;
     if (verify) await verifyTimes(session, page, account);
     const confirmedPosition = [...claimedPositions.values()].sort(comparePositions).at(-2);
-    const lastCursor = page.outcomes.at(-1)?.cursor;
-    position = getLaterPosition(lastCursor === undefined ? position : parseCursor(lastCursor), confirmedPosition);
+    const pageCursor = page.outcomes.at(-1)?.cursor;
+    if (pageCursor !== undefined) await checkCursorBlock(session, lastCursor);
+    lastCursor = pageCursor ?? lastCursor;
+    position = getLaterPosition(pageCursor === undefined ? position : parseCursor(pageCursor), confirmedPosition);
     yield* page.outcomes;
     if (follow || !page.isCaughtUp) continue;
     if (caughtUpProducer !== undefined) return;
     caughtUpProducer = page.producer;
   }
+}
+
+/** A restore of the cluster can replace the block of `cursor`, and put new outcomes below its position. */
+async function checkCursorBlock(session: Session, cursor: string): Promise<void> {
+  const [, height = "", , hashPrefix] = cursorPattern.exec(cursor) ?? [];
+  if (hashPrefix === undefined || !(await session.isHeaderReplaced(BigInt(height), hashPrefix))) return;
+  throw new LedgerError(
+    "cursor_invalid",
+    `the chain no longer has the block of cursor ${cursor}, as after a restore of the cluster. The outcomes of lost ` +
+      `blocks are void. Resume from an earlier cursor`,
+  );
 }
 
 async function fetchStreamPage(
@@ -237,6 +255,7 @@ function addReceipts(
   statuses: (FinalOutcome | undefined)[],
   account?: number,
 ) {
+  const hashPrefixes = new Map<Header, string>();
   for (const [index, entry] of outcomes.entries()) {
     const status = statuses[index];
     if (status === undefined || !matchesOutcome(entry, status) || !involvesAccount(status, account)) {
@@ -244,6 +263,9 @@ function addReceipts(
       throw new VerificationError("response_invalid", message);
     }
     entry.receipt = status.receipt;
+    const header = status.receipt.proof.finality.headers[0] as Header;
+    if (!hashPrefixes.has(header)) hashPrefixes.set(header, hashHeader(header).slice(0, 16));
+    entry.cursor += `-${hashPrefixes.get(header)}`;
   }
 }
 
@@ -273,7 +295,7 @@ function getLaterPosition(position: Position, other = position): Position {
 }
 
 function parseCursor(cursor: string): Position {
-  const [, height, index] = /^(\d{1,15})-(\d{1,10})$/.exec(cursor) ?? [];
+  const [, height, index] = cursorPattern.exec(cursor) ?? [];
   if (index === undefined) throw createArgumentError("cursor_invalid", "cursor", cursor, "HEIGHT-INDEX");
   return { height: Number(height), index: Number(index) };
 }

@@ -118,17 +118,17 @@ export class Session {
   }
 
   /**
-   * Returns whether the chain has another header than `headerHash` at the final `height`. The answers have no proof, so two
+   * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
    * must agree unless there is only one, and a tie gives true. It is false if the header is pruned at every reachable producer.
    */
-  async isHeaderReplaced(height: bigint, headerHash: string): Promise<boolean> {
+  async isHeaderReplaced(height: bigint, hashPrefix: string): Promise<boolean> {
     const queryProducer = async (producer: Producer) => {
       const request = {
         path: `/v1/blocks/${height}`,
         response: blockReport,
         timeoutMs: this.timeouts.attemptTimeoutMs,
       };
-      return { producer, isReplaced: (await producer.sendRequest(request)).header_hash !== headerHash };
+      return { producer, isReplaced: !(await producer.sendRequest(request)).header_hash.startsWith(hashPrefix) };
     };
     const first = await this.pool.runOptionalQuery(this.timeouts.timeoutMs, queryProducer);
     if (first === undefined) return false;

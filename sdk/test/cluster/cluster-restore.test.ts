@@ -3,7 +3,7 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { type Client, deriveReference, type LedgerError, type Wallet } from "../../src/index.js";
+import { type Client, deriveReference, type LedgerError, type StreamedOutcome, type Wallet } from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
@@ -29,6 +29,8 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   const stores = new Map<number, MemoryStore>();
   let runningWallet: Wallet;
   let lostHeight: number;
+  let runningStream: AsyncGenerator<StreamedOutcome>;
+  let lostCursor: string;
 
   /** Returns a wallet of a new process with the account's store. */
   function createWallet(account: number, client?: Client) {
@@ -77,8 +79,12 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     );
     runningWallet = await createWallet(13);
     await runningWallet.pay(createRequest("lost"));
+    runningStream = cluster.createClient().streamOutcomes({ account: 18 });
+    await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
+    lostCursor = ((await runningStream.next()).value as StreamedOutcome).cursor;
     lostHeight = await fetchHeight();
     await restoreCluster();
+    await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("below the cursor") }]);
   });
   after(() => cluster.stop());
 
@@ -100,6 +106,25 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     assert.deepEqual((await wallet.pay(createRequest("invoice"))).transaction.operation, {
       ...createTransferOperation("other"),
       reference: deriveReference("invoice"),
+    });
+  });
+
+  test("a stream does not continue from a lost block", async () => {
+    await cluster.sendTransactions(18, [{ nonce: 1n, operation: createTransferOperation("above the cursor") }]);
+    const resumedStream = cluster.createClient().streamOutcomes({ account: 18, cursor: lostCursor });
+    for (const stream of [resumedStream, runningStream])
+      await assert.rejects(stream.next(), { code: "cursor_invalid" });
+  });
+
+  test("a stream without verification does not continue from a lost block", async () => {
+    const cursor = lostCursor.split("-", 2).join("-");
+    const stream = cluster.createClient().streamOutcomes({ account: 18, cursor, verify: false });
+    const result = await stream.next().then(
+      () => "continued",
+      (error: unknown) => (error as LedgerError).code,
+    );
+    expectKnownFailure("the cursor of the HTTP API names no block", () => {
+      assert.equal(result, "cursor_invalid");
     });
   });
 
