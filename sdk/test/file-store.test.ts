@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { copyFileSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 
@@ -94,6 +94,24 @@ test("a store that has lost a record is refused, also if version 0.2.0 created i
   assert.deepEqual(await new FileStore(path).findReservations("wallet", ["old"]), [{ operation: "00", nonce: 0n }]);
   database.removeSync('wallet/"old"');
   assert.throws(() => new FileStore(path), { code: "store_invalid", message: /is damaged/ });
+});
+
+test("a store refuses every call once its data file is replaced, but not its whole directory", async (context) => {
+  const requests = [{ idempotencyKey: "a", operation: "00" }];
+  const [directory, otherDirectory] = [createStoreDirectory(context), createStoreDirectory(context)];
+  const [store, otherStore] = [new FileStore(directory), new FileStore(otherDirectory)];
+  await store.reserveNonces("wallet", requests, 0n);
+  copyFileSync(join(directory, "data.mdb"), join(directory, "backup"));
+  renameSync(join(directory, "backup"), join(directory, "data.mdb"));
+  const error = { code: "store_invalid", message: /was replaced/ };
+  await assert.rejects(store.reserveNonces("wallet", requests, 0n), error);
+  await assert.rejects(store.findReservations("wallet", ["a"]), error);
+  await assert.rejects(store.getNextNonce("wallet"), error);
+  assert.throws(() => [...store.listReservations("wallet")], error);
+
+  renameSync(otherDirectory, `${otherDirectory}.old`);
+  renameSync(directory, otherDirectory);
+  assert.deepEqual(await otherStore.reserveNonces("wallet", requests, 5n), [{ operation: "00", nonce: 5n }]);
 });
 
 test("processes that are killed while they write agree on one nonce for each key", async (context) => {

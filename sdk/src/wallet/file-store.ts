@@ -31,12 +31,14 @@ export class FileStore implements PaymentStore {
   readonly detectsRestores = true;
   /** `format_version`; `WALLET`: the next nonce; `WALLET/"KEY"`: the nonce, a space and the operation. */
   readonly #database: RootDatabase<string, string>;
+  readonly #path: string;
+  readonly #lockInode: string | undefined;
 
   constructor(directory: string) {
     if (typeof directory !== "string" || directory === "") {
       throw createArgumentError("option_invalid", "directory", directory, "a path");
     }
-    const path = resolve(directory);
+    const path = (this.#path = resolve(directory));
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
     this.#database = open({
@@ -49,7 +51,8 @@ export class FileStore implements PaymentStore {
     const dataPath = join(path, "data.mdb");
     // The directory may have existed, with any mode.
     chmodSync(dataPath, 0o600);
-    this.instanceId = String(statSync(dataPath, { bigint: true }).ino);
+    this.instanceId = String(this.#findInode("data.mdb"));
+    this.#lockInode = this.#findInode("lock.mdb");
     syncDirectories(path, dirname(firstCreatedPath ?? path));
     try {
       this.#database.resetReadTxn();
@@ -61,6 +64,22 @@ export class FileStore implements PaymentStore {
       const message = `${path} is damaged or of a later version: ${toError(cause).message}. ${remedy}`;
       throw new LedgerError("store_invalid", message, { cause });
     }
+  }
+
+  #findInode(fileName: string): string | undefined {
+    return statSync(join(this.#path, fileName), { bigint: true, throwIfNoEntry: false })?.ino.toString();
+  }
+
+  /** A process that opens another data file with the same lock file makes LMDB crash in this one. */
+  #checkDataFile(): void {
+    if (this.#findInode("data.mdb") === this.instanceId || this.#findInode("lock.mdb") !== this.#lockInode) return;
+    throw new LedgerError("store_invalid", `data.mdb in ${this.#path} was replaced or deleted; restart this worker`);
+  }
+
+  /** The cached read snapshot may predate another process's commit. */
+  #renewSnapshot(): void {
+    this.#checkDataFile();
+    this.#database.resetReadTxn();
   }
 
   /** Returns undefined for an empty store, and for one of `legacyFormat`. */
@@ -99,6 +118,7 @@ export class FileStore implements PaymentStore {
    * would deadlock with the lock held. Its failure also rejects promises that no caller can handle.
    */
   #commitReservations(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Reservation[] {
+    this.#checkDataFile();
     return this.#database.transactionSync(() => {
       let digest = this.#readDigest() ?? this.#computeDigest();
       const putRecord = (key: string, value: string) => {
@@ -122,20 +142,23 @@ export class FileStore implements PaymentStore {
   }
 
   findReservations(walletId: string, idempotencyKeys: readonly string[]): Promise<(Reservation | undefined)[]> {
-    // The cached read snapshot may predate another process's commit.
-    this.#database.resetReadTxn();
-    return Promise.resolve(idempotencyKeys.map((idempotencyKey) => this.#readReservation(walletId, idempotencyKey)));
+    return new Promise((resolve) => {
+      this.#renewSnapshot();
+      resolve(idempotencyKeys.map((idempotencyKey) => this.#readReservation(walletId, idempotencyKey)));
+    });
   }
 
   getNextNonce(walletId: string): Promise<bigint> {
-    this.#database.resetReadTxn();
-    return Promise.resolve(BigInt(this.#database.get(walletId) ?? 0));
+    return new Promise((resolve) => {
+      this.#renewSnapshot();
+      resolve(BigInt(this.#database.get(walletId) ?? 0));
+    });
   }
 
   *listReservations(walletId: string): Iterable<Reservation[]> {
     // A key's JSON starts with a quotation mark, and "#" is the next character.
     for (let start = `${walletId}/"`; ;) {
-      this.#database.resetReadTxn();
+      this.#renewSnapshot();
       const entries = [
         ...this.#database.getRange({ start, exclusiveStart: true, end: `${walletId}/#`, limit: pageSize }),
       ];
