@@ -1,13 +1,12 @@
-# An unreadable sector in `handovers` ended the node at every start
+# An unreadable sector in `handovers` ends the node at every start (open)
 
 **Found by** a model tester of the core, whose script for unreadable voting records has this case. With failing reads injected after a
 membership change, a producer exited with `io_error`.
 
-**Cause.** `HandoverStore::open` let the `IoError` through, although it repairs a corrupt record from peers.
+**Cause.** `HandoverStore::open` lets the `IoError` through, although it repairs a corrupt record from peers.
 
-**Fix.** A start overwrites each page that fails two reads with zeros. Its hand-over and the later ones are dropped and fetched again, as
-after corruption. A single failed read drops nothing, because the hand-overs can be a prover's only evidence of a later epoch.
+**Failed attempt.** Zeroing the page [lost intact hand-overs](transient-read-erased-handovers.md), and was reverted. A start with only the
+readable prefix is no fix either: the later records can be a prover's only evidence of a later epoch. A fix must fetch and verify the
+record before the node acts in any epoch, or keep a second copy. Neither was tried.
 
-**Tests.** `UnreadableRecordIsDroppedWithItsSuccessorsAndFetchedAgain` and `SingleFailedReadDropsNoRecord`.
-
-**Cost.** Each opening of the store reads the file once more.
+**Test.** `BadSectorOfAHandoverIsNotFatal` is expected to fail.

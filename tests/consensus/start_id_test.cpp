@@ -158,6 +158,17 @@ TEST_F(StartIdTest, UnreadablePageOfTheRecordLosesNoUpdate) {
   EXPECT_THROW(open_file("/first"), IoError);
 }
 
+TEST_F(StartIdTest, UnreadableCopyBesideACorruptOneIsNoEmptyDisk) {
+  const std::filesystem::path path = "/first/voting-record";
+  for (const uint64_t offset : {4096, 12288}) {
+    disk.open_file(path, OpenMode::read_write_create)->write_at(offset, Bytes(512));
+  }
+  bad_offsets = {{path, {0, 8192}}};
+  EXPECT_THROW(open_file("/first"), IoError);
+  bad_offsets.clear();
+  EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
+}
+
 TEST_F(FallbackStartIdTest, OutdatedFallbackDoesNotOverrideTheExternalFile) {
   fallback_file.clear();
   open_file("/second")->write_record({.view = 2});

@@ -134,8 +134,8 @@ void append_slot(Writer& writer, ByteSpan data, uint64_t sequence) {
   }
 }
 
-/// Replaces an unreadable copy by the other one. Throws if neither is readable.
-Bytes read_slot(const File& file, size_t index) {
+/// Replaces an unreadable copy by the other one, and stores its error in `read_error`. Throws if neither is readable.
+Bytes read_slot(const File& file, size_t index, std::exception_ptr& read_error) {
   constexpr size_t copy_size = slot_size / copy_count;
   Bytes bytes(slot_size);
   for (size_t copy = 0; copy < copy_count; ++copy) {
@@ -143,6 +143,7 @@ Bytes read_slot(const File& file, size_t index) {
     try {
       file.read_at(index * slot_size + copy * copy_size, output);
     } catch (const IoError&) {
+      read_error = std::current_exception();
       file.read_at(index * slot_size + (1 - copy) * copy_size, output);
     }
   }
@@ -187,8 +188,9 @@ Status VotingRecordFile::load_record() {
   file_system_.sync_directory(directory_);
   std::array<Slot, slot_count> slots;
   std::array<Bytes, slot_count> slot_bytes;
+  std::exception_ptr read_error;
   for (size_t index = 0; index < slot_count; ++index) {
-    slot_bytes[index] = read_slot(*file_, index);
+    slot_bytes[index] = read_slot(*file_, index, read_error);
     auto slot = decode_slot(slot_bytes[index], path);
     PROOFLEDGER_RETURN_IF_ERROR(slot);
     slots[index] = std::move(*slot);
@@ -216,6 +218,8 @@ Status VotingRecordFile::load_record() {
     newest_slot_index_ = index;
     loaded_slot_bytes_ = std::move(slot_bytes[index]);
   }
+  // The unreadable copy may be the only intact one, and the first write to an empty disk would truncate it.
+  if (read_error && !loaded_record_ && !restored_record_) std::rethrow_exception(read_error);
   return {};
 }
 

@@ -11,23 +11,6 @@ Hash hash_content(const Handover& handover) {
   return hash_values(HashDomain("proofledger stored hand-over"), handover.delta, handover.finality.headers);
 }
 
-/// Overwrites each page that fails two reads with zeros, which remaps its sectors and makes its records corrupt ones.
-void clear_unreadable_pages(File& file) {
-  Bytes page(RecordLog::page_size);
-  const auto try_read_page = [&](uint64_t offset) {
-    try {
-      file.read_at(offset, page);
-      return true;
-    } catch (const IoError&) {
-      return false;
-    }
-  };
-  for (uint64_t offset = 0; offset < file.get_size(); offset += page.size()) {
-    if (try_read_page(offset)) continue;
-    if (!try_read_page(offset)) file.write_at(offset, Bytes(page.size()));
-  }
-}
-
 }  // namespace
 
 HandoverStore::HandoverStore(FileSystem& file_system, std::filesystem::path data_directory,
@@ -43,7 +26,6 @@ Result<std::unique_ptr<HandoverStore>> HandoverStore::open(FileSystem& file_syst
                                                            const ChainContext& genesis_chain) {
   std::unique_ptr<HandoverStore> store(new HandoverStore(file_system, std::move(data_directory), genesis_chain));
   if (file_system.exists(store->directory_ / file_name)) {
-    clear_unreadable_pages(*file_system.open_file(store->directory_ / file_name, OpenMode::read_write_create));
     PROOFLEDGER_RETURN_IF_ERROR(store->open_log());
     PROOFLEDGER_RETURN_IF_ERROR(store->load_records());
   }
