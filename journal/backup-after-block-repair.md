@@ -17,5 +17,4 @@ Any intact record now decides it.
 
 **Tests.** The three `test_backup_is_complete_*` of `test_backup_disk_faults.py`, and `ZeroedFirstPageKeepsAnOldFormatVersion`.
 
-**Limits.** An unreadable sector in another file still fails the backup. Damage that no node repairs, such as in an abandoned fork, is still
-reported as corrupt.
+Other files, and damage that no node repairs, [followed later](backup-unrepaired-damage.md).

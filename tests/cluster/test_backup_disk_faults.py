@@ -11,6 +11,12 @@ TARGET = "producer-2"
 PAGE_SIZE = 4096
 
 
+def inject_unreadable_page(path: Path, offset: int):
+    """Returns a context in which new processes cannot read the page of `path` at `offset`."""
+    return mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
+                           PROOFLEDGER_BAD_PAGE_FILE=str(path), PROOFLEDGER_BAD_PAGE_OFFSET=str(offset))
+
+
 class BackupDiskFaultTest(ClusterTestCase):
     def setUp(self) -> None:
         self.cluster = self.workspace.start_cluster(validators=4, provers=1)
@@ -44,9 +50,7 @@ class BackupDiskFaultTest(ClusterTestCase):
         return log_path.read_text().count("repairing") - previous_count
 
     def assert_unreadable_page_is_repaired(self, offset: int) -> None:
-        with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN_DIRECTORY.parent / "tests/faults/libsystem_faults.so"),
-                             PROOFLEDGER_BAD_PAGE_FILE=str(self.block_path),
-                             PROOFLEDGER_BAD_PAGE_OFFSET=str(offset)):
+        with inject_unreadable_page(self.block_path, offset):
             self.assert_repair_completes_the_backup([self.relative_path])
         self.cluster.kill_node(TARGET)
         shutil.rmtree(self.data_directory)
@@ -65,6 +69,34 @@ class BackupDiskFaultTest(ClusterTestCase):
         self.cluster.kill_node(TARGET)
         flip_bit(self.block_path, 2 * PAGE_SIZE + 20)
         self.assertEqual(self.create_backup("damaged-again")["corrupt_files"], [f"data/{self.relative_path}"])
+
+    def test_unreadable_page_of_any_file_is_reported(self) -> None:
+        self.create_backup("intact")
+        intact_directory = self.get_path("intact") / "data"
+        paths = [path.relative_to(intact_directory) for path in sorted(intact_directory.rglob("*"))
+                 if path.is_file() and path.stat().st_size != 0 and path.suffix != ".blocks"]
+        self.assertLessEqual({".headers", ".certificates", ".offsets"}, {path.suffix for path in paths})
+        for path in paths:
+            with self.subTest(path=str(path)):
+                with inject_unreadable_page(self.data_directory / path, 0):
+                    report = self.create_backup(path.name)
+                self.assertEqual((report["complete"], report["unreadable_files"]), (False, [str(path)]))
+                self.assertIn(f"data/{path}", report["corrupt_files"])
+                self.cluster.kill_node(TARGET)
+                self.data_directory.rename(self.get_path("source"))
+                try:
+                    self.cluster.run_command("restore", self.get_path(path.name), node=TARGET)
+                    self.restart_and_count_repairs()
+                finally:
+                    self.cluster.kill_node(TARGET)
+                    shutil.rmtree(self.data_directory)
+                    self.get_path("source").rename(self.data_directory)
+
+    def test_corrupt_padding_leaves_the_backup_complete(self) -> None:
+        self.assertEqual(self.block_path.read_bytes()[2 * PAGE_SIZE - 64:2 * PAGE_SIZE], bytes(64))
+        flip_bit(self.block_path, 2 * PAGE_SIZE - 1)
+        report = self.create_backup("backup")
+        self.assertTrue(report["complete"], report)
 
     def test_restore_keeps_stores_on_their_volumes(self) -> None:
         self.create_backup("backup")

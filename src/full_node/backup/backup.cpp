@@ -56,14 +56,25 @@ Height read_last_header_height(const fs::path& data_directory) {
   return scan_stored_finality(get_native_file_system(), data_directory / "headers").header_height;
 }
 
+/// Returns nothing if the newest segment has an unreadable page. Its copy is then reported as corrupt.
+std::optional<StoredFinality> scan_source_finality(const fs::path& data_directory) {
+  try {
+    return scan_stored_finality(get_native_file_system(), data_directory / "headers");
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+}
+
 /// A running node writes a header soon after its certificate. If none follows within timestamp_margin_seconds, both
 /// files get a source version, and the inventory counts the header as missing.
 void wait_for_certified_headers(const fs::path& data_directory) {
-  const Height height = scan_stored_finality(get_native_file_system(), data_directory / "headers").height;
+  const auto initial_finality = scan_source_finality(data_directory);
+  if (!initial_finality) return;
   constexpr Duration poll_interval = 100ms;
   const auto deadline =
       std::chrono::steady_clock::now() + std::chrono::seconds(timestamp_margin_seconds) + poll_interval;
-  while (read_last_header_height(data_directory) < height && std::chrono::steady_clock::now() < deadline)
+  while (scan_source_finality(data_directory).value_or(StoredFinality()).header_height < initial_finality->height &&
+         std::chrono::steady_clock::now() < deadline)
     std::this_thread::sleep_for(poll_interval);
 }
 
@@ -77,7 +88,7 @@ class BackupWriter {
   Result<BackupReport> write_backup() && {
     DataDirectoryMonitor monitor(options_.data_directory);
     wait_for_certified_headers(options_.data_directory);
-    const Height source_height = read_last_header_height(options_.data_directory);
+    const Height source_height = scan_source_finality(options_.data_directory).value_or(StoredFinality()).header_height;
     for (unsigned pass_count = 1;; ++pass_count) {
       const bool is_consistent = run_pass();
       if (const auto directory = monitor.find_deleted_directory()) {
@@ -98,6 +109,7 @@ class BackupWriter {
       PROOFLEDGER_RETURN_IF_ERROR(verify_backup_file(options_.output_directory / path, report_.manifest[path]));
     }
     report_.inventory = read_backup_inventory(options_.output_directory, report_.manifest);
+    add_unreadable_files_to_inventory();
     if (const Height height = read_last_header_height(options_.output_directory / backup_data_name);
         height < source_height) {
       return make_error("data_directory_invalid",
@@ -110,6 +122,17 @@ class BackupWriter {
   }
 
  private:
+  /// The inventory checks only the files whose format it knows. It judges an unreadable block by its repair.
+  void add_unreadable_files_to_inventory() {
+    std::vector<std::string>& corrupt_paths = report_.inventory.corrupt_paths;
+    for (const fs::path path : report_.unreadable_paths) {
+      const std::string backup_path = get_backup_path(path);
+      if (path.extension() == block_file_kind.extension || !report_.manifest.contains(backup_path)) continue;
+      const auto position = std::ranges::lower_bound(corrupt_paths, backup_path);
+      if (position == corrupt_paths.end() || *position != backup_path) corrupt_paths.insert(position, backup_path);
+    }
+  }
+
   // A node makes the index and the headers durable before a snapshot, a block before its offset, a certificate before
   // its header, a header before its FinalityCopy, a hand-over before the headers of its next epoch, and the pruned
   // height before a removal. Each is copied after what depends on it, and the blocks after all that shows them as
@@ -213,7 +236,7 @@ class BackupWriter {
         if (path.string().starts_with("consensus/voting-")) continue;
         const auto file = open_source(options_.data_directory / path);
         if (!file || path.extension() == ".tmp") continue;
-        if (name == "evidence" || name == "consensus" || name == "handovers" ||
+        if (name == "evidence" || name == "consensus" || name == "handovers" || name == "identity" ||
             (!name.starts_with("voting-") && read_file_identity(*file))) {
           copy_file(path);
         } else {
@@ -249,14 +272,15 @@ class BackupWriter {
     BackupFile& file = report_.manifest[backup_path];
     if (version != Hash{} && (file.source_version == version || link_previous_file(backup_path, version))) return true;
     // A repaired block leaves its unreadable record in the file. The inventory reports one that was not repaired.
-    uint64_t unreadable_page_count = 0;
-    file = copier_.copy_file(*source, options_.output_directory / backup_path,
-                             path.extension() == block_file_kind.extension ? &unreadable_page_count : nullptr);
-    if (unreadable_page_count == 0) {
+    // Elsewhere, zeros would pass for padding.
+    const bool is_block_file = path.extension() == block_file_kind.extension;
+    UnreadablePages unreadable_pages{.fill_byte = is_block_file ? uint8_t{0} : uint8_t{0xFF}};
+    file = copier_.copy_file(*source, options_.output_directory / backup_path, &unreadable_pages);
+    if (unreadable_pages.count == 0) {
       file.source_version = version;
     } else {
       // The failure may be transient, so the copy gets no source version, and no later backup links to it.
-      restore_block_file_header(options_.output_directory / backup_path);
+      if (is_block_file) restore_block_file_header(options_.output_directory / backup_path);
       file = hash_backup_file(options_.output_directory / backup_path);
       report_.unreadable_paths.insert(path);
     }
@@ -344,12 +368,13 @@ Status check_options(const BackupOptions& options) {
 Status check_source_covers_previous(const BackupOptions& options) {
   if (options.previous_directory.empty()) return {};
   const Height previous_height = read_last_header_height(options.previous_directory / backup_data_name);
-  const Height height = read_last_header_height(options.data_directory);
-  if (height >= previous_height) return {};
+  const auto finality = scan_source_finality(options.data_directory);
+  if (!finality || finality->header_height >= previous_height) return {};
   return make_error("data_directory_invalid",
                     "{} has the final height {}, below the {} of --previous {}. Keep that backup, and wait until the "
                     "node has caught up",
-                    options.data_directory.string(), height, previous_height, options.previous_directory.string());
+                    options.data_directory.string(), finality->header_height, previous_height,
+                    options.previous_directory.string());
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ struct BackupReport {
   uint64_t copied_size = 0;
   /// Files of the data directory that no backup includes, such as the voting record.
   std::vector<std::string> excluded_paths;
-  /// Block files of the data directory with unreadable pages, which were copied as zeros.
+  /// Files of the data directory with unreadable pages, whose content the backup lacks.
   std::set<std::string> unreadable_paths;
 };
 

@@ -13,22 +13,22 @@ constexpr size_t chunk_size = size_t{1} << 20;
 /// Bounds the dirty pages that a sync of a node on the same disk can wait for.
 constexpr uint64_t sync_interval_size = 8 * chunk_size;
 
-/// Like File::read_at(). With `unreadable_page_count`, it fills each unreadable page with zeros and counts it.
-size_t read_chunk(const File& file, uint64_t offset, std::span<uint8_t> chunk, uint64_t* unreadable_page_count) {
+/// Like File::read_at(). With `unreadable_pages`, it fills each unreadable page and counts it.
+size_t read_chunk(const File& file, uint64_t offset, std::span<uint8_t> chunk, UnreadablePages* unreadable_pages) {
   try {
     return file.read_at(offset, chunk);
   } catch (const IoError&) {
-    if (unreadable_page_count == nullptr) throw;
+    if (unreadable_pages == nullptr) throw;
   }
   if (chunk.size() <= RecordLog::page_size) {
-    std::ranges::fill(chunk, 0);
-    ++*unreadable_page_count;
+    std::ranges::fill(chunk, unreadable_pages->fill_byte);
+    ++unreadable_pages->count;
     return chunk.size();
   }
   size_t size = 0;
   while (size < chunk.size()) {
     const auto page = chunk.subspan(size, std::min<size_t>(RecordLog::page_size, chunk.size() - size));
-    const size_t read_size = read_chunk(file, offset + size, page, unreadable_page_count);
+    const size_t read_size = read_chunk(file, offset + size, page, unreadable_pages);
     size += read_size;
     if (read_size < page.size()) break;
   }
@@ -37,14 +37,14 @@ size_t read_chunk(const File& file, uint64_t offset, std::span<uint8_t> chunk, u
 
 /// Passes the chunks of `file` to `consume(offset, bytes)`. Bytes that are appended meanwhile are left out.
 template <typename Consume>
-BackupFile scan_file(const File& file, uint64_t* unreadable_page_count, Consume consume) {
+BackupFile scan_file(const File& file, UnreadablePages* unreadable_pages, Consume consume) {
   BackupFile content;
   const uint64_t size = file.get_size();
   Bytes chunk;
   while (content.size < size) {
     const size_t requested_size = std::min<uint64_t>(chunk_size, size - content.size);
     chunk.resize(requested_size);
-    chunk.resize(read_chunk(file, content.size, chunk, unreadable_page_count));
+    chunk.resize(read_chunk(file, content.size, chunk, unreadable_pages));
     if (chunk.empty()) break;
     consume(content.size, chunk);
     content.content_hash = hash_values(content_domain, content.content_hash, hash_bytes(content_domain, chunk));
@@ -58,12 +58,12 @@ BackupFile scan_file(const File& file, uint64_t* unreadable_page_count, Consume 
 }  // namespace
 
 BackupFile FileCopier::copy_file(const File& source, const std::filesystem::path& destination,
-                                 uint64_t* unreadable_page_count) {
+                                 UnreadablePages* unreadable_pages) {
   FileSystem& file_system = get_native_file_system();
   file_system.create_directories(destination.parent_path());
   if (file_system.exists(destination)) file_system.remove_file(destination);
   const auto copy = file_system.open_file(destination, OpenMode::read_write_create);
-  const BackupFile content = scan_file(source, unreadable_page_count, [&](uint64_t offset, ByteSpan chunk) {
+  const BackupFile content = scan_file(source, unreadable_pages, [&](uint64_t offset, ByteSpan chunk) {
     if (offset != 0 && offset % sync_interval_size == 0) copy->sync();
     copy->write_at(offset, chunk);
     wait_after_chunk(chunk.size());

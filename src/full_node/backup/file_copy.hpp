@@ -8,6 +8,12 @@
 
 namespace proofledger {
 
+struct UnreadablePages {
+  /// Replaces each byte of such a page in the copy.
+  uint8_t fill_byte = 0;
+  uint64_t count = 0;
+};
+
 /// Copies files durably, at a limited average rate.
 class FileCopier {
  public:
@@ -15,10 +21,10 @@ class FileCopier {
   explicit FileCopier(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
   /// Replaces `destination` by the bytes that `source` has now, and returns their size and hash. It creates a new file,
-  /// so other links to the old one keep their content. With `unreadable_page_count`, each page of `source` that cannot
-  /// be read is copied as zeros and counted there.
+  /// so other links to the old one keep their content. With `unreadable_pages`, each page of `source` that cannot
+  /// be read is filled and counted as it specifies.
   BackupFile copy_file(const File& source, const std::filesystem::path& destination,
-                       uint64_t* unreadable_page_count = nullptr);
+                       UnreadablePages* unreadable_pages = nullptr);
   uint64_t get_copied_size() const { return copied_size_; }
 
  private:

@@ -61,7 +61,11 @@ class InventoryReader {
     while (!unread_files_.empty()) {
       read_file(data_directory_.parent_path() / unread_files_.begin()->first, [](const Record&) {});
     }
-    std::ranges::sort(inventory_.corrupt_paths);
+    std::set<std::string> corrupt_paths(inventory_.corrupt_paths.begin(), inventory_.corrupt_paths.end());
+    for (const auto& [key, path] : damaged_block_paths_) {
+      if (key.height > inventory_.pruned_height) corrupt_paths.insert(path);
+    }
+    inventory_.corrupt_paths.assign(corrupt_paths.begin(), corrupt_paths.end());
     return std::move(inventory_);
   }
 
@@ -135,22 +139,22 @@ class InventoryReader {
     });
     // A repair appends a block, and leaves the corrupt record in the file. The last listed offset of a key counts.
     std::set<BlockKey> damaged_keys;
-    bool has_repaired_block = false;
-    read_file(fs::path(path).replace_extension(offset_file_kind.extension), [&](const Record& record) {
-      const auto commit = decode<OffsetRecord>(record.payload);
-      if (!commit) return;
-      for (const auto& [key, offset] : commit->blocks) {
-        if (intact_offsets.contains(offset)) {
-          has_repaired_block |= damaged_keys.erase(key) != 0;
-        } else {
-          damaged_keys.insert(key);
-        }
-      }
-    });
+    const bool are_offsets_intact =
+        read_file(fs::path(path).replace_extension(offset_file_kind.extension), [&](const Record& record) {
+          const auto commit = decode<OffsetRecord>(record.payload);
+          if (!commit) return;
+          for (const auto& [key, offset] : commit->blocks) {
+            if (intact_offsets.contains(offset)) {
+              damaged_keys.erase(key);
+            } else {
+              damaged_keys.insert(key);
+            }
+          }
+        });
     const std::string backup_path = backup_data_name / path.lexically_relative(data_directory_);
-    if (has_repaired_block || !damaged_keys.empty()) std::erase(inventory_.corrupt_paths, backup_path);
-    // The scan alone takes a record that was copied as zeros for padding.
-    if (!damaged_keys.empty()) inventory_.corrupt_paths.push_back(backup_path);
+    // Only the listed records count: no node reads or repairs other bytes, and the scan takes zeros for padding.
+    if (are_offsets_intact && open_record_file(file_system_, path)) std::erase(inventory_.corrupt_paths, backup_path);
+    for (const BlockKey& key : damaged_keys) damaged_block_paths_.emplace(key, backup_path);
     return keys;
   }
 
@@ -159,6 +163,14 @@ class InventoryReader {
     while (!store.unread_paths.empty() && store.unread_paths.begin()->first <= height) {
       store.keys = store.read_keys(store.unread_paths.begin()->second);
       store.unread_paths.erase(store.unread_paths.begin());
+    }
+  }
+
+  /// No node reads or repairs a block that has lost to `final_key`.
+  void forget_abandoned_blocks(const BlockKey& final_key) {
+    for (auto entry = damaged_block_paths_.lower_bound({.height = final_key.height});
+         entry != damaged_block_paths_.end() && entry->first.height == final_key.height;) {
+      entry = entry->first == final_key ? std::next(entry) : damaged_block_paths_.erase(entry);
     }
   }
 
@@ -182,7 +194,11 @@ class InventoryReader {
       load_segment(headers, height);
       load_segment(blocks, height);
       const BlockKey* final_key = headers.find_key(height);
-      if (final_key == nullptr) ++inventory_.missing_header_count;
+      if (final_key == nullptr) {
+        ++inventory_.missing_header_count;
+      } else {
+        forget_abandoned_blocks(*final_key);
+      }
       const bool has_block =
           final_key != nullptr ? blocks.keys.contains(*final_key) : blocks.find_key(height) != nullptr;
       if (!is_holder || has_block) continue;
@@ -197,6 +213,8 @@ class InventoryReader {
   FileSystem& file_system_ = get_native_file_system();
   const fs::path data_directory_;
   BackupManifest unread_files_;
+  /// The backup path of each block whose last listed record is not intact.
+  std::map<BlockKey, std::string> damaged_block_paths_;
   BackupInventory inventory_;
 };
 

@@ -1,0 +1,1 @@
+add_module_tests(backup proofledger_backup proofledger_net test_support)
