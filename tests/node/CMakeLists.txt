@@ -1,1 +1,1 @@
-add_module_tests(node proofledger_node test_support)
+add_module_tests(node proofledger_node simulator test_support)

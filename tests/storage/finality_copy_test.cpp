@@ -5,6 +5,7 @@
 #include "simulator/simulated_file_system.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/stored_finality.hpp"
+#include "support/bad_sector_file.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -29,6 +30,27 @@ class FinalityCopyTest : public testing::Test {
   TestChain chain;
   SimulatedFileSystem disk;
 };
+
+TEST_F(FinalityCopyTest, UnreadablePageCountsAsCorrupt) {
+  const auto file = open_file();
+  for (const Height height : {1, 2, 3}) {
+    file->write_certificate(make_certificate(height));
+    file->sync();
+  }
+  std::set<uint64_t> bad_offsets;
+  DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> base, const std::filesystem::path&) {
+    return std::make_unique<BadSectorFile>(std::move(base), bad_offsets);
+  });
+  const DiskImage image = disk.copy_image();
+  // The first page has the file header, and page N the certificate of height N.
+  constexpr std::array<Height, 4> expected_heights{0, 3, 3, 2};
+  for (size_t page_index = 0; page_index < expected_heights.size(); ++page_index) {
+    disk.restore_image(image);
+    bad_offsets = {page_index * RecordLog::page_size};
+    EXPECT_EQ(scan_node_finality(file_system, "data").height, expected_heights[page_index]);
+    EXPECT_TRUE(FinalityCopyFile::open(file_system, "data", chain.get_context().chain_id, 0));
+  }
+}
 
 TEST_F(FinalityCopyTest, PowerLossKeepsEverySyncedCertificate) {
   open_file();
