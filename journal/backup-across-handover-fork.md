@@ -20,4 +20,4 @@ cannot be verified, so a lying node blocks drafts until it is excluded or stoppe
 
 **Rerun.** Paused within the headers, the backup has the later epoch and the recovery keeps every block. Paused after the hand-overs, it
 reports the earlier `final_height`, and a recovery with `--accept witnesses_missing` locks that height. Blocks that became final during the
-pause are then replaced, even if their data was still copied, because the backup has no certificate for them.
+pause are then replaced, even if their data was still copied, because the backup has [no certificate](uncertified-blocks-replaced.md) for them.

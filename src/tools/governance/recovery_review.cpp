@@ -50,14 +50,31 @@ std::vector<std::string> list_lock_reporters(const RecoveryDraft& draft) {
   return names;
 }
 
-void add_safety_warnings(const ChainContext& chain, RecoveryReview& review) {
+/// Returns the highest block that a holder has on disk and has loaded. It need not be final.
+Height find_durable_height(const RecoveryDraft& draft) {
+  Height durable_height = 0;
+  for (const auto& [report, signature] : draft.reports) {
+    if (report.node.role == NodeRole::producer) durable_height = std::max(durable_height, report.state.durable_height);
+  }
+  return durable_height;
+}
+
+std::string describe_unlocked_blocks(const RecoveryDraft& draft) {
+  const Height lock_height = draft.get_recovery().locked_block.key.height;
+  const Height durable_height = find_durable_height(draft);
+  return fmt::format("Blocks above height {} can be replaced even if a holder has their data{}.", lock_height,
+                     durable_height > lock_height ? fmt::format(", as one has up to height {}", durable_height) : "");
+}
+
+void add_safety_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
+  const ChainContext& chain = *draft.chain;
   if (!chain.is_quorum(chain.total_stake - review.witness_stake)) return;
   review.warnings.push_back(
       {"witnesses_missing",
        fmt::format("Validators that have a voting record and have left their last view hold stake {} of {}, under a "
-                   "third. So a block may be final although no report shows it, and the recovery could revert it. "
+                   "third. So a block may be final although no report shows it, and the recovery could revert it. {} "
                    "Pass the newest receipts that any client has with --receipt.",
-                   review.witness_stake, chain.total_stake)});
+                   review.witness_stake, chain.total_stake, describe_unlocked_blocks(draft))});
   const std::span<const std::string> names = review.missing_nodes;
   if (names.empty()) return;
   review.warnings.push_back(
@@ -92,10 +109,7 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
                                        "two-thirds. Start the other validators, with empty disks if necessary.",
                                        stake, chain.total_stake)});
   }
-  Height durable_height = 0;
-  for (const auto& [report, signature] : draft.reports) {
-    if (report.node.role == NodeRole::producer) durable_height = std::max(durable_height, report.state.durable_height);
-  }
+  const Height durable_height = find_durable_height(draft);
   if (const Height lock_height = draft.get_recovery().locked_block.key.height; durable_height < lock_height) {
     review.warnings.push_back(
         {"block_data_missing",
@@ -112,7 +126,7 @@ RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms
   count_stake(draft, review);
   add_progress_warnings(draft, review);
   add_view_warning(draft, wall_time_ms, review);
-  if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(*draft.chain, review);
+  if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(draft, review);
   return review;
 }
 
