@@ -72,7 +72,8 @@ class HeaderStoreTest : public testing::Test {
   }
 
   /// Crashes `change` on a copy of `disk` at each operation. Every header from `first_height` on must stay readable.
-  void expect_crash_keeps_headers(Height first_height, const std::function<void(HeaderStore&)>& change) const {
+  void expect_crash_keeps_headers(Height first_height, const std::function<void(HeaderStore&)>& change,
+                                  Height first_proven_height = 0) const {
     const DiskImage image = disk.copy_image();
     const auto workload = [&](SimulatedFileSystem& crashing_disk) { change(*open_store(crashing_disk)); };
     for_each_crash(
@@ -84,7 +85,7 @@ class HeaderStoreTest : public testing::Test {
           const auto store = open_store(crashed_disk);
           for (Height height = first_height; height < headers.size(); ++height) {
             EXPECT_EQ(store->read_header(height).value_or(BlockHeader()), headers[height]) << "height " << height;
-            EXPECT_TRUE(store->read_finality_proof(height, 1)) << "height " << height;
+            EXPECT_TRUE(height < first_proven_height || store->read_finality_proof(height, 1)) << "height " << height;
           }
         },
         image);
@@ -225,6 +226,21 @@ TEST_F(HeaderStoreTest, CrashDuringARepairKeepsTheIntactHeaderThatGetsItsCertifi
     EXPECT_EQ(store.repair_headers(proof), 1);
     EXPECT_EQ(store.read_finality_proof(1, 1).value().certificate, proof.certificate);
   });
+}
+
+TEST_F(HeaderStoreTest, CrashDuringARepairKeepsTheIntactHeadersOfCorruptCertificates) {
+  add_proofs({1, 1, 1, 8});
+  write_store();
+  const auto path = "data/headers/00000000000000000001/00000000000000000001.certificates";
+  const uint64_t record_size = RecordLog::compute_record_size(encode(make_certificate(1)).size());
+  for (const uint64_t index : {0, 1, 2})
+    disk.flip_bit(path, 8 * (RecordLog::first_record_offset + index * record_size));
+  const FinalityProof proof{{headers[1], headers[2], headers[3]}, make_certificate(3)};
+  const auto repair_headers = [&](HeaderStore& store) {
+    EXPECT_EQ(store.repair_headers(proof), 3);
+    EXPECT_EQ(store.read_finality_proof(1, 1).value().certificate, proof.certificate);
+  };
+  expect_crash_keeps_headers(1, repair_headers, /*first_proven_height=*/4);
 }
 
 TEST_F(HeaderStoreTest, BitFlipNeverYieldsWrongData) {

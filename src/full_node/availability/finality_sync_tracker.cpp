@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chain/release_quorum.hpp"
+#include "storage/stored_finality.hpp"
 
 namespace proofledger {
 
@@ -10,22 +11,24 @@ FinalitySyncTracker::FinalitySyncTracker(const HolderContext& context, HeaderSto
     : context_(context),
       header_store_(header_store),
       on_synced_(std::move(on_synced)),
-      queue_(context.runtime.scheduler.create_job_queue("header-sync", 1)),
+      queue_(context.runtime.scheduler.create_job_queue("header-sync", sync_operation_count_max)),
       heights_(producer_count_max) {
   heights_[context.self_index] = header_store.get_last_header().height;
 }
 
 void FinalitySyncTracker::start_sync() {
   const Height height = header_store_.get_last_header().height;
-  if (is_syncing_ || height <= get_own_height()) return;
-  is_syncing_ = true;
-  queue_.submit([this] { header_store_.sync(); },
-                [this, height] {
-                  is_syncing_ = false;
-                  heights_[context_.self_index] = height;
-                  on_synced_();
-                  start_sync();
-                });
+  if (running_operation_count_ != 0 || height <= get_own_height()) return;
+  // Receipts and reads wait for the running sync and the next one, so the files are synced in parallel.
+  for (Callback& operation : list_sync_operations(header_store_)) {
+    ++running_operation_count_;
+    queue_.submit(std::move(operation), [this, height] {
+      if (--running_operation_count_ != 0) return;
+      heights_[context_.self_index] = height;
+      on_synced_();
+      start_sync();
+    });
+  }
 }
 
 Height FinalitySyncTracker::get_quorum_height() const {

@@ -24,7 +24,7 @@ class FinalitySyncTracker {
   HeaderStore& header_store_;
   Callback on_synced_;
   JobQueue& queue_;
-  bool is_syncing_ = false;
+  size_t running_operation_count_ = 0;
   /// By holder index.
   std::vector<Height> heights_;
 };

@@ -34,11 +34,13 @@ void FreshnessMonitor::send_probe() {
   probe.reports[context_.self_index] = make_report(probe.id);
   context_.peers.broadcast(Channel::ordering, encode_shared<OrderingMessage>(HeightProbe{probe.id}));
   while (probes_.front().send_time + freshness_timeout <= last_send_time_) close_oldest_probe(/*is_confirmed=*/false);
+  close_deferred_probes();
 }
 
 void FreshnessMonitor::set_heights(const Heights& heights) {
   const Heights previous = std::exchange(heights_, heights);
   if (previous.finalized == heights.finalized && previous.finalizable == heights.finalizable) return;
+  close_deferred_probes();
   for (size_t count = probes_.size(); count > 0; --count) {
     if (evaluate_probe(count - 1)) return;
   }
@@ -100,7 +102,8 @@ bool FreshnessMonitor::is_keeping_up(const OpenProbe& probe, std::span<const uin
   return passed_holders.size() >= membership.custody_policy.signer_count_min;
 }
 
-bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const {
+bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, Height height) const {
+  const std::vector<uint32_t> reached_indexes = list_reached_holders(probe, height);
   const Membership& membership = context_.chain->membership;
   const size_t read_count = compute_answer_quorums(membership).read_count;
   // A read quorum intersects the custody certificate of the epoch's last block, so these rule out a later epoch.
@@ -114,7 +117,7 @@ bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, std::span<const uint
   for (uint32_t index = 0; index < membership.producers.size(); ++index) {
     if (membership.producers[index].is_vacant() || std::ranges::binary_search(reached_indexes, index)) continue;
     const auto excludes_release = [&](const HeightReport* report) {
-      return index >= report->granted_heights.size() || report->granted_heights[index] <= heights_.finalized;
+      return index >= report->granted_heights.size() || report->granted_heights[index] <= height;
     };
     if (std::cmp_less(std::ranges::count_if(reports, excludes_release), read_count)) return false;
   }
@@ -122,23 +125,47 @@ bool FreshnessMonitor::is_confirmed(const OpenProbe& probe, std::span<const uint
 }
 
 bool FreshnessMonitor::evaluate_probe(size_t probe_index) {
-  const OpenProbe& probe = probes_[probe_index];
+  OpenProbe& probe = probes_[probe_index];
   if (is_keeping_up(probe, list_reached_holders(probe, heights_.finalizable))) {
     freshness_end_time_ = std::max(freshness_end_time_, probe.send_time + freshness_timeout);
   }
-  if (!is_confirmed(probe, list_reached_holders(probe, heights_.finalized))) return false;
+  if (!is_confirmed(probe, heights_.finalized)) {
+    if (!probe.handlers.empty() && !probe.required_height && is_confirmed(probe, heights_.finalizable)) {
+      probe.required_height = heights_.finalizable;
+    }
+    return false;
+  }
   for (size_t index = 0; index <= probe_index; ++index) close_oldest_probe(/*is_confirmed=*/true);
   return true;
 }
 
 void FreshnessMonitor::close_oldest_probe(bool is_confirmed) {
-  // Deferred, because a handler may append to the lane, and the caller may be in the middle of an update.
-  if (!probes_.front().handlers.empty()) {
-    context_.runtime.scheduler.schedule(0s, [handlers = std::move(probes_.front().handlers), is_confirmed] {
-      for (const ConfirmationHandler& handler : handlers) handler(is_confirmed);
-    });
+  OpenProbe& probe = probes_.front();
+  if (!is_confirmed && probe.required_height) {
+    deferred_probes_.push_back(
+        {*probe.required_height, probe.send_time + certificate_sync_timeout, std::move(probe.handlers)});
+  } else {
+    schedule_handlers(std::move(probe.handlers), is_confirmed);
   }
   probes_.pop_front();
+}
+
+void FreshnessMonitor::close_deferred_probes() {
+  for (; !deferred_probes_.empty(); deferred_probes_.pop_front()) {
+    DeferredProbe& probe = deferred_probes_.front();
+    const bool is_reached = probe.required_height <= heights_.finalized;
+    // A holder that is cut off learns of no further sync.
+    if (!is_reached && is_fresh() && context_.get_time() < probe.deadline) return;
+    schedule_handlers(std::move(probe.handlers), is_reached);
+  }
+}
+
+// A handler may append to the lane, and the caller may be in the middle of an update.
+void FreshnessMonitor::schedule_handlers(std::vector<ConfirmationHandler> handlers, bool is_confirmed) const {
+  if (handlers.empty()) return;
+  context_.runtime.scheduler.schedule(0s, [handlers = std::move(handlers), is_confirmed] {
+    for (const ConfirmationHandler& handler : handlers) handler(is_confirmed);
+  });
 }
 
 }  // namespace proofledger

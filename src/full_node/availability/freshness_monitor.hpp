@@ -10,6 +10,8 @@ namespace proofledger {
 
 /// How long a probe awaits its confirmation, and how long its reports keep the holder fresh.
 inline constexpr Duration freshness_timeout = 2s;
+/// How long a confirmed probe awaits a state that lacks only the syncs of finality certificates.
+inline constexpr Duration certificate_sync_timeout = 60s;
 
 /// Tells whether this holder's final state includes every height that an honest holder has released. It probes the
 /// other holders for their final heights and their grants. A report names its probe, so messages that waited in a
@@ -47,6 +49,15 @@ class FreshnessMonitor {
     /// By holder index. Includes this holder's own.
     std::map<uint32_t, HeightReport> reports;
     std::vector<ConfirmationHandler> handlers;
+    /// The first `finalizable` height for which the reports confirm the probe.
+    std::optional<Height> required_height;
+  };
+
+  /// A probe that is older than freshness_timeout, and is confirmed once the final state has `required_height`.
+  struct DeferredProbe {
+    Height required_height = 0;
+    TimePoint deadline;
+    std::vector<ConfirmationHandler> handlers;
   };
 
   void send_probe();
@@ -55,10 +66,13 @@ class FreshnessMonitor {
   /// that holds for this one, and for the base of its epoch.
   std::vector<uint32_t> list_reached_holders(const OpenProbe& probe, Height height) const;
   bool is_keeping_up(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
-  bool is_confirmed(const OpenProbe& probe, std::span<const uint32_t> reached_indexes) const;
+  /// Returns true if no honest holder has released a height above `height` before the probe.
+  bool is_confirmed(const OpenProbe& probe, Height height) const;
   /// Returns true if the probe is confirmed. It is then closed, with all earlier ones.
   bool evaluate_probe(size_t probe_index);
   void close_oldest_probe(bool is_confirmed);
+  void close_deferred_probes();
+  void schedule_handlers(std::vector<ConfirmationHandler> handlers, bool is_confirmed) const;
 
   const HolderContext& context_;
   const CustodyTracker& custody_;
@@ -66,6 +80,8 @@ class FreshnessMonitor {
   Heights heights_;
   /// With consecutive ids.
   std::deque<OpenProbe> probes_;
+  /// In the order of their deadlines.
+  std::deque<DeferredProbe> deferred_probes_;
   uint64_t next_probe_id_ = 0;
   std::vector<ConfirmationHandler> next_handlers_;
   TimePoint last_send_time_;

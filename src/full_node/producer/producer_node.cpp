@@ -275,8 +275,15 @@ bool ProducerNode::has_caught_up() const {
   return !is_draining_ && has_current_state() && !is_replaying();
 }
 
+Height ProducerNode::get_finalizable_height() const {
+  const ReleaseTracker& releases = ordering_.get_releases();
+  const Height height = pipeline_.get_finalized_height();
+  if (height != releases.get_released_height()) return height;
+  return std::min(releases.get_releasable_height(), pipeline_.get_committed_height());
+}
+
 bool ProducerNode::is_replaying() const {
-  return pipeline_.get_finalized_height() + finality_lag_max < final_headers_.get_final_height();
+  return get_finalizable_height() + finality_lag_max < final_headers_.get_final_height();
 }
 
 void ProducerNode::append_to_lane(std::vector<Transaction> transactions) {
@@ -375,13 +382,9 @@ void ProducerNode::update() {
   track_initial_tail();
   ordering_.update_window(std::min(proving_.get_proven_height(), pending_height_));
   if (catch_up_height_) {
-    const ReleaseTracker& releases = ordering_.get_releases();
-    const Height height = pipeline_.get_finalized_height();
-    const Height finalizable_height = height == releases.get_released_height()
-                                          ? std::min(releases.get_releasable_height(), pipeline_.get_committed_height())
-                                          : height;
-    ordering_.get_freshness().set_heights(
-        {height, std::max(*catch_up_height_, final_headers_.get_final_height()), finalizable_height});
+    ordering_.get_freshness().set_heights({pipeline_.get_finalized_height(),
+                                           std::max(*catch_up_height_, final_headers_.get_final_height()),
+                                           get_finalizable_height()});
   }
   stage_timer_.record_heights(
       {.available = pending_height_, .proven = proving_.get_proven_height(), .certified = ordered_height_});

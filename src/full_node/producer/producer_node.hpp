@@ -99,6 +99,8 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool has_all_final_blocks() const;
   /// Returns true while the ledger state is far behind the final headers.
   bool is_replaying() const;
+  /// Returns the height that the final state would have if no release waited for the sync of a certificate.
+  Height get_finalizable_height() const;
   void connect_peers() const;
   void handle_committed_block(const BlockHeader& header);
   Status handle_ordering_message(NodeId peer, ByteSpan message);

@@ -52,7 +52,11 @@ void HeaderSegment::write_record(const HeaderRecord& record) {
 }
 
 void HeaderSegment::sync() {
-  certificates_.sync_written_records();
+  sync_certificates();
+  sync_headers();
+}
+
+void HeaderSegment::sync_headers() {
   headers_.sync_written_records();
   if (!are_names_synced_) directory_.sync_names(first_height_);
   are_names_synced_ = true;

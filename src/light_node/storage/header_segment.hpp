@@ -35,6 +35,9 @@ class HeaderSegment {
   uint64_t append_certificate(const QuorumCertificate& certificate);
   void write_record(const HeaderRecord& record);
   void sync();
+  /// The two parts of sync(), which may run concurrently.
+  void sync_certificates() const { certificates_.sync_written_records(); }
+  void sync_headers();
 
   /// Returns false if another process has deleted or replaced one of the files.
   bool is_at_path() const { return headers_.is_at_path() && certificates_.is_at_path(); }

@@ -23,6 +23,9 @@ constexpr size_t damaged_height_count_max = 1024;
 constexpr Height uncertified_run_size_min = 32;
 constexpr size_t uncertified_height_count_max = 1024;
 
+/// A null certificate means that the header record names none.
+using CertificatesByHeight = std::map<Height, const QuorumCertificate*>;
+
 std::string format_pruned_hint(const Membership& membership) {
   std::string addresses;
   for (const ProducerMember& member : membership.producers) {
@@ -102,13 +105,14 @@ class SegmentedHeaderStore final : public HeaderStore {
   }
 
   void sync() override {
-    std::unique_lock write_lock(write_mutex_);
-    if (!active_segment_->is_at_path()) std::ignore = open_for_repair(std::max<Height>(get_last_header().height, 1));
-    const std::shared_ptr<HeaderSegment> segment = active_segment_;
-    // Receipts wait for append(), which must therefore not wait for the disk.
-    write_lock.unlock();
-    segment->sync();
-    if (finality_copy_) finality_copy_->sync();
+    for (const auto& operation : list_sync_operations()) operation();
+  }
+
+  std::vector<std::function<void()>> list_sync_operations() {
+    std::vector<std::function<void()>> operations{[this] { open_active_segment()->sync_certificates(); },
+                                                  [this] { open_active_segment()->sync_headers(); }};
+    if (finality_copy_) operations.emplace_back([this] { finality_copy_->sync(); });
+    return operations;
   }
 
   void prune_through(Height height) override {
@@ -202,6 +206,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     std::map<Height, std::shared_ptr<HeaderSegment>> changed_segments;
     size_t repaired_count = 0;
     bool is_last_header_uncertified = false;
+    CertificatesByHeight replacements;
     for (const BlockHeader& header : proof.headers) {
       if (header.height > last_height) break;
       if (header.height <= pruned_height_) continue;
@@ -214,19 +219,29 @@ class SegmentedHeaderStore final : public HeaderStore {
         continue;
       }
       ++repaired_count;
-      (*segment)->write_header(header, &header == &proof.headers.back() ? &proof.certificate : nullptr);
+      const QuorumCertificate* certificate = &header == &proof.headers.back() ? &proof.certificate : nullptr;
+      // Only the certificate is corrupt.
+      if ((*segment)->read_header(header.height).value_or(HeaderRecord()).header == header) {
+        replacements.emplace(header.height, certificate);
+        continue;
+      }
+      (*segment)->write_header(header, certificate);
       changed_segments.emplace(directory_.get_first_height(header.height), *segment);
     }
     for (const auto& [first_height, segment] : changed_segments) segment->sync();
+    write_lock.unlock();
+    // The certificate of the proof replaces those that were lost before it.
+    if (is_last_header_uncertified && repaired_count != 0) {
+      replacements.emplace(proof.headers.back().height, &proof.certificate);
+    }
+    replace_certificates(replacements);
+    write_lock.lock();
     clear_damage(proof.headers.front().height, proof.headers.back().height);
     if (repaired_count != 0) record_uncertified_run(proof.headers.front().height, proof.headers.back().height);
     // Damage often continues, and is then repaired without waiting for a reader.
     if (const Height next_height = proof.headers.back().height + 1; next_height <= last_height) {
       check_heights({&next_height, 1});
     }
-    write_lock.unlock();
-    // The certificate of the proof replaces those that were lost before it.
-    if (is_last_header_uncertified && repaired_count != 0) add_certificates({&proof.certificate, 1});
     return repaired_count;
   }
 
@@ -236,21 +251,22 @@ class SegmentedHeaderStore final : public HeaderStore {
     return uncertified_heights_.extract(uncertified_heights_.begin()).value();
   }
 
-  void add_certificates(std::span<const QuorumCertificate> certificates) {
+  /// Rewrites the intact header records that have no intact certificate, so that no crash loses a header.
+  void replace_certificates(const CertificatesByHeight& certificates) {
     std::vector<std::pair<std::shared_ptr<HeaderSegment>, std::vector<Entry>>> entries_by_segment;
     std::vector<HeaderRecord> records;
     const std::lock_guard pending_lock(pending_records_mutex_);
     std::unique_lock write_lock(write_mutex_);
-    for (const QuorumCertificate& certificate : certificates) {
-      const Height height = certificate.vote.justify_tip.height;
+    for (const auto& [height, certificate] : certificates) {
       const auto segment = segments_.find_segment(height, "corrupt");
       if (height <= pruned_height_ || !segment || !(*segment)->is_at_path()) continue;
       const auto record = (*segment)->read_header(height);
-      if (!record || record->has_certificate()) continue;
+      if (!record || (record->has_certificate() && (*segment)->read_certificate(*record))) continue;
       if (entries_by_segment.empty() || entries_by_segment.back().first != *segment)
         entries_by_segment.push_back({*segment, {}});
-      records.push_back({record->header, (*segment)->append_certificate(certificate)});
-      entries_by_segment.back().second.push_back({records.back(), std::make_shared<QuorumCertificate>(certificate)});
+      records.push_back({record->header, certificate != nullptr ? (*segment)->append_certificate(*certificate) : 0});
+      entries_by_segment.back().second.push_back(
+          {records.back(), certificate != nullptr ? std::make_shared<QuorumCertificate>(*certificate) : nullptr});
     }
     write_lock.unlock();
     if (records.empty()) return;
@@ -264,7 +280,9 @@ class SegmentedHeaderStore final : public HeaderStore {
         segment->write_record(entry.record);
         const std::lock_guard lock(recent_mutex_);
         const Height age = recent_entries_.back().record.header.height - entry.record.header.height;
-        if (age < recent_entries_.size()) recent_entries_[recent_entries_.size() - 1 - age] = std::move(entry);
+        if (entry.certificate && age < recent_entries_.size()) {
+          recent_entries_[recent_entries_.size() - 1 - age] = std::move(entry);
+        }
       }
     }
     for (const auto& [segment, entries] : entries_by_segment) segment->sync();
@@ -341,6 +359,13 @@ class SegmentedHeaderStore final : public HeaderStore {
     auto reopened = segments_.open_segment_or_throw(height);
     if (active_segment_ == *cached) active_segment_ = reopened;
     return reopened;
+  }
+
+  /// Receipts wait for append(), so the caller syncs the segment without `write_mutex_`.
+  std::shared_ptr<HeaderSegment> open_active_segment() {
+    const std::lock_guard write_lock(write_mutex_);
+    if (!active_segment_->is_at_path()) std::ignore = open_for_repair(std::max<Height>(get_last_header().height, 1));
+    return active_segment_;
   }
 
   /// Returns the height after which appends continue. A proof can span segments, so it may precede the newest one.
@@ -508,7 +533,15 @@ std::optional<Height> take_uncertified_height(HeaderStore& store) {
 }
 
 void add_certificates(HeaderStore& store, std::span<const QuorumCertificate> certificates) {
-  dynamic_cast<SegmentedHeaderStore&>(store).add_certificates(certificates);
+  CertificatesByHeight replacements;
+  for (const QuorumCertificate& certificate : certificates) {
+    replacements.emplace(certificate.vote.justify_tip.height, &certificate);
+  }
+  dynamic_cast<SegmentedHeaderStore&>(store).replace_certificates(replacements);
+}
+
+std::vector<std::function<void()>> list_sync_operations(HeaderStore& store) {
+  return dynamic_cast<SegmentedHeaderStore&>(store).list_sync_operations();
 }
 
 void check_segment_ends(const HeaderStore& store) {

@@ -37,7 +37,8 @@ Status redo_pending_records(FileSystem& file_system, const std::filesystem::path
     PROOFLEDGER_RETURN_IF_ERROR(segment);
     for (const HeaderRecord& record : segment_records) {
       // The segment may have been replaced since, and then lacks the certificate.
-      if (!(*segment)->read_header(record.header.height) && (*segment)->read_certificate(record)) {
+      if (!(*segment)->read_header(record.header.height) &&
+          (!record.has_certificate() || (*segment)->read_certificate(record))) {
         (*segment)->write_record(record);
       }
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "storage/finality_copy.hpp"
 #include "storage/header_store.hpp"
 
@@ -23,7 +25,7 @@ struct StoredFinality {
 StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory);
 
 /// Like scan_stored_finality() for the headers of `data_directory`, but also covers a holder's FinalityCopy, snapshots
-/// and pruned height.
+/// and pruned height. It clears unreadable pages of the FinalityCopy, so only a starting node may call it.
 StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory);
 
 /// Makes `store` write its newest certificate to `file` too, and get_stored_finality() cover `file` and
@@ -32,6 +34,12 @@ void attach_finality_copy(HeaderStore& store, std::unique_ptr<FinalityCopyFile> 
 
 /// Returns what HeaderStore::open() found, with the heights and epoch of later appends. Never waits for I/O.
 StoredFinality get_stored_finality(const HeaderStore& store);
+
+/// The most operations that list_sync_operations() returns.
+inline constexpr size_t sync_operation_count_max = 3;
+
+/// Returns one blocking operation for each file that HeaderStore::sync() syncs. They may run concurrently.
+std::vector<std::function<void()>> list_sync_operations(HeaderStore& store);
 
 /// Makes find_damaged_height() report the gaps that an earlier process left, by reading the last header of each
 /// segment. Blocking.

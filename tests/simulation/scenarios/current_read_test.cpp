@@ -124,6 +124,31 @@ TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader)
   EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
 }
 
+TEST_F(CurrentReadTest, ReadsAwaitSlowSyncsOfFinalityCertificates) {
+  for (const View offset : {0, 1, 2, 3}) get_successor(offset).host.settings.sync_duration = {1200ms, 1200ms};
+  cluster.run_for(20s);
+  for (View offset = 0; offset < 12; ++offset) {
+    const ClusterMember& producer = get_successor(offset);
+    const Height height = producer.get_header_store()->get_last_header().height;
+    EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
+    cluster.run_for(700ms);
+  }
+}
+
+TEST_F(CurrentReadTest, ReadMeetsTheQueryTimeoutDespiteVerySlowSyncs) {
+  for (const View offset : {0, 1, 2, 3}) get_successor(offset).host.settings.sync_duration = {12s, 12s};
+  const ClusterMember& producer = cluster.get_leader();
+  cluster.wait_until("a final block awaits its sync", [&] {
+    return producer.get_header_store()->get_last_header().height > producer.get_number("finalized_height");
+  });
+  cluster.run_for(100ms);
+  const Height height = producer.get_header_store()->get_last_header().height;
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  EXPECT_THAT(client.read_height(producer), Optional(Ge(height)));
+  expect_known_failure("a read waits for syncs that outlast a client's query timeout",
+                       [&] { EXPECT_LT(cluster.get_simulator().get_time() - start_time, 10s); });
+}
+
 TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal) {
   install_faulty_leader("understate-heights");
   wait_for_progress();
