@@ -78,6 +78,7 @@ KeySeed make_test_key_seed(NodeId node) {
 
 Genesis make_test_genesis(const TestChainOptions& options) {
   return {.salt = make_test_hash(options.salt),
+          .timestamp_ms = options.timestamp_ms,
           .proof_profile = options.proof_profile,
           .membership = make_membership(options),
           .currencies = options.currencies,

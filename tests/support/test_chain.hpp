@@ -30,6 +30,7 @@ struct TestChainOptions {
   Hash state_root;
   /// Changes the chain id, but no key.
   uint64_t salt = 0;
+  uint64_t timestamp_ms = 0;
 };
 
 /// Returns a hash that differs for each `value`.

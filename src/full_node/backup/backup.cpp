@@ -9,6 +9,7 @@
 #include "backup/file_scan.hpp"
 #include "history/block_segment.hpp"
 #include "history/block_store.hpp"
+#include "history/pruned_timestamps.hpp"
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "node/data_directory_monitor.hpp"
@@ -146,7 +147,9 @@ class BackupWriter {
     copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");
     if (has_lost_replayed_segment()) return false;
-    return !copy_file(fs::path("headers") / pruned_height_file_name) || snapshot_height_ == 0 ||
+    const bool is_pruned = copy_file(fs::path("headers") / pruned_height_file_name);
+    if (is_pruned) copy_file(pruned_timestamps_file_name);
+    return !is_pruned || snapshot_height_ == 0 ||
            read_stored_pruned_height(options_.output_directory / get_backup_path("headers")) < snapshot_height_;
   }
 

@@ -1,12 +1,12 @@
 #include "history/timestamp_index.hpp"
 
+#include "history/pruned_timestamps.hpp"
 #include "storage/value_file.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr FileFormat timestamp_format{{'P', 'L', 'T', 'S', 'R', 'U', 'N', 'S'}, 1};
-constexpr size_t stored_run_count_max = (RecordLog::payload_size_max / sizeof(TimestampRun)) - 1;
 
 }  // namespace
 
@@ -33,11 +33,17 @@ Status TimestampIndex::scan_through(Height height, const IndexGap& gap) {
   };
   if (complete_prefix_ && !is_in_gap(complete_prefix_->last_height + 1)) {
     timestamps_ = *std::exchange(complete_prefix_, std::nullopt);
+    pruned_height_ = 0;
     times_.reset();
   }
-  if (const Height pruned_height = header_store_.get_pruned_height(); timestamps_.last_height < pruned_height) {
-    timestamps_ = {.last_height = pruned_height};
+  if (const Height pruned_height = header_store_.get_pruned_height(); pruned_height != pruned_height_) {
+    PrunedTimestamps pruned = read_pruned_timestamps(file_system_, path_.parent_path(), chain_id_);
+    checked_height_ = std::min(checked_height_, pruned.checked_height);
+    if (timestamps_.last_height < pruned_height) timestamps_ = std::move(pruned.timestamps);
+    pruned_height_ = pruned_height;
+    times_.reset();
   }
+  if (timestamps_.last_height < pruned_height_) timestamps_ = {.last_height = pruned_height_};
   for (Height count = 0; timestamps_.last_height < height; ++count) {
     if (count == scan_header_count_max) {
       return make_error("index_lagging", "the timestamps are indexed up to height {}, but the query needs height {}",
@@ -74,8 +80,7 @@ bool TimestampIndex::is_timestamp_checked(Height height, RemoteReads* remote_rea
       return block || remote_reads == nullptr ? block : remote_reads->read_block(key);
     });
     if (!ordered) return false;
-    const bool is_checked = (*ordered)->block->descriptor.rules_version != RulesVersion::version_1;
-    (is_checked ? checked_height_ : unchecked_height_) = height;
+    (has_checked_timestamp(**ordered) ? checked_height_ : unchecked_height_) = height;
   }
   return height >= checked_height_;
 }

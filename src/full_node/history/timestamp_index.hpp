@@ -41,6 +41,8 @@ class TimestampIndex {
   /// The highest height that was read with rules version 1, and the lowest with a later one.
   Height unchecked_height_ = 0;
   Height checked_height_ = UINT64_MAX;
+  /// The pruned height when the PrunedTimestamps were last read.
+  Height pruned_height_ = 0;
   TimestampRuns timestamps_;
   /// The runs before the first skipped header. The scan resumes from them once that height has left the gap.
   std::optional<TimestampRuns> complete_prefix_;

@@ -1,5 +1,6 @@
 #include "recovery/history_pruner.hpp"
 
+#include "history/pruned_timestamps.hpp"
 #include "recovery/copy_map.hpp"
 #include "storage/pruned_height_file.hpp"
 
@@ -126,7 +127,10 @@ void HistoryPruner::prune_stores(Height height) {
         // A snapshot is listed as soon as it is renamed, which can be before its name is durable.
         FileSystem& file_system = context_.holder.runtime.file_system;
         if (file_system.exists(context_.snapshot_directory)) file_system.sync_directory(context_.snapshot_directory);
-        write_pruned_height(file_system, context_.snapshot_directory.parent_path(), chain_id, height);
+        const std::filesystem::path data_directory = context_.snapshot_directory.parent_path();
+        record_pruned_timestamps(file_system, data_directory, chain_id, context_.header_store, context_.block_store,
+                                 height);
+        write_pruned_height(file_system, data_directory, chain_id, height);
         context_.header_store.prune_through(height);
         context_.outcome_index.prune_through(height);
         context_.block_store.prune_through(height);

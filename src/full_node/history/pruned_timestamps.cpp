@@ -1,0 +1,46 @@
+#include "history/pruned_timestamps.hpp"
+
+#include "storage/value_file.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr FileFormat file_format{{'P', 'L', 'T', 'S', 'P', 'R', 'U', 'N'}, 1};
+
+}  // namespace
+
+PrunedTimestamps read_pruned_timestamps(FileSystem& file_system, const std::filesystem::path& data_directory,
+                                        const Hash& chain_id) {
+  return read_value_file<PrunedTimestamps>(file_system, data_directory / pruned_timestamps_file_name,
+                                           {file_format, chain_id})
+      .value_or(PrunedTimestamps{});
+}
+
+void record_pruned_timestamps(FileSystem& file_system, const std::filesystem::path& data_directory,
+                              const Hash& chain_id, const HeaderStore& header_store, const BlockStore& block_store,
+                              Height height) {
+  const Height pruned_height = header_store.get_pruned_height();
+  if (height <= pruned_height) return;
+  PrunedTimestamps pruned = read_pruned_timestamps(file_system, data_directory, chain_id);
+  TimestampRuns& timestamps = pruned.timestamps;
+  if (timestamps.last_height < pruned_height) timestamps = {.last_height = pruned_height};
+  const auto check_rules_version = [&](const std::optional<BlockKey>& key) {
+    if (!key || key->height >= pruned.checked_height) return;
+    const auto ordered = block_store.read_block(*key);
+    if (ordered && has_checked_timestamp(**ordered)) pruned.checked_height = key->height;
+  };
+  std::optional<BlockKey> previous_key;
+  while (timestamps.last_height < height) {
+    const auto header = header_store.read_header(++timestamps.last_height);
+    if (!header) continue;
+    const size_t run_count = timestamps.runs.size();
+    timestamps.add_block(header->height, header->timestamp_ms);
+    if (timestamps.runs.size() != run_count) check_rules_version(previous_key);
+    previous_key = {header->height, header->ordering_id};
+  }
+  check_rules_version(previous_key);
+  if (timestamps.runs.size() > stored_run_count_max) return;
+  write_value_file(file_system, data_directory / pruned_timestamps_file_name, {file_format, chain_id}, pruned);
+}
+
+}  // namespace proofledger

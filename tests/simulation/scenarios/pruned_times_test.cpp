@@ -1,0 +1,80 @@
+// The dates at a producer that has pruned a step of the clocks.
+
+#include "history/timestamp_index.hpp"
+#include "simulation/scenarios/retention_fixture.hpp"
+#include "support/known_failure.hpp"
+
+namespace proofledger {
+namespace {
+
+ClusterOptions make_options() {
+  ClusterOptions options = make_retention_options();
+  // The hosts' initial wall time. From an older genesis, the first block would be a provisional jump.
+  options.chain.timestamp_ms = 1'800'000'000'000;
+  return options;
+}
+
+class PrunedTimesTest : public RetentionTest {
+ protected:
+  PrunedTimesTest() : RetentionTest(make_options()) {
+    for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = -10min;
+    cluster.run_for(10s);
+    wait_for_progress(60s);
+    step_height = cluster.get_finalized_height();
+    wait_until_pruned(producer, step_height);
+  }
+
+  /// Returns the time of the final block at `height` as `member` computes it after a start.
+  uint64_t read_time_ms(ClusterMember& member, Height height) {
+    member.host.crash();
+    FileSystem& disk = member.host.get_file_system();
+    const ChainContext& chain = cluster.get_chain();
+    const auto& settings = cluster.get_settings();
+    const auto headers =
+        HeaderStore::open(disk, "/data/headers", chain, settings.consensus.header_segment_height_count).value();
+    const auto blocks =
+        BlockStore::open(disk, "/data/blocks", chain.chain_id, settings.producer.block_segment_height_count).value();
+    TimestampIndex index(disk, "/data/timestamps", chain, *headers, *blocks);
+    return index.read_times(height, std::nullopt).value()->get_time_ms(headers->read_header(height).value());
+  }
+
+  /// Returns the times of a recent block at the pruning producer and at an archive.
+  std::pair<uint64_t, uint64_t> read_recent_times_ms() {
+    const Height height = cluster.get_finalized_height();
+    cluster.wait_until("both have stored the header", [&] {
+      return std::min(producer.get_number("stored_final_height"), archive.get_number("stored_final_height")) >= height;
+    });
+    return {read_time_ms(producer, height), read_time_ms(archive, height)};
+  }
+
+  Height step_height = 0;
+};
+
+TEST_F(PrunedTimesTest, RestartAfterPruningAClockStepMovesNoBlock) {
+  const auto [time_ms, expected_time_ms] = read_recent_times_ms();
+  EXPECT_EQ(time_ms, expected_time_ms);
+}
+
+TEST_F(PrunedTimesTest, ReplacedProducerDatesLikeAnArchive) {
+  producer.restore_disk({});
+  producer.restart();
+  cluster.wait_until_ready();
+  wait_until_pruned(producer, step_height);
+  const auto [time_ms, expected_time_ms] = read_recent_times_ms();
+  EXPECT_EQ(time_ms, expected_time_ms);
+}
+
+TEST_F(PrunedTimesTest, ProducerThatPrunedAClockStepBeforeItsUpgradeDatesLikeAnArchive) {
+  producer.host.crash();
+  FileSystem& disk = producer.host.get_file_system();
+  disk.remove_file("/data/pruned-timestamps");
+  disk.sync_directory("/data");
+  producer.restart();
+  cluster.wait_until_ready();
+  const std::pair times_ms = read_recent_times_ms();
+  expect_known_failure("a producer does not fetch the timestamps that an earlier version has pruned",
+                       [&] { EXPECT_EQ(times_ms.first, times_ms.second); });
+}
+
+}  // namespace
+}  // namespace proofledger
