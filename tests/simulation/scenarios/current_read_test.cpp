@@ -125,7 +125,7 @@ TEST_F(CurrentReadTest, MajorityServesNoStateBelowTheReceiptsOfAnIsolatedLeader)
 }
 
 TEST_F(CurrentReadTest, ReadsAwaitSlowSyncsOfFinalityCertificates) {
-  for (const View offset : {0, 1, 2, 3}) get_successor(offset).host.settings.sync_duration = {1200ms, 1200ms};
+  for (const View offset : {0, 1, 2, 3}) get_successor(offset).host.settings.sync_duration = {3s, 3s};
   cluster.run_for(20s);
   for (View offset = 0; offset < 12; ++offset) {
     const ClusterMember& producer = get_successor(offset);
