@@ -110,6 +110,35 @@ class PayoutPeriodTest(PayoutTestCase):
         self.run_payout(file, allow_repeats=True, **names)
         self.assert_paid_exactly(2 * SALARIES + INVOICES[:2] + INVOICES[1:2])
 
+    def test_amendment_does_not_repeat_a_later_retry_of_its_predecessor(self):
+        first_file, names = self.write_rows(INVOICES[:1], "first"), {"name": "second", "after": "first"}
+        self.register_file(first_file, name="first")
+        self.run_wallet_command("cancel-nonces", first=ROW_FIRST_NONCE, last=ROW_FIRST_NONCE)
+        self.run_payout(self.write_rows(INVOICES[1:2]), **names)
+        self.run_payout(first_file, name="first", retry_failed=True)
+        for options in {}, {"skip_paid": True}:
+            self.assert_error(self.run_payout(self.write_rows(INVOICES), 1, amend=True, **names, **options),
+                              "payout_similar", "1 possibly repeated row")
+        self.run_payout(self.write_rows(INVOICES[1:]), amend=True, **names)
+        self.assert_paid_exactly(INVOICES)
+
+    def test_amendment_does_not_repeat_a_transfer_that_its_predecessor_counted_later(self):
+        names = {"name": "second", "after": "first"}
+        self.run_payout(self.write_rows(SALARIES), name="first")
+        self.run_payout(self.write_rows(INVOICES[1:]), **names)
+        self.cluster.transfer(self.sender, 4, "4.00", reference="INV-1")
+        self.run_payout(self.write_rows(SALARIES + INVOICES[:1]), name="first", amend=True, skip_paid=True)
+        self.assert_error(self.run_payout(self.write_rows(INVOICES), 1, amend=True, **names), "payout_similar", "INV-1")
+        self.assert_paid_exactly(SALARIES + INVOICES)
+
+    def test_predecessor_covers_its_amendments_before_this_payout(self):
+        names = {"name": "february", "after": "january"}
+        self.run_payout(self.write_rows(SALARIES[:1]), name="january")
+        self.run_payout(self.write_rows(SALARIES), name="january", amend=True)
+        self.run_payout(self.write_rows(SALARIES[:2]), **names)
+        self.run_payout(self.write_rows(SALARIES), amend=True, **names)
+        self.assert_paid_exactly(2 * SALARIES)
+
     def test_amendment_without_its_predecessor_counts_no_transfer_of_an_earlier_period(self):
         self.cluster.transfer(self.sender, 3, "3.00", reference="salary")
         self.run_payout(self.write_rows(SALARIES[:2]), name="january")

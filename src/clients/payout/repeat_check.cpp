@@ -34,6 +34,9 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
   if (has_new_rows && boundary) {
     std::vector<PayoutBatch> late_batches;
     std::ranges::copy_if(log_.batches, std::back_inserter(late_batches), [&](const PayoutBatch& batch) {
+      // --after covers only the batches that the predecessor had when this payout started.
+      if (batch.payout_nonce == boundary->payout_nonce)
+        return !selection_.payout.empty() && batch.entry_nonce > selection_.payout.front().entry_nonce;
       return batch.payout_nonce < boundary->payout_nonce && batch.entry_nonce > boundary->entry_nonce;
     });
     set.late_payments = collect_payments(late_batches, open_nonces_) - collect_payments(selection_.payout);
@@ -143,8 +146,8 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_cosigned_search(const ComparisonSet
 
 RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& set, MatchRule rule) const {
   return {{set.late_payments, 0, rule, set.selects_row},
-          "An older payout was retried or amended with these payments after the predecessor, and --skip-paid does not "
-          "count them. For each row that is paid, " +
+          "These payments are a late retry or amendment of the predecessor or an older payout, and --skip-paid does "
+          "not count them. For each row that is paid, " +
               format_removal_advice() + " without --skip-paid"};
 }
 

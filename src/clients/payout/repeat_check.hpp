@@ -13,8 +13,8 @@ namespace proofledger {
 struct ComparisonSet {
   /// The payments that other payouts count.
   PaymentSet payout_payments;
-  /// The retries and amendments that payouts older than the predecessor made after it. They may belong to either
-  /// period.
+  /// The retries and amendments that payouts older than the predecessor made after it, and that the predecessor
+  /// made after this payout's first batch. They may belong to either period.
   PaymentSet late_payments;
   /// The payments that no payout counts, from first_height on.
   PaymentSet separate_payments;
