@@ -167,6 +167,13 @@ class PayoutPeriodTest(PayoutTestCase):
         self.run_payout(file, name="April", after="(MÄRZ)")
         self.assert_paid_exactly(2 * SALARIES)
 
+    def test_names_with_differently_grouped_non_ascii_digits_are_distinct(self):
+        file = self.write_rows(SALARIES)
+        self.run_payout(file, name="۱/۱۱")
+        self.assert_error(self.run_payout(file, 1, name="۱۱/۱"), "payout_repeated")
+        self.run_payout(file, name="۱۱/۱", after="۱-۱۱")
+        self.assert_paid_exactly(2 * SALARIES)
+
     def test_row_is_not_paid_beside_a_transfer_that_a_producer_withholds(self):
         file = self.write_rows(INVOICES)
         self.register_file(file)

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_failure.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -44,6 +46,10 @@ TEST(PayoutNameTest, OtherNamesStayDistinct) {
   for (const auto& [first, second] : {std::pair("März", "Marz"),
                                       {"1:11", "11:1"},
                                       {"1–11", "111"},
+                                      {"۱/۱۱", "۱۱/۱"},
+                                      {"۱–۱۱", "۱۱۱"},
+                                      {"1/１１", "1１/１"},
+                                      {"一/十一", "一十/一"},
                                       {"A+", "A"},
                                       {"(", ")"},
                                       {"\xFF", "\xFE"},
@@ -51,6 +57,16 @@ TEST(PayoutNameTest, OtherNamesStayDistinct) {
     EXPECT_FALSE(finds_recorded_name(first, second)) << first;
     EXPECT_FALSE(finds_recorded_name(second, first)) << second;
   }
+}
+
+TEST(PayoutNameTest, FindsTheKeyOfVersion020ForNonAsciiDigits) {
+  const PayoutKey recorded_key = compute_name_key("rent۱۱۱");
+  const PayoutLog log{.batches = {{.file = {recorded_key}, .records_skips = false}}};
+  EXPECT_EQ(resolve_name_key(log, "Rent ۱/۱۱"), recorded_key);
+  EXPECT_EQ(resolve_name_key(log, "Rent: ۱–۱۱"), recorded_key);
+  const PayoutKey other_key = resolve_name_key(log, "Rent ۱۱/۱");
+  expect_known_failure("a key of version 0.2.0 does not show how non-ASCII digits were grouped",
+                       [&] { EXPECT_NE(other_key, recorded_key); });
 }
 
 TEST(PayoutNameTest, SpellingsThatWereRecordedSeparatelyStayDistinct) {
