@@ -76,6 +76,16 @@ class PayoutIdentityTest(PayoutTestCase):
         self.run_payout(file, allow_repeats=True)
         self.assert_paid_exactly(INVOICES + next_rows + edited_rows)
 
+    def test_revision_of_a_paid_reference_is_refused(self):
+        references = {"INV-1": "INV-1 Rev. 2", "INV-2": "Corrected INV-2", "January": "January v2", "A7 v1": "A7 v2"}
+        rows = [(1 + index, 100, reference) for index, reference in enumerate(references)]
+        self.run_payout(self.write_rows(rows))
+        revised_rows = [(recipient, 101, references[reference]) for recipient, _, reference in rows]
+        result = self.run_payout(self.write_rows(revised_rows), 1)
+        for line_number in range(2, 6):
+            self.assert_error(result, "payout_similar", f"line {line_number}")
+        self.assert_paid_exactly(rows)
+
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))
         edited_rows = [(recipient, amount + 1, reference + "0") for recipient, amount, reference in INVOICES]
