@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "payout/row_matching.hpp"
+#include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace proofledger {
@@ -344,6 +345,40 @@ TEST(PayoutFile, RefusesASubtotalThatIsNotTheSumOfItsNeighbours) {
   expect_refusals("totals_row", {"name,recipient,amount\nAcme,1,10\nBolt,2,7\nAcme,1,20\nCole,3,4\nTotal Acme,1,30",
                                  "name,recipient,amount\nAcme,1,10\nAcme,1,20\nSub-total,1,45",
                                  "name,recipient,amount\nAcme,1,10\nBolt,2,20\nTotalDue,3,30"});
+}
+
+TEST(PayoutFile, RefusesATotalWithoutAKnownLabel) {
+  expect_refusals("totals_row", {"name,recipient,amount\nBolt,5,1\nAcme,2,5\nAcme,2,6\nΣ,2,11",
+                                 "name,recipient,amount\nAcme,2,5\nAcme,2,6\n,2,11",
+                                 "name,recipient,amount\nAna,5,5\nBo,6,6\nCy,7,7\nYhteensä,3,18"});
+}
+
+TEST(PayoutFile, AcceptsASumThatHasItsOwnRecipientOrTheSameText) {
+  expect_refusals("ok", {"name,recipient,amount,type\nAna,2,5,Weekly\nBo,3,5,Weekly\nCy,4,10,Lump sum",
+                         "name,recipient,amount\nAna,2,5\nBo,3,5\nDim Sum House,4,10",
+                         "recipient,amount,reference\n2,5,INV-1\n2,5,INV-2\n2,10,INV-3\n2,20,INV-4",
+                         "recipient,amount,reference\n2,5,Salary\n2,5,Bonus\n2,10,Expenses"});
+}
+
+TEST(PayoutFile, RefusesATotalWithAnUnknownLabelAndItsOwnRecipient) {
+  const bool is_accepted = read_text("name,recipient,amount\nAna,2,5\nBo,3,6\nCy,4,7\nYhteensä,9,18").has_value();
+  expect_known_failure("such a totals row cannot be distinguished from a payment", [&] { EXPECT_FALSE(is_accepted); });
+}
+
+TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
+  for (const char* text : {"name,recipient,amount\nAna,2,5\nBo,3,5\nChan Wai Sum,4,10",
+                           "Prepared by: RM\nrecipient,amount\n2,5", "Payee,Account,amount\n2,6100,5"}) {
+    const bool is_accepted = read_text(text).has_value();
+    expect_known_failure("ambiguous text needs an option", [&] { EXPECT_TRUE(is_accepted) << text; });
+  }
+}
+
+TEST(PayoutFile, RefusesAUnitOrWalletThatNoKnownWordStates) {
+  for (const char* text : {"recipient,amount,Asset\n2,1,BTC", "recipient,amount,reference\n2,1,250.00 BTC",
+                           "Paying account,recipient,amount\n7,2,5", "Payee ID,Account No,amount\n7,2,5"}) {
+    const bool is_accepted = read_text(text, {{'U', 'S', 'D'}, 2}, {.sender_id = 1}).has_value();
+    expect_known_failure("an unknown column or word is ignored", [&] { EXPECT_FALSE(is_accepted) << text; });
+  }
 }
 
 TEST(PayoutFile, RefusesAnUnknownAbbreviationInThePositionOfAUnit) {

@@ -26,6 +26,8 @@ struct ColumnMapping {
   bool has_integer_amounts = false;
   /// If set, a column such as "Sender" must not have another wallet.
   std::optional<uint32_t> sender_id;
+  /// The line numbers of rows that are payments, although they resemble totals rows.
+  std::vector<uint64_t> payment_lines;
 };
 
 /// Indexes into the header.

@@ -30,8 +30,8 @@ struct SeparatorEvidence {
 /// The part of the work on a chunk that does not depend on other chunks.
 struct ParsedChunk {
   RowChunk rows;
-  /// By line number.
-  std::map<uint64_t, std::string> total_labels;
+  /// By the index in `rows`.
+  std::vector<RowText> texts;
   std::vector<std::pair<uint64_t, Error>> errors;
   SeparatorEvidence evidence;
   RowHashes hashes;
@@ -55,7 +55,7 @@ Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk&
   if (!reference)
     return make_error(reference.error().code, "{}; correct it, or save the file as \"CSV UTF-8\"",
                       reference.error().message);
-  if (!row.total_label.empty()) chunk.total_labels.emplace(row.line_number, row.total_label);
+  chunk.texts.push_back(row.text);
   chunk.rows.push_back({row.line_number, {*recipient, amount->amount, *reference}, row.reference});
   return {};
 }
@@ -83,7 +83,7 @@ class PayoutFileReader {
           if (file_.row_count++ == payout_row_count_max) {
             return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
           }
-          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size() + row.total_label.size();
+          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size() + row.text.label.size();
           raw_rows_.push_back(std::move(row));
           if (raw_size_ > raw_chunk_size_max) {
             return make_error("payout_too_large", "{} rows have over {} bytes", raw_rows_.size(), raw_chunk_size_max);
@@ -117,11 +117,10 @@ class PayoutFileReader {
 
   void add_chunk(ParsedChunk chunk) {
     for (const auto& [line_number, error] : chunk.errors) errors_.add_error(line_number, error);
-    for (const PayoutRow& row : chunk.rows) {
+    for (size_t index = 0; index < chunk.rows.size(); ++index) {
+      const PayoutRow& row = chunk.rows[index];
       if (const Status status = add_to_total(row); !status) errors_.add_error(row.line_number, status.error());
-      const auto label = chunk.total_labels.find(row.line_number);
-      totals_check_.add_row(row.line_number, row.transfer.recipient, row.transfer.amount,
-                            label == chunk.total_labels.end() ? std::string_view() : label->second);
+      totals_check_.add_row(row.line_number, row.transfer.recipient, row.transfer.amount, chunk.texts[index]);
     }
     evidence_.ambiguous_rows.merge(chunk.evidence.ambiguous_rows);
     evidence_.proven_separators.merge(chunk.evidence.proven_separators);
@@ -144,7 +143,7 @@ class PayoutFileReader {
   RowHashes hashes_;
   RowErrors errors_;
   SeparatorEvidence evidence_;
-  TotalsRowCheck totals_check_{errors_};
+  TotalsRowCheck totals_check_{errors_, options_.columns.payment_lines};
   std::vector<RawRow> raw_rows_;
   size_t raw_size_ = 0;
   OrderedPipeline<ParsedChunk> pipeline_{[this](ParsedChunk chunk) { add_chunk(std::move(chunk)); }};

@@ -19,7 +19,6 @@ namespace proofledger {
 namespace {
 
 constexpr uint64_t listed_error_count_max = 20;
-constexpr size_t label_size_max = 40;
 constexpr std::string_view digits = "0123456789";
 
 /// An error that holds unless another row of the file refutes it.
@@ -79,6 +78,8 @@ class PayoutTable : public CsvTableHandler {
     has_values_.resize(fields.size());
     return select_payout_columns(fields, mapping_, get_currency_code(currency_)).map([&](PayoutColumns columns) {
       columns_ = std::move(columns);
+      if (columns_.reference) text_column_indexes_.push_back(*columns_.reference);
+      std::ranges::copy(columns_.extras, std::back_inserter(text_column_indexes_));
       const std::string_view code = get_currency_code(currency_);
       for (const size_t index : columns_.currencies) currency_checks_.try_emplace(index, fields[index], code, true);
       for (const size_t index : columns_.extras) {
@@ -97,13 +98,12 @@ class PayoutTable : public CsvTableHandler {
         check_currencies(fields, line_number).and_then([&] { return check_other_candidates(fields); });
     if (!status) errors_.add_error(line_number, status.error());
     if (may_split_amounts_) check_split_amount(fields, line_number);
+    RowText text = text_reader_.read_text(fields, text_column_indexes_);
     RawRow row{line_number, std::move(fields[columns_.recipient]), std::move(fields[columns_.amount]),
-               columns_.reference ? std::move(fields[*columns_.reference]) : ""};
-    if (may_be_total_label(row.reference)) row.total_label = row.reference.substr(0, label_size_max);
+               columns_.reference ? std::move(fields[*columns_.reference]) : "", std::move(text)};
     for (const size_t index : columns_.extras) {
       const std::string& field = fields[index];
       if (!field.empty()) has_values_[index] = true;
-      if (may_be_total_label(field)) row.total_label = field.substr(0, label_size_max);
       const bool is_omitted =
           partly_digested_columns_.contains(index) && refers_to_currency(field, get_currency_code(currency_));
       if (!field.empty() && !is_omitted) extra_digest_ += hash_field(field);
@@ -251,6 +251,8 @@ class PayoutTable : public CsvTableHandler {
   /// By the column index of an extra.
   std::vector<bool> has_values_;
   PayoutColumns columns_;
+  std::vector<size_t> text_column_indexes_;
+  RowTextReader text_reader_;
   bool may_split_amounts_ = false;
   TentativeError split_amount_;
   /// By column index.

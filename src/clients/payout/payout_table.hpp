@@ -10,13 +10,20 @@
 
 namespace proofledger {
 
+/// What the reference and the extra fields of a row show about whether it is a totals row.
+struct RowText {
+  /// Covers the fields without their digits.
+  size_t digest = 0;
+  /// A field with a word such as "Subtotal", if any.
+  std::string label;
+};
+
 struct RawRow {
   uint64_t line_number = 0;
   std::string recipient;
   std::string amount;
   std::string reference;
-  /// The reference or an extra field, if it may label a totals row.
-  std::string total_label;
+  RowText text;
 };
 
 struct ExtraColumns {

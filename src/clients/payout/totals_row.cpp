@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/container_hash/hash.hpp>
 #include <regex>
 #include <utility>
 
@@ -12,6 +13,7 @@
 namespace proofledger {
 namespace {
 
+constexpr size_t label_size_max = 40;
 constexpr std::array<std::string_view, 7> plain_labels{"total", "totals", "subtotal", "grandtotal",
                                                        "sum",   "summe",  "gesamt"};
 
@@ -36,43 +38,68 @@ std::string remove_digits(std::string label) {
   return label;
 }
 
-/// `word` has only ASCII letters. The suffixes cover compounds such as "Subtotal" and "Zwischensumme".
+/// `word` has only lower-case ASCII letters.
 bool is_total_word(std::string_view word) {
-  static constexpr auto suffixes = std::to_array<std::string_view>(
-      {"total", "totals", "totale", "totales", "totaal", "totaux", "summe", "gesamt", "ergebnis"});
-  static constexpr auto words =
-      std::to_array<std::string_view>({"sum", "summa", "somma", "somme", "razem", "gesamtbetrag", "totalamount",
-                                       "totaldue", "totalpaid", "totalpay", "totalpayable", "totalvalue"});
-  const auto ends_with = [&](std::string_view suffix) {
-    return boost::ends_with(word, suffix, [](char left, char right) { return (left | 0x20) == right; });
-  };
-  return std::ranges::any_of(suffixes, ends_with) || std::ranges::any_of(words, [&](std::string_view other) {
-           return word.size() == other.size() && ends_with(other);
-         });
+  return std::ranges::any_of(std::array{"total", "totaal", "totais", "totaux", "gesamt", "ergebnis"},
+                             [&](const char* stem) { return word.find(stem) != std::string_view::npos; }) ||
+         word.ends_with("summe") || is_listed_word("sum summa summen somma somme razem", word);
 }
-
-}  // namespace
 
 bool may_be_total_label(std::string_view field) {
   // Before a surname, these are given names.
-  if (field == "Suma" || field == "Soma") return true;
+  if (boost::iequals(field, "suma") || boost::iequals(field, "soma")) return true;
   const auto is_letter = [](uint8_t byte) { return std::isalpha(byte) != 0; };
-  while (!field.empty()) {
-    const std::string_view word(field.begin(), std::ranges::find_if_not(field, is_letter));
-    if (word.size() >= 3 && is_total_word(word)) return true;
+  for (std::string word, previous_word; !field.empty(); previous_word = word) {
+    word.assign(field.begin(), std::ranges::find_if_not(field, is_letter));
+    for (char& letter : word) letter |= 0x20;
+    if (word.size() >= 3 && is_total_word(word) && word != "totalenergies" &&
+        !is_listed_word("lumpsum dimsum", previous_word + word)) {
+      return true;
+    }
     field.remove_prefix(std::min(word.size() + 1, field.size()));
   }
   return false;
 }
 
-void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount amount, std::string_view label) {
+}  // namespace
+
+RowText RowTextReader::read_text(const CsvFields& fields, std::span<const size_t> column_indexes) {
+  column_digests_.resize(fields.size());
+  RowText text;
+  std::pair<bool, bool> label_priority;
+  for (const size_t index : column_indexes) {
+    const std::string& field = fields[index];
+    const size_t digest = std::hash<std::string>()(remove_digits(field));
+    const bool has_changed = std::exchange(column_digests_[index], digest) != digest;
+    boost::hash_combine(text.digest, digest);
+    if (!may_be_total_label(field)) continue;
+    // A supplier "Total Wine" in every row must not hide a "Subtotal" in another column.
+    if (const std::pair priority(has_changed, is_plain_label(field)); priority >= label_priority) {
+      label_priority = priority;
+      text.label = field.substr(0, label_size_max);
+    }
+  }
+  return text;
+}
+
+void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount amount, const RowText& text) {
   const bool follows_same_recipient = std::exchange(previous_recipient_, recipient) == recipient;
-  if (label.empty()) {
+  const bool has_same_text = std::exchange(previous_text_digest_, text.digest) == text.digest;
+  const bool is_sum = (follows_same_recipient && run_row_count_ >= 2 && amount == run_sum_) ||
+                      ((follows_same_recipient || recipient == row_count_) && row_count_ >= 3 && amount == sum_);
+  const bool extends_run = follows_same_recipient && has_same_text;
+  run_row_count_ = (extends_run ? run_row_count_ : 0) + 1;
+  run_sum_ = (extends_run ? run_sum_ : 0) + amount;
+
+  const bool is_payment = std::ranges::count(payment_lines_, line_number) != 0;
+  const bool is_evident_total = is_sum && !has_same_text;
+  if (is_payment || (text.label.empty() && !is_evident_total)) {
     ++group_row_count_;
     unsummed_rows_.emplace_back(recipient, amount);
   } else {
-    const LabelledRow row{line_number, amount, std::string(label)};
-    const bool is_total = is_subtotal_label(label) || is_sum_of_rows_above(row, follows_same_recipient) ||
+    const LabelledRow row{line_number, amount, text.label};
+    const bool is_total = is_evident_total || is_subtotal_label(row.label) ||
+                          is_sum_of_rows_above(row, follows_same_recipient) ||
                           amount == compute_recipient_sum(recipient);
     finish_group();
     if (is_total) {
@@ -124,10 +151,12 @@ void TotalsRowCheck::finish_file() {
 }
 
 void TotalsRowCheck::report_row(const LabelledRow& row) {
+  const std::string label =
+      row.label.empty() ? "another text than the rows above it" : "the label " + quote_field(row.label);
   errors_.add_error(row.line_number,
-                    {"totals_row", fmt::format("the row has the label {}, and its amount may be the sum of other rows; "
-                                               "remove this totals row, or change the label if it is a payment",
-                                               quote_field(row.label))});
+                    {"totals_row", fmt::format("the row has {}, and its amount may be the sum of other rows; remove "
+                                               "this totals row, or give --payment-line {} if it is a payment",
+                                               label, row.line_number)});
 }
 
 }  // namespace proofledger

@@ -4,23 +4,35 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "csv/csv_reader.hpp"
 #include "ledger/transaction.hpp"
 #include "payout/payout_table.hpp"
 
 namespace proofledger {
 
-/// Returns true if `field` has a whole word such as "Subtotal" or "Sum". "TotalEnergies" is none.
-bool may_be_total_label(std::string_view field);
+/// Takes the rows of a file in order.
+class RowTextReader {
+ public:
+  RowText read_text(const CsvFields& fields, std::span<const size_t> column_indexes);
 
-/// Finds the labelled rows whose amount is the sum of all rows above them, of all other rows, of any number of
-/// rows directly above them, of their recipient's unlabelled rows above them, or of all unlabelled rows directly below
-/// them.
+ private:
+  /// Those of the previous row, by column index.
+  std::vector<size_t> column_digests_;
+};
+
+/// Finds, in any language, a row that sums the run or all rows above it, has another text than the previous row, and
+/// has that row's recipient or the row count as its own. A run is consecutive rows with one recipient and text.
+///
+/// A row with a label may also be the sum of all other rows, of any number of rows directly above it, of its
+/// recipient's unlabelled rows above it, or of all unlabelled rows directly below it.
 class TotalsRowCheck {
  public:
-  explicit TotalsRowCheck(RowErrors& errors) : errors_(errors) {}
+  /// The rows at `payment_lines` are never reported.
+  TotalsRowCheck(RowErrors& errors, std::span<const uint64_t> payment_lines)
+      : errors_(errors), payment_lines_(payment_lines) {}
 
-  /// Takes the rows in order. `label` is empty or satisfies may_be_total_label().
-  void add_row(uint64_t line_number, AccountId recipient, Amount amount, std::string_view label);
+  /// Takes the rows in order.
+  void add_row(uint64_t line_number, AccountId recipient, Amount amount, const RowText& text);
   void finish_file();
 
  private:
@@ -38,6 +50,7 @@ class TotalsRowCheck {
   void report_row(const LabelledRow& row);
 
   RowErrors& errors_;
+  std::span<const uint64_t> payment_lines_;
   uint64_t row_count_ = 0;
   Amount sum_ = 0;
   std::optional<LabelledRow> first_row_;
@@ -48,6 +61,10 @@ class TotalsRowCheck {
   /// For each row since the last total of the rows above it: sum_ before that row.
   std::vector<Amount> start_sums_;
   std::optional<AccountId> previous_recipient_;
+  size_t previous_text_digest_ = 0;
+  /// The run that ends with the previous row.
+  uint64_t run_row_count_ = 0;
+  Amount run_sum_ = 0;
   /// The unlabelled rows that recipient_sums_ lacks. A file without labels never builds that map.
   std::vector<std::pair<AccountId, Amount>> unsummed_rows_;
   boost::unordered_flat_map<AccountId, Amount> recipient_sums_;

@@ -23,6 +23,7 @@ struct PayoutCommandOptions {
   std::vector<std::string> column_assignments;
   std::vector<std::string> ignored_columns;
   std::vector<std::string> ignored_words;
+  std::vector<uint64_t> payment_lines;
   bool has_integer_amounts = false;
   PayoutOptions payout;
 };
@@ -42,6 +43,7 @@ Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSe
   if (!columns) return make_error(usage_error_code, "--column: {}", columns.error().message);
   columns->ignored = options.ignored_columns;
   columns->ignored_words = options.ignored_words;
+  columns->payment_lines = options.payment_lines;
   columns->sender_id = session.wallet.get_id();
   columns->has_integer_amounts = options.has_integer_amounts;
   PayoutFileOptions file_options{
@@ -212,6 +214,9 @@ void add_payout_command(CommandLine& command_line) {
                   "This word of a title or of the header states no currency or scale")
       ->allow_extra_args(false)
       ->type_name("WORD");
+  command.add_option("--payment-line", options->payment_lines, "The row at this line is a payment, and no totals row")
+      ->allow_extra_args(false)
+      ->type_name("LINE");
   command.add_flag("--integer-amounts", options->has_integer_amounts,
                    "Read an unquoted 12,50 as the amount 12 and another field");
   command.add_option("--decimal-separator", options->decimal_separator, "Needed for amounts such as 1,234")
