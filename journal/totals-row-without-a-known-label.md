@@ -10,7 +10,9 @@
 label that changed from the previous row takes priority. `--payment-line N` admits one row without an edit of the file.
 Arithmetic alone was rejected: 50, 50 and 100 to three recipients is an ordinary file. So labels remain for the weaker coincidences.
 
-**Test.** `test_total_in_an_unknown_language_is_refused`, `test_compound_label_is_refused` and `test_label_in_every_row_hides_no_other_label` fail without the fix.
+A labelled row is also refused if it sums its recipient's rows directly below it, or its earlier rows with another label, or is a plain `Total` after a row of its recipient.
+
+**Test.** `RefusesALabelledTotalOfItsOwnRecipient`, `test_total_in_an_unknown_language_is_refused`, `test_compound_label_is_refused` and `test_label_in_every_row_hides_no_other_label` fail without the fix.
 
 **Cost.** A `Deposit` that equals the invoices of its recipient directly above it needs `--payment-line`.
 

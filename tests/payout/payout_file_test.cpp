@@ -353,6 +353,16 @@ TEST(PayoutFile, RefusesATotalWithoutAKnownLabel) {
                                  "name,recipient,amount\nAna,5,5\nBo,6,6\nCy,7,7\nYhteensä,3,18"});
 }
 
+TEST(PayoutFile, RefusesALabelledTotalOfItsOwnRecipient) {
+  expect_refusals("totals_row",
+                  {"name,recipient,amount\nTotal Wine,2,1\nA,3,7\nTotal Wine,2,2\nB,4,9\nTotal Wine Total,2,3",
+                   "name,recipient,amount\nTotal Acme,2,30\nAcme,2,10\nAcme,2,20\nBolt,4,9",
+                   "name,recipient,amount\nAcme,2,10\nAcme,2,20\nTotal,2,25"});
+  expect_refusals("ok", {"name,recipient,amount\nTotal Wine,2,1\nA,3,7\nTotal Wine,2,2\nB,4,9\nTotal Wine,2,3",
+                         "name,recipient,amount\nTotal Wine,2,30\nAcme,3,10\nAcme,3,20\nBolt,4,9",
+                         "basis,recipient,amount\nTotal,2,10\nTotal,2,25"});
+}
+
 TEST(PayoutFile, AcceptsASumThatHasItsOwnRecipientOrTheSameText) {
   expect_refusals("ok", {"name,recipient,amount,type\nAna,2,5,Weekly\nBo,3,5,Weekly\nCy,4,10,Lump sum",
                          "name,recipient,amount\nAna,2,5\nBo,3,5\nDim Sum House,4,10",
@@ -374,8 +384,8 @@ TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
 }
 
 TEST(PayoutFile, RefusesAUnitOrWalletThatNoKnownWordStates) {
-  for (const char* text : {"recipient,amount,Asset\n2,1,BTC", "recipient,amount,reference\n2,1,250.00 BTC",
-                           "Paying account,recipient,amount\n7,2,5", "Payee ID,Account No,amount\n7,2,5"}) {
+  for (const char* text : {"recipient,amount,Asset\n2,1,BTC", "recipient,amount,reference\n2,12,50 BTC",
+                           "Maksaja,recipient,amount\n7,2,5", "Payee ID,Account No,amount\n7,2,5"}) {
     const bool is_accepted = read_text(text, {{'U', 'S', 'D'}, 2}, {.sender_id = 1}).has_value();
     expect_known_failure("an unknown column or word is ignored", [&] { EXPECT_FALSE(is_accepted) << text; });
   }
@@ -427,6 +437,18 @@ TEST(PayoutFile, RefusesASplitAmountWithAnyUnit) {
   for (const char* unit : {" €", "€", " EUR", " euros", " $", " dollars", " RM"})
     expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n1,12,50{}", unit).c_str()});
   expect_refusals("ok", {"recipient,amount,reference\n1,12,50 chairs", "recipient,amount,reference\n1,12.00,50 €"});
+}
+
+TEST(PayoutFile, RefusesMoreSpellingsOfASplitAmountUnitOrSender) {
+  for (const char* amount : {"1,250.00 BTC", "1,250.00 CR", "1,250/-", "12,50 Ft", "12,50 Fr."})
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n2,{}", amount).c_str()});
+  expect_refusals("currency_mismatch", {"recipient,amount,Units\n2,1,RM", "recipient,amount,Denomination\n2,1,KSh"});
+  for (const char* name : {"Paying account", "Paid by", "From A/C", "Sender Acc"})
+    expect_refusals("csv_invalid", {fmt::format("{},recipient,amount\n7,2,5", name).c_str()}, {.sender_id = 1});
+  expect_refusals("ok",
+                  {"recipient,amount,note\n2,12,50 ft", "recipient,amount,note\n2,12,10 Jan",
+                   "recipient,amount,note\n2,12,37.50 hours", "Paid by,recipient,amount\nAna,2,5"},
+                  {.sender_id = 1});
 }
 
 TEST(PayoutFile, AccountIdColumnContradictsTheRecipientOnlyWithAnAddress) {

@@ -26,6 +26,11 @@ bool introduces_currency(std::string_view name) {
   return equals_ignoring_case(suffix, " in") || equals_ignoring_case(suffix, "_in");
 }
 
+bool is_unit_column_name(std::string_view name) {
+  return std::ranges::any_of(std::array{"unit", "units", "denomination"},
+                             [&](const char* unit_name) { return equals_ignoring_case(name, unit_name); });
+}
+
 }  // namespace
 
 bool is_currency_column_name(std::string_view name) {
@@ -43,7 +48,7 @@ bool refers_to_currency(std::string_view field, std::string_view currency_code) 
 Status CurrencyColumnCheck::add_field(std::string_view field, size_t line_number) {
   if (is_placeholder(field) || (is_declared_ && refers_to_currency(field, currency_code_))) return {};
   const bool has_units = is_declared_ || introduces_currency(name_) || is_unit_name(field) ||
-                         (equals_ignoring_case(name_, "unit") && is_currency_abbreviation(field));
+                         (is_unit_column_name(name_) && is_currency_abbreviation(field));
   const std::vector<UnitMention> mentions = has_units ? list_unit_mentions(field) : std::vector<UnitMention>();
   const bool is_expected = !mentions.empty() && std::ranges::all_of(mentions, [&](const UnitMention& mention) {
     return mention.includes_currency(currency_code_);

@@ -33,10 +33,12 @@ struct KnownNames {
   /// A party's id may be a number of the payer's own system, and an account beside it the wallet.
   std::regex party_id{"recipientid|(payee|beneficiary|receiver)(id)?"};
   std::regex account{"account(id)?"};
-  std::string sender_roles = "(from|sender|pay[eo]r|source|debtor|debit|funding|originator|ordering|remitter)";
+  std::string sender_roles =
+      "(from|sender|pay[eo]r|paying|paidby|source|debtor|debit|funding|originator|ordering|remitter)";
   /// A role with only words for an account, or with "wallet". "Sender item id", "Source ID" and "Debit" name no wallet.
   std::regex sender_wallet{
-      fmt::format("(?!(debit|debited|funding|ordering|source(id|number|no))$)(account|pay|paid)?{0}(ed)?(account|acct)?"
+      fmt::format("(?!(debit|debited|funding|ordering|paying|source(id|number|no))$)(account|pay|paid)?{0}(ed)?("
+                  "account|acct|acc|ac)?"
                   "(id|address|number|no)?|"
                   ".*({0}.*wallet|wallet{0})(id|address|number|no)?",
                   sender_roles)};

@@ -98,21 +98,26 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
     unsummed_rows_.emplace_back(recipient, amount);
   } else {
     const LabelledRow row{line_number, amount, text.label};
-    const bool is_total = is_evident_total || is_subtotal_label(row.label) ||
-                          is_sum_of_rows_above(row, follows_same_recipient) ||
-                          amount == compute_recipient_sum(recipient);
+    const bool ends_recipient_rows = follows_same_recipient && !has_same_text && is_plain_label(row.label);
+    const bool is_total = is_evident_total || ends_recipient_rows || is_subtotal_label(row.label) ||
+                          is_sum_of_rows_above(row, follows_same_recipient) || is_sum_of_recipient(row, recipient);
     finish_group();
     if (is_total) {
       report_row(row);
       start_sums_.clear();
       return;
     }
+    LabelledPayments& payments = labelled_payments_[recipient];
+    payments = {payments.sum + amount, remove_digits(row.label)};
     heading_row_ = row;
+    has_heading_recipient_ = true;
     if (row_count_ == 0) first_row_ = row;
   }
   start_sums_.push_back(sum_);
   ++row_count_;
   sum_ += amount;
+  has_heading_recipient_ &= group_row_count_ == 0 || follows_same_recipient;
+  if (has_heading_recipient_ && is_sum_of_group()) finish_group();
 }
 
 bool TotalsRowCheck::is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const {
@@ -127,6 +132,20 @@ bool TotalsRowCheck::is_sum_of_rows_above(const LabelledRow& row, bool follows_s
           std::cmp_greater_equal(start_sums_.end() - start, get_summand_count_min(row.label)));
 }
 
+bool TotalsRowCheck::is_sum_of_recipient(const LabelledRow& row, AccountId recipient) {
+  const Amount unlabelled_sum = compute_recipient_sum(recipient);
+  const auto entry = labelled_payments_.find(recipient);
+  return row.amount == unlabelled_sum ||
+         (entry != labelled_payments_.end() && entry->second.last_label != remove_digits(row.label) &&
+          row.amount == unlabelled_sum + entry->second.sum);
+}
+
+bool TotalsRowCheck::is_sum_of_group() const {
+  return heading_row_ &&
+         group_row_count_ >= (has_heading_recipient_ ? 1 : get_summand_count_min(heading_row_->label)) &&
+         heading_row_->amount == sum_ - start_sums_[start_sums_.size() - group_row_count_];
+}
+
 Amount TotalsRowCheck::compute_recipient_sum(AccountId recipient) {
   for (const auto& [row_recipient, amount] : std::exchange(unsummed_rows_, {}))
     recipient_sums_[row_recipient] += amount;
@@ -135,8 +154,7 @@ Amount TotalsRowCheck::compute_recipient_sum(AccountId recipient) {
 }
 
 void TotalsRowCheck::finish_group() {
-  if (heading_row_ && group_row_count_ >= get_summand_count_min(heading_row_->label) &&
-      heading_row_->amount == sum_ - start_sums_[start_sums_.size() - group_row_count_]) {
+  if (heading_row_ && is_sum_of_group()) {
     report_row(*heading_row_);
     if (first_row_ && first_row_->line_number == heading_row_->line_number) first_row_.reset();
   }

@@ -24,7 +24,7 @@ class RowTextReader {
 /// has that row's recipient or the row count as its own. A run is consecutive rows with one recipient and text.
 ///
 /// A row with a label may also be the sum of all other rows, of any number of rows directly above it, of its
-/// recipient's unlabelled rows above it, or of all unlabelled rows directly below it.
+/// recipient's rows above it or directly below it, or of all unlabelled rows directly below it.
 class TotalsRowCheck {
  public:
   /// The rows at `payment_lines` are never reported.
@@ -42,6 +42,15 @@ class TotalsRowCheck {
     std::string label;
   };
 
+  struct LabelledPayments {
+    Amount sum = 0;
+    /// Without digits.
+    std::string last_label;
+  };
+
+  bool is_sum_of_recipient(const LabelledRow& row, AccountId recipient);
+  /// Returns true if heading_row_ has the sum of the group so far.
+  bool is_sum_of_group() const;
   bool is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const;
   /// Returns the sum of the unlabelled rows of `recipient` so far.
   Amount compute_recipient_sum(AccountId recipient);
@@ -58,6 +67,8 @@ class TotalsRowCheck {
   std::optional<LabelledRow> heading_row_;
   /// The group is the unlabelled rows since the last labelled one.
   size_t group_row_count_ = 0;
+  /// Every row of the group has the recipient of heading_row_.
+  bool has_heading_recipient_ = false;
   /// For each row since the last total of the rows above it: sum_ before that row.
   std::vector<Amount> start_sums_;
   std::optional<AccountId> previous_recipient_;
@@ -68,6 +79,7 @@ class TotalsRowCheck {
   /// The unlabelled rows that recipient_sums_ lacks. A file without labels never builds that map.
   std::vector<std::pair<AccountId, Amount>> unsummed_rows_;
   boost::unordered_flat_map<AccountId, Amount> recipient_sums_;
+  boost::unordered_flat_map<AccountId, LabelledPayments> labelled_payments_;
 };
 
 }  // namespace proofledger
