@@ -160,6 +160,13 @@ TEST(SnapshotTest, PruningKeepsNewestSnapshotsAndUnknownFiles) {
               ElementsAre("00000000000000000010.snapshot", "00000000000000000100.snapshot", "5.snapshot"));
 }
 
+TEST(SnapshotTest, PruningKeepsTheStagingDirectoryOfARestore) {
+  SimulatedFileSystem disk;
+  disk.create_directories(std::filesystem::path(snapshot_directory) / "restore.tmp");
+  prune_snapshots(disk, snapshot_directory, 2);
+  EXPECT_THAT(disk.list_directory(snapshot_directory), ElementsAre("restore.tmp"));
+}
+
 TEST(SnapshotTest, RejectsAnInvalidAccountWithAValidChecksum) {
   SimulatedFileSystem disk;
   auto accounts = make_accounts(3);

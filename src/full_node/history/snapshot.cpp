@@ -173,8 +173,9 @@ std::vector<Height> list_snapshots(FileSystem& file_system, const std::filesyste
 
 void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::path& directory) {
   if (!file_system.exists(directory)) return;
+  const std::string suffix = get_temporary_path(snapshot_extension).string();
   for (const std::string& name : file_system.list_directory(directory)) {
-    if (name.ends_with(temporary_extension)) file_system.remove_file(directory / name);
+    if (name.ends_with(suffix)) file_system.remove_file(directory / name);
   }
 }
 
