@@ -54,6 +54,22 @@ class CachedOnlyFile final : public FileDecorator {
   uint64_t cached_offset_ = get_size();
 };
 
+/// Flips a bit of every read while `is_enabled`.
+class CorruptReadFile final : public FileDecorator {
+ public:
+  CorruptReadFile(std::unique_ptr<File> base, const bool& is_enabled)
+      : FileDecorator(std::move(base)), is_enabled_(is_enabled) {}
+
+  size_t read_at(uint64_t offset, std::span<uint8_t> output) const override {
+    const size_t size = FileDecorator::read_at(offset, output);
+    if (is_enabled_ && size != 0) output[size / 2] ^= 1U;
+    return size;
+  }
+
+ private:
+  const bool& is_enabled_;
+};
+
 bool throws_io_error(const std::function<void()>& operation) try {
   operation();
   return false;
@@ -203,6 +219,26 @@ TEST_F(UnreadablePageTest, ZeroedFirstPageKeepsAnOldFormatVersion) {
   const RecordLog log = open_log(2);
   EXPECT_EQ(log.get_format_version(), 1);
   EXPECT_TRUE(log.read_record(offset));
+}
+
+TEST_F(UnreadablePageTest, CorruptReadOfARepairCopyIsFatal) {
+  const OrderedBlockPtr ordered = write_blocks(3).front();
+  const BlockKey key = ordered->block->get_key();
+  bool are_reads_corrupt = false;
+  DecoratedFileSystem corrupting_file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<CorruptReadFile>(std::move(file), are_reads_corrupt);
+  });
+  const auto store = BlockStore::open(corrupting_file_system, "blocks", Hash(), 4).value();
+  // Corruption that has ended is repaired any number of times.
+  for (int repair_count = 0; repair_count < 2; ++repair_count) {
+    are_reads_corrupt = true;
+    EXPECT_FALSE(store->read_block(key));
+    are_reads_corrupt = false;
+    store->append_blocks({&ordered, 1});
+  }
+  are_reads_corrupt = true;
+  EXPECT_FALSE(store->read_block(key));
+  EXPECT_THROW(store->append_blocks({&ordered, 1}), IoError);
 }
 
 TEST_F(UnreadablePageTest, UnreadableFileHeaderAdoptsNoForeignSegment) {

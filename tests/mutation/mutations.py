@@ -379,6 +379,8 @@ MUTATIONS = [
     Mutation("title-states-no-other-unit", "src/clients/payout/payout_table.cpp",
              'check_unit_text("the title row", join_title(fields), unit_)', "Status()",
              [Test("payout_tests", "PayoutFile.NoSurroundingTextHidesAWordForAnotherUnit")]),
+    Mutation("corrupt-copy-counts-as-stored", "src/full_node/history/block_store.cpp", "corrupt_keys_.insert(key);", "",
+             [Test("history_tests", "UnreadablePageTest.CorruptReadOfARepairCopyIsFatal")]),
     Mutation("unreadable-copy-counts-as-stored", "src/full_node/history/block_store.cpp",
              "verify_appended_blocks(segment_blocks);", "if (false) verify_appended_blocks(segment_blocks);",
              [Test("history_tests", "UnreadablePageTest.UnreadableAppendAfterAFailedReadIsFatal")]),

@@ -83,6 +83,11 @@ class SegmentedBlockStore final : public BlockStore {
       return segment->read_block(key);
     });
     lock.lock();
+    if (block) {
+      corrupt_keys_.erase(key);
+    } else if (block.error().code == "corrupt") {
+      corrupt_keys_.insert(key);
+    }
     if (block || block.error().code != "io_error") {
       unreadable_keys_.erase(key);
     } else if (was_rewritten) {
@@ -127,15 +132,24 @@ class SegmentedBlockStore final : public BlockStore {
   }
 
  private:
-  /// While a block is unreadable, a new copy counts as stored only once read from disk. Needs `write_mutex_`.
+  bool needs_verification(std::span<const OrderedBlockPtr> blocks) const {
+    const std::lock_guard lock(failure_mutex_);
+    return !unreadable_keys_.empty() || std::ranges::any_of(blocks, [this](const OrderedBlockPtr& ordered) {
+      return corrupt_keys_.contains(ordered->block->get_key());
+    });
+  }
+
+  /// The new copy of a corrupt block, and any while a block is unreadable, counts as stored only once read from disk.
+  /// Needs `write_mutex_`.
   void verify_appended_blocks(std::span<const OrderedBlockPtr> blocks) {
-    if (const std::lock_guard lock(failure_mutex_); unreadable_keys_.empty()) return;
+    if (!needs_verification(blocks)) return;
     active_segment_->evict_last_append();
     for (const OrderedBlockPtr& ordered : blocks) {
       const BlockKey key = ordered->block->get_key();
       if (const auto copy = active_segment_->read_block(key); !copy)
         throw make_unreadable_copy_error(key, copy.error());
       const std::lock_guard lock(failure_mutex_);
+      corrupt_keys_.erase(key);
       if (unreadable_keys_.erase(key) != 0) rewritten_keys_.insert(key);
     }
   }
@@ -168,6 +182,8 @@ class SegmentedBlockStore final : public BlockStore {
   mutable std::set<BlockKey> unreadable_keys_;
   /// The blocks that were appended again after such a failure. Another one is fatal.
   std::set<BlockKey> rewritten_keys_;
+  /// The blocks that a read has found "corrupt" since their last append or successful read.
+  mutable std::set<BlockKey> corrupt_keys_;
 };
 
 }  // namespace
