@@ -80,6 +80,34 @@ class DiagnoseTest(ClusterTestCase):
         cluster.stop()
         wait_for_diagnosis("unreachable", ["producers_down"], cluster=cluster.directory)
 
+    def test_holders_that_await_the_validators_after_a_restart_are_no_custody_shortage(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.assert_payment_applies(cluster)
+        absent_names = ["validator-0", "validator-1"]
+        for name in absent_names:
+            cluster.kill_node(name)
+
+        def has_unavailable_block(height_field):
+            statuses = [cluster.fetch_node_status(f"producer-{index}") for index in range(4)]
+            return all(status["executed_height"] > status[height_field] for status in statuses)
+
+        wait_until("a block is not final", lambda: has_unavailable_block("finalized_height"))
+        wait_for_diagnosis("stalled", ["no_quorum"], cluster=cluster.directory)
+        names = [name for name, state in cluster.get_states().items() if state != "stopped"]
+        for name in names:
+            cluster.kill_node(name)
+        for name in names:
+            cluster.restart_node(name)
+        wait_until("the holders have replayed that block", lambda: has_unavailable_block("available_height"))
+
+        def find_codes_without_quorum():
+            command = Command("diagnose", json=True, stall_seconds=4, cluster=cluster.directory)
+            command.process.wait(TIMEOUT_SECONDS)
+            codes = [finding["code"] for finding in command.wait_for_json(command.process.returncode)["findings"]]
+            return codes if "no_quorum" in codes else None
+
+        self.assertNotIn("custody_short", wait_until("the quorum is reported missing", find_codes_without_quorum))
+
     def test_proving_behind(self):
         cluster = self.workspace.start_cluster(provers=1, set=["prover.thread_count=1",
                                                                "proof_profile.transfer_cpu_us=20000"])

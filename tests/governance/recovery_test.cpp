@@ -176,6 +176,12 @@ TEST_F(RecoveryDraftTest, MissingNodesMatterOnlyWithoutWitnesses) {
   EXPECT_THAT(list_warnings(), ElementsAre("quorum_missing", "witnesses_missing", "nodes_missing"));
 }
 
+TEST_F(RecoveryDraftTest, RecoveryReplacesNoReleaseQuorum) {
+  states.erase(make_producer_id(0));
+  states.erase(make_producer_id(1));
+  EXPECT_THAT(list_warnings(), ElementsAre("quorum_missing"));
+}
+
 TEST_F(RecoveryDraftTest, ViewFloorIsComparedWithTheReportsAndTheSignersClock) {
   constexpr uint64_t day_ms = 86'400'000;
   EXPECT_THAT(list_warnings(wall_time_ms + 6 * day_ms), IsEmpty());

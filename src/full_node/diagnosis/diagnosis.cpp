@@ -122,17 +122,21 @@ class Examination {
   }
 
   std::optional<Finding> check_custody() const {
-    const bool awaits_custody = is_stalled() && get_field("executed_height") > get_field("available_height");
+    // A restarted holder attests only once a quorum of validators has answered it.
+    const bool awaits_validators = lacks_quorum() || check_voting_records(reports_, get_field("stake_total"));
+    const bool awaits_custody =
+        is_stalled() && !awaits_validators && get_field("executed_height") > get_field("available_height");
     std::vector<std::string> names = list_nodes_with(reports_, "attesting_new_blocks", 0);
-    const size_t syncing_count = names.size();
-    if (get_field("custody_satisfiable") != 0 && (!awaits_custody || syncing_count == 0)) return std::nullopt;
-    std::ranges::move(list_absent_members(NodeRole::producer), std::back_inserter(names));
-    return Finding{"custody_short",
-                   fmt::format("Custody is short. A block is final only when {} holders, in enough failure domains, "
-                               "have stored it. Holders up: {}, of which still catching up: {}. Bring back {}.",
-                               get_field("custody_signer_count_min"), get_field("live_holder_count"), syncing_count,
-                               format_names(names)),
-                   names};
+    if (get_field("custody_satisfiable") != 0 && (!awaits_custody || names.empty())) return std::nullopt;
+    std::string message = fmt::format(
+        "Custody is short. A block is final only when {} holders, in enough failure domains, have stored it. Holders "
+        "up: {}.",
+        get_field("custody_signer_count_min"), get_field("live_holder_count"));
+    if (!names.empty()) message += fmt::format(" Running, but not yet attesting: {}.", format_names(names));
+    const std::vector<std::string> absent_names = list_absent_members(NodeRole::producer);
+    if (!absent_names.empty()) message += fmt::format(" Bring back {}.", format_names(absent_names));
+    names.insert(names.end(), absent_names.begin(), absent_names.end());
+    return Finding{"custody_short", message, names};
   }
 
   std::optional<Finding> check_answer_quorum() const {

@@ -51,7 +51,7 @@ std::string format_quorum_advice(std::span<const NodeReport> reports) {
   if (std::ranges::any_of(reports, awaits_holders)) {
     return fmt::format(
         "Restarted validators wait for the absent holders, which may have later final blocks. Start or reconnect "
-        "those; failing that, {}",
+        "those. No recovery helps unless a release quorum of holders runs; if one does, {}",
         recovery_advice);
   }
   const size_t lost_count = map_lost_stakes(reports).size();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "chain/release_quorum.hpp"
 #include "governance/recovery_lock.hpp"
 
 namespace proofledger {
@@ -82,6 +83,19 @@ void add_safety_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
                                     fmt::join(names.first(std::min(names.size(), listed_name_count_max)), ", "))});
 }
 
+void add_holder_warning(const RecoveryDraft& draft, RecoveryReview& review) {
+  std::vector<uint32_t> holder_indexes;
+  for (const auto& [report, signature] : draft.reports) {
+    if (report.node.role == NodeRole::producer) holder_indexes.push_back(report.node.index);
+  }
+  const Membership& membership = draft.chain->membership;
+  if (has_release_quorum(membership, holder_indexes)) return;
+  review.warnings.push_back(
+      {"quorum_missing", fmt::format("Only {} holders reported. Even after a recovery, finality needs {}, in at least "
+                                     "two failure domains. Start the others, with empty disks if necessary.",
+                                     holder_indexes.size(), compute_release_count(membership))});
+}
+
 void add_view_warning(const RecoveryDraft& draft, uint64_t wall_time_ms, RecoveryReview& review) {
   const View view_floor = draft.get_recovery().view_floor;
   View reported_view = 0;
@@ -124,6 +138,7 @@ void add_progress_warnings(const RecoveryDraft& draft, RecoveryReview& review) {
 RecoveryReview review_recovery(const RecoveryDraft& draft, uint64_t wall_time_ms) {
   RecoveryReview review{.missing_nodes = list_missing_nodes(draft), .lock_reporters = list_lock_reporters(draft)};
   count_stake(draft, review);
+  add_holder_warning(draft, review);
   add_progress_warnings(draft, review);
   add_view_warning(draft, wall_time_ms, review);
   if (!draft.get_recovery().process_ids.empty()) add_safety_warnings(draft, review);
