@@ -9,10 +9,11 @@ hand-overs, and the chain halted permanently.
 
 **Fix.** That change is reverted. A read error must not overwrite, truncate or hide stored data unless a verified replacement exists.
 
-**Elsewhere.** The [voting record](unreadable-voting-files.md) counted as an empty disk, and was later truncated, if one copy was unreadable
+**Elsewhere.** The same function zeroed pages of `blocks/final-certificate`, which lowered the stored final height. That is reverted too.
+The [voting record](unreadable-voting-files.md) counted as an empty disk, and was later truncated, if one copy was unreadable
 and the other corrupt. That start now fails. An unreadable start id file is no such case: the validator keeps the record as a restored one, and
 writes nothing until it has rejoined.
 
-**Tests.** `TransientReadErrorsChangeNoByteAndHideNoEpoch` and `UnreadableCopyBesideACorruptOneIsNoEmptyDisk`.
+**Tests.** `TransientReadErrorsChangeNoByteAndHideNoEpoch`, `UnreadablePageChangesNothingAndIsNotFatal` and `UnreadableCopyBesideACorruptOneIsNoEmptyDisk`.
 
-**Cost.** A sector of `handovers` that stays unreadable ends every start again.
+**Cost.** A sector of `handovers` or `final-certificate` that stays unreadable ends every start again.

@@ -4,7 +4,9 @@
 
 **Cause.** A start replaces either file if it is corrupt, but let an `IoError` through.
 
-**Fix.** An unreadable `identity` counts as corrupt: the other entries of the directory show the role and the chain. A page of `blocks/final-certificate`
-that fails two reads is overwritten with zeros, so the certificates in its other pages still count.
+**Fix.** An unreadable `identity` counts as corrupt: the other entries of the directory show the role and the chain.
 
-**Tests.** `UnreadableIdentityTest` and `FinalityCopyTest.UnreadablePageCountsAsCorrupt`. Both threw without the fix.
+**Open.** An unreadable `blocks/final-certificate` still ends every start. Zeroing its page was tried and reverted, because
+[a transient error would erase it](transient-read-erased-handovers.md).
+
+**Tests.** `UnreadableIdentityTest`, which threw without the fix. `UnreadablePageChangesNothingAndIsNotFatal` has an expected failure.

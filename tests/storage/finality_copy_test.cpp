@@ -6,6 +6,7 @@
 #include "storage/pruned_height_file.hpp"
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -31,7 +32,7 @@ class FinalityCopyTest : public testing::Test {
   SimulatedFileSystem disk;
 };
 
-TEST_F(FinalityCopyTest, UnreadablePageCountsAsCorrupt) {
+TEST_F(FinalityCopyTest, UnreadablePageChangesNothingAndIsNotFatal) {
   const auto file = open_file();
   for (const Height height : {1, 2, 3}) {
     file->write_certificate(make_certificate(height));
@@ -43,13 +44,21 @@ TEST_F(FinalityCopyTest, UnreadablePageCountsAsCorrupt) {
   });
   const DiskImage image = disk.copy_image();
   // The first page has the file header, and page N the certificate of height N.
-  constexpr std::array<Height, 4> expected_heights{0, 3, 3, 2};
-  for (size_t page_index = 0; page_index < expected_heights.size(); ++page_index) {
+  size_t failed_start_count = 0;
+  for (size_t page_index = 0; page_index <= 3; ++page_index) {
+    SCOPED_TRACE(page_index);
     disk.restore_image(image);
     bad_offsets = {page_index * RecordLog::page_size};
-    EXPECT_EQ(scan_node_finality(file_system, "data").height, expected_heights[page_index]);
-    EXPECT_TRUE(FinalityCopyFile::open(file_system, "data", chain.get_context().chain_id, 0));
+    try {
+      EXPECT_EQ(scan_node_finality(file_system, "data").height, 3);
+    } catch (const IoError&) {
+      ++failed_start_count;
+    }
+    bad_offsets.clear();
+    EXPECT_TRUE(disk.copy_image().files == image.files);
   }
+  expect_known_failure("an unreadable final-certificate ends the node at every start",
+                       [&] { EXPECT_EQ(failed_start_count, 0); });
 }
 
 TEST_F(FinalityCopyTest, PowerLossKeepsEverySyncedCertificate) {

@@ -95,22 +95,6 @@ std::optional<FileIdentity> read_file_identity(const File& file) {
   return Reader(header).read<FileIdentity>();
 }
 
-void clear_unreadable_pages(File& file) {
-  Bytes page(RecordLog::page_size);
-  const auto try_read_page = [&](uint64_t offset) {
-    try {
-      file.read_at(offset, page);
-      return true;
-    } catch (const IoError&) {
-      return false;
-    }
-  };
-  for (uint64_t offset = 0; offset < file.get_size(); offset += page.size()) {
-    if (try_read_page(offset)) continue;
-    if (!try_read_page(offset)) file.write_at(offset, Bytes(page.size()));
-  }
-}
-
 Result<RecordLog> RecordLog::open(FileSystem& file_system, const std::filesystem::path& path, OpenMode mode,
                                   const FileIdentity& identity, std::optional<uint32_t> oldest_version) {
   RecordLog log(file_system.open_file(path, mode), path);

@@ -36,9 +36,6 @@ Status check_file_identity(const FileIdentity& actual, const FileIdentity& expec
 /// Returns nothing if the header of `file` is incomplete or corrupt.
 std::optional<FileIdentity> read_file_identity(const File& file);
 
-/// Overwrites each page that fails two reads with zeros, which remaps its sectors and makes its records corrupt ones.
-void clear_unreadable_pages(File& file);
-
 struct Record {
   uint64_t offset = 0;
   /// The offset after the record's last frame.

@@ -77,9 +77,6 @@ void StoredFinality::merge_copy(const FinalityCopy& copy) {
 
 StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory) {
   StoredFinality finality = scan_stored_finality(file_system, data_directory / "headers");
-  if (const std::filesystem::path path = data_directory / finality_copy_path; file_system.exists(path)) {
-    clear_unreadable_pages(*file_system.open_file(path, OpenMode::read_write_create));
-  }
   finality.merge_copy(read_finality_copy(file_system, data_directory).value_or(FinalityCopy()));
   for (const Height height : list_height_names(file_system, data_directory / "snapshots", ".snapshot")) {
     finality.height = std::max(finality.height, height);

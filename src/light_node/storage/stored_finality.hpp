@@ -25,7 +25,7 @@ struct StoredFinality {
 StoredFinality scan_stored_finality(FileSystem& file_system, const std::filesystem::path& directory);
 
 /// Like scan_stored_finality() for the headers of `data_directory`, but also covers a holder's FinalityCopy, snapshots
-/// and pruned height. It clears unreadable pages of the FinalityCopy, so only a starting node may call it.
+/// and pruned height.
 StoredFinality scan_node_finality(FileSystem& file_system, const std::filesystem::path& data_directory);
 
 /// Makes `store` write its newest certificate to `file` too, and get_stored_finality() cover `file` and
