@@ -11,7 +11,7 @@ from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_response
 from harness import DEFAULT_BALANCE, SMALL_CLUSTER, ClusterTestCase, wait_until
 
 # A node serves its recent headers from memory, so damage to their files is not visible here.
-# Headers are pruned in segments of 8,192, which this chain does not reach.
+# This cluster prunes nothing. test_retention.py requests a pruned header.
 UNREACHABLE_RESPONSES = {("getBlock", "500"), ("getBlock", "410")}
 
 
