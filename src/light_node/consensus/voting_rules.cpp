@@ -147,6 +147,16 @@ bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery) {
   return true;
 }
 
+void VotingRules::release_lost_block(const HaltRecovery& recovery, Height durable_height) {
+  const Vote& lock = recovery.lock.vote;
+  if (record_.view >= recovery.view_floor || record_.lock.vote.rank > lock.rank ||
+      record_.locked_block.height <= std::max(durable_height, recovery.locked_block.key.height)) {
+    return;
+  }
+  record_.locked_rank = {};
+  lock_block(get_commit_tip(lock), lock.rank, {});
+}
+
 void VotingRules::adopt_finality(const QuorumCertificate& finality_certificate) {
   const Vote& vote = finality_certificate.vote;
   raise_view(vote.rank.view);

@@ -101,6 +101,39 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
   cluster.finish();
 }
 
+TEST_F(HaltRecoveryTest, HoldersReleaseTheirLockOnALostBlock) {
+  cluster.stop_load();
+  cluster.finish();
+  const auto crash_members = [&](NodeRole role) {
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == role) member.host.crash();
+    }
+  };
+  std::vector<DiskBackup> backups(4);
+  for (uint32_t index = 0; index < 4; ++index) backups[index] = get_producer(index).back_up_disk();
+  crash_members(NodeRole::prover);
+  cluster.get_workload().submit_transfer(1, 2, 1);
+  cluster.run_for(300ms);
+  // Only the holders see the proposal that commits the block.
+  crash_members(NodeRole::validator);
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.restart();
+  }
+  cluster.run_for(800ms);
+  for (uint32_t index = 0; index < 4; ++index) {
+    DiskBackup disk = get_producer(index).back_up_disk();
+    const auto is_block_file = [](const auto& file) { return file.first.native().starts_with("/data/blocks/"); };
+    std::erase_if(disk.image.files, is_block_file);
+    std::ranges::copy_if(backups[index].image.files, std::inserter(disk.image.files, disk.image.files.end()),
+                         is_block_file);
+    get_producer(index).restore_disk(disk);
+  }
+  erase_validators(7);
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  expect_finality_halt(3s);
+  resume_chain(governance.create_draft({.accepted_warnings = {"witnesses_missing"}}));
+}
+
 TEST_F(HaltRecoveryTest, SurveyFromAClockThatWasAheadBlocksNoLaterDraft) {
   erase_validators(3);
   expect_finality_halt();
