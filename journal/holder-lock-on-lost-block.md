@@ -5,8 +5,10 @@
 
 **Cause.** A holder's [voting record](unreleased-final-blocks.md) refused every other block, and a recovery did not change it.
 
-**Fix.** A holder gives up its locked block if that is above both its own blocks and the recovery's lock. The recovery must be newer than the record: its view floor is above the
+**Fix.** A holder gives up its locked block if that is above the recovery's lock, and not in its block store. The recovery must be newer than the record: its view floor is above the
 record's view, and its certificate is at least the record's.
+
+**Failed attempt.** A comparison with the holder's durable height kept the lock if intact validators had started views, which stored other blocks at that height.
 
 **Cost.** Such a lock no longer protects a final block without a receipt from a recovery that lacks witnesses. With intact validators, the halt still needs a recovery,
 signed with `--accept not_halted`, and `diagnose` does not name its cause.

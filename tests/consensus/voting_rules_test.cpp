@@ -325,20 +325,19 @@ TEST_F(VotingRulesTest, ViewWithoutACertificateLeavesTheNextOneToAnotherEndorsem
 }
 
 TEST_F(VotingRulesTest, RecoveryReleasesOnlyALostBlockOfAnEarlierRecord) {
-  const auto is_released = [&](View view_floor, uint64_t lock_round, Height recovery_height, Height durable_height) {
+  const auto is_released = [&](View view_floor, uint64_t lock_round, Height recovery_height) {
     VotingRecord record{.view = 5, .lock = genesis, .locked_block = {.height = 3}, .locked_rank = {5, 3}};
     record.lock.vote.rank = {5, 2};
     HaltRecovery recovery{.view_floor = view_floor, .lock = genesis, .locked_block = {.key = {recovery_height}}};
     recovery.lock.vote.rank = {5, lock_round};
     VotingRules holder_rules(record, genesis);
-    holder_rules.release_lost_block(recovery, durable_height);
+    holder_rules.release_lost_block(recovery);
     return holder_rules.get_record().locked_block.height != 3;
   };
-  EXPECT_TRUE(is_released(6, 2, 2, 2));
-  EXPECT_FALSE(is_released(5, 2, 2, 2));
-  EXPECT_FALSE(is_released(6, 1, 2, 2));
-  EXPECT_FALSE(is_released(6, 2, 3, 2));
-  EXPECT_FALSE(is_released(6, 2, 2, 3));
+  EXPECT_TRUE(is_released(6, 2, 2));
+  EXPECT_FALSE(is_released(5, 2, 2));
+  EXPECT_FALSE(is_released(6, 1, 2));
+  EXPECT_FALSE(is_released(6, 2, 3));
 }
 
 TEST_F(VotingRulesTest, EmptyDiskRejoinsOnlyByFinality) {

@@ -146,6 +146,7 @@ Result<std::unique_ptr<Node>> ClusterMember::create_node(const Runtime& runtime)
                           .consensus = settings.consensus,
                           .ingress = settings.ingress};
   if (skips_periodic_snapshots) options.producer.snapshot_interval_transactions = UINT32_MAX;
+  if (allows_copy_loss) options.producer.allows_copy_loss = true;
   if (keeps_all_blocks) options.producer.unsharded_block_count = 0;
   return Producer::create(runtime, chain, options, outcome_index_);
 }

@@ -86,6 +86,8 @@ class ClusterMember {
   bool forges_attestations = false;
   /// True if the holder's next processes have sharding turned off.
   bool keeps_all_blocks = false;
+  /// Sets producer.allows_copy_loss for the next process.
+  bool allows_copy_loss = false;
   /// True if the validator's next processes have a header_retention_count of 0.
   bool keeps_all_headers = false;
   bool skips_periodic_snapshots = false;

@@ -3,6 +3,7 @@
 #include "availability/certified_forks.hpp"
 #include "base/overloaded.hpp"
 #include "chain/copy_guarantee.hpp"
+#include "chain/release_quorum.hpp"
 
 namespace proofledger {
 namespace {
@@ -31,6 +32,14 @@ std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Me
     if (previous.producers[index].identity_key != next.producers[index].identity_key) indexes.push_back(index);
   }
   return indexes;
+}
+
+bool has_live_release_quorum(const HolderContext& holder) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < holder.peers.get_count(); ++index) {
+    if (holder.chain->is_member(make_producer_id(index)) && holder.peers.is_live(index)) indexes.push_back(index);
+  }
+  return has_release_quorum(holder.chain->membership, indexes);
 }
 
 }  // namespace
@@ -93,8 +102,11 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 }
 
 void OrderingService::start_view(const ActiveView& view) {
-  failed_view_count_ = view_ && !inherited_tips_.empty() ? failed_view_count_ + 1 : 0;
-  const bool follows_working_view = monitor_ && failed_view_count_ == 0;
+  const bool has_view_failed = view_ && !inherited_tips_.empty();
+  // Without a release quorum every view fails, which is no evidence of a lock.
+  if (has_view_failed && has_live_release_quorum(holder_)) ++failed_view_count_;
+  if (!has_view_failed) failed_view_count_ = 0;
+  const bool follows_working_view = monitor_ && !has_view_failed;
   view_ = view;
   leader_.reset();
   monitor_.reset();

@@ -17,9 +17,8 @@ class Acknowledger {
 
   /// Acknowledges the verified proposals that the voting rules allow.
   void advance();
-  void apply_recovery(const HaltRecovery& recovery, Height durable_height) {
-    rules_.release_lost_block(recovery, durable_height);
-  }
+  BlockKey get_locked_block() const { return get_block_key(rules_.get_record().locked_block); }
+  void release_lost_block(const HaltRecovery& recovery) { rules_.release_lost_block(recovery); }
   /// Returns the latest ballots whose view and locked block are in the durable record.
   const std::vector<Hash>& get_digests() const { return digests_; }
   /// Returns the highest view in which this holder has acknowledged a proposal or adopted a certificate.

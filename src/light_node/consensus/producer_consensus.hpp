@@ -70,6 +70,7 @@ class ConsensusHost {
   virtual bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
   virtual Height get_durable_height() const = 0;
+  virtual bool has_stored_block(const BlockKey& key) const = 0;
   /// Returns the highest height whose finality certificate a release quorum of the current epoch's holders has synced.
   virtual Height get_quorum_synced_height() const = 0;
 };

@@ -103,7 +103,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     view_floor_ = recovery.view_floor;
     recovery_rank_ = recovery.lock.vote.rank;
     recovery_block_ = recovery.locked_block.key;
-    acknowledger_.apply_recovery(recovery, host_.get_durable_height());
+    if (!host_.has_stored_block(acknowledger_.get_locked_block())) acknowledger_.release_lost_block(recovery);
     follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }

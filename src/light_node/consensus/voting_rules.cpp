@@ -147,10 +147,10 @@ bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery) {
   return true;
 }
 
-void VotingRules::release_lost_block(const HaltRecovery& recovery, Height durable_height) {
+void VotingRules::release_lost_block(const HaltRecovery& recovery) {
   const Vote& lock = recovery.lock.vote;
   if (record_.view >= recovery.view_floor || record_.lock.vote.rank > lock.rank ||
-      record_.locked_block.height <= std::max(durable_height, recovery.locked_block.key.height)) {
+      record_.locked_block.height <= recovery.locked_block.key.height) {
     return;
   }
   record_.locked_rank = {};

@@ -68,9 +68,9 @@ class VotingRules {
   void end_abstention() { is_abstaining_ = is_epoch_left_; }
   /// For a process that the verified `recovery` names. Returns true if it ended the abstention, and the record changed.
   bool rejoin_by_recovery(const HaltRecovery& recovery);
-  /// For a holder with blocks up to `durable_height`. Gives up a locked block that neither it nor the verified
-  /// `recovery` has, unless the recovery is older than the record.
-  void release_lost_block(const HaltRecovery& recovery, Height durable_height);
+  /// For a holder that lacks its locked block. Gives it up if it is above the lock of the verified `recovery`, unless
+  /// the recovery is older than the record.
+  void release_lost_block(const HaltRecovery& recovery);
 
   bool has_record() const { return has_record_; }
   bool is_abstaining() const { return is_abstaining_; }

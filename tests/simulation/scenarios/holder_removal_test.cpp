@@ -4,6 +4,7 @@
 #include "faults/forwarding_transport.hpp"
 #include "simulation/copy_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -51,6 +52,19 @@ TEST(HolderRemovalTest, HolderWithAStalledDiskIsNoCopyOfLaterBlocks) {
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_final_epoch(), 0);
   EXPECT_GT(cluster.get_finalized_height(), height);
+}
+
+TEST(HolderRemovalTest, HolderWhoseDiskHasJustStalledIsNoCopy) {
+  SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 10});
+  cluster.run_for(2s);
+  cluster.get_member(make_producer_id(2)).host.settings.sync_duration = {10min, 10min};
+  cluster.run_for(200ms);
+  cluster.change_membership({.producers = {{3, cluster.get_plan().create_producer(3)}}});
+  cluster.run_for(10s);
+  expect_known_failure("a disk that stalled under 2 s before a removal counts as a copy",
+                       [&] { EXPECT_EQ(cluster.get_final_epoch(), 0); });
 }
 
 TEST_F(ArchiveRemovalTest, PrunedBlocksKeepFourCopies) {
@@ -105,6 +119,27 @@ TEST_F(ArchiveRemovalTest, RemovalThatAFaultyLeaderOrdersGetsNoCustody) {
   cluster.wait_until_ready();
   expect_refusal(removal);
   EXPECT_NE(&cluster.get_leader(), &leader);
+}
+
+TEST_F(ArchiveRemovalTest, RemovalStaysRefusedThroughViewsWithoutAReleaseQuorum) {
+  get_successor().allows_copy_loss = true;
+  ClusterMember& leader = install_faulty_leader("");
+  cluster.finish();
+  cluster.run_for(2s);
+  cluster.change_membership(removal);
+  int refusal_count = 0;
+  cluster.wait_until("a certificate orders the refused change", [&] {
+    const bool lacks_custody = archive.get_number("certified_height") > archive.get_number("available_height");
+    refusal_count = lacks_custody ? refusal_count + 1 : 0;
+    return refusal_count == 10;
+  });
+  const std::array absent_holders{&leader, &get_holder(first_archive_index + 2), &get_holder(first_archive_index + 3)};
+  for (const ClusterMember* holder : absent_holders) holder->host.crash();
+  for (ClusterMember* holder : {&get_successor(), &archive, &get_holder(first_archive_index + 1)}) holder->restart();
+  cluster.run_for(20s);
+  for (ClusterMember* holder : absent_holders) holder->restart();
+  wait_for_progress(120s);
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
 }
 
 TEST_F(ArchiveRemovalTest, RemovalStaysRefusedThroughManyViewsWithoutFinality) {
