@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { copyFileSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { open } from "lmdb";
 
@@ -164,4 +167,30 @@ test("more readers than LMDB's default of 126 share a store", async (context) =>
   const directory = createStoreDirectory(context);
   const stores = Array.from({ length: 200 }, () => new FileStore(directory));
   assert.deepEqual(await Promise.all(stores.map((store) => store.getNextNonce("wallet"))), Array(200).fill(0n));
+});
+
+test("a process that is preempted while it opens a store discards no commit of another", async (context) => {
+  const directory = createStoreDirectory(context);
+  const store = new FileStore(directory);
+  const script = `await store.close();
+    console.log("ready");
+    for (;;) await new FileStore(process.argv[1]).close();`;
+  const opener = spawn(process.execPath, createScriptArguments(directory, script), {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  context.after(() => opener.kill("SIGKILL"));
+  await once(opener.stdout, "data");
+  // This process can wait for a lock of the stopped opener, so it cannot send the signals itself.
+  const signalLoop = 'while kill -STOP "$0"; do sleep 0.004; kill -CONT "$0"; sleep 0.001; done';
+  const preemption = spawn("sh", ["-c", signalLoop, String(opener.pid)], { stdio: "ignore" });
+  context.after(() => preemption.kill("SIGKILL"));
+  const nonces: (bigint | undefined)[] = [];
+  for (const deadlineMs = Date.now() + 15_000; Date.now() < deadlineMs;) {
+    const requests = [{ idempotencyKey: `key-${nonces.length % 8}`, operation: "00", consumedNonce: nonces.at(-8) }];
+    const [reservation] = await store.reserveNonces("wallet", requests, 0n);
+    assert.equal(reservation?.nonce, BigInt(nonces.length));
+    nonces.push(reservation.nonce);
+    await sleep(1);
+  }
+  assert.equal(opener.exitCode ?? opener.signalCode, null);
 });

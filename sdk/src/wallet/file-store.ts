@@ -31,6 +31,12 @@ export class FileStore implements PaymentStore {
   readonly detectsRestores = true;
   /** `format_version`; `WALLET`: the next nonce; `WALLET/"KEY"`: the nonce, a space and the operation. */
   readonly #database: RootDatabase<string, string>;
+  /**
+   * Opening an environment sets its shared transaction id to the one that it read earlier, without the write lock
+   * (`mdb_env_open2` of lmdb 3.5.12), which discards a commit in between. So the write lock of this second environment
+   * is held to open `#database` and to commit to it. It has no commit of its own to lose.
+   */
+  readonly #mutex: RootDatabase;
   readonly #path: string;
   readonly #lockInode: string | undefined;
 
@@ -40,14 +46,14 @@ export class FileStore implements PaymentStore {
     }
     const path = (this.#path = resolve(directory));
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
+    const mutexPath = join(path, "mutex.mdb");
+    this.#mutex = open({ path: mutexPath, noSubdir: true, overlappingSync: false });
+    // LMDB syncs only at a commit, and cannot open a file whose header a power loss has zeroed.
+    syncFile(mutexPath, "r+");
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
-    this.#database = open({
-      path,
-      noSubdir: false,
-      encoding: "string",
-      overlappingSync: false,
-      maxReaders: readerCountMax,
-    });
+    this.#database = this.#mutex.transactionSync(() =>
+      open({ path, noSubdir: false, encoding: "string", overlappingSync: false, maxReaders: readerCountMax }),
+    );
     const dataPath = join(path, "data.mdb");
     // The directory may have existed, with any mode.
     chmodSync(dataPath, 0o600);
@@ -59,7 +65,7 @@ export class FileStore implements PaymentStore {
       const [storedDigest, digest] = [this.#readDigest(), this.#computeDigest()];
       if ((storedDigest ?? digest) !== digest) throw new Error("its records do not have the stored digest");
     } catch (cause) {
-      void this.#database.close();
+      void this.close();
       const remedy = "Use an empty directory, or a copy that was made while no worker ran";
       const message = `${path} is damaged or of a later version: ${toError(cause).message}. ${remedy}`;
       throw new LedgerError("store_invalid", message, { cause });
@@ -109,7 +115,7 @@ export class FileStore implements PaymentStore {
 
   reserveNonces(walletId: string, requests: readonly ReservationRequest[], nonceMin: bigint): Promise<Reservation[]> {
     return new Promise((resolve) => {
-      resolve(this.#commitReservations(walletId, requests, nonceMin));
+      resolve(this.#mutex.transactionSync(() => this.#commitReservations(walletId, requests, nonceMin)));
     });
   }
 
@@ -169,8 +175,8 @@ export class FileStore implements PaymentStore {
     }
   }
 
-  close(): Promise<void> {
-    return this.#database.close();
+  async close(): Promise<void> {
+    await Promise.all([this.#database.close(), this.#mutex.close()]);
   }
 
   #readReservation(walletId: string, idempotencyKey: string): Reservation | undefined {
@@ -195,8 +201,12 @@ function getRecordKey(walletId: string, idempotencyKey: string): string {
 /** Makes the entries of `path` and of its ancestors up to `lastPath` durable. LMDB syncs only its data file. */
 function syncDirectories(path: string, lastPath: string): void {
   if (process.platform === "win32") return;
-  const descriptor = openSync(path, "r");
+  syncFile(path, "r");
+  if (path !== lastPath) syncDirectories(dirname(path), lastPath);
+}
+
+function syncFile(path: string, flags: "r" | "r+"): void {
+  const descriptor = openSync(path, flags);
   fsyncSync(descriptor);
   closeSync(descriptor);
-  if (path !== lastPath) syncDirectories(dirname(path), lastPath);
 }
