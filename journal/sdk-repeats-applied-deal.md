@@ -9,7 +9,7 @@
 **Fix.** The index sorts the legs. Before the wallet signs a cosigned operation with the caller's reference, it searches a party's statement for another wallet's equal one.
 
 **Open.** The wallets have separate nonces, so two that send a deal at once can both execute it. The search also misses a deal that a lying producer omits,
-and is skipped if the wallet is no party and its token does not cover the first cosigner. Refusing that case would stop each issuer with a token for its own account.
+and is skipped if the wallet is no party and its token covers none ([at first](sdk-deal-search-gaps.md): not the first cosigner). Refusing that case would stop each issuer with a token for its own account.
 
 **Test.** `deals.test.ts`. Its last case is an expected failure.
 

@@ -1,4 +1,5 @@
 import { LedgerError } from "../errors.js";
+import type { Operation } from "../format/ledger.js";
 import { streamOutcomes } from "../history.js";
 import type { NonceKey, Session } from "../session.js";
 import { Batcher } from "./batcher.js";
@@ -9,13 +10,14 @@ import type { StoreView } from "./store-view.js";
 interface StatementIndex {
   accountId: number;
   cursor?: string;
-  /** By `getOperationKey`, the applied deals that other wallets sent. */
+  /** By `getOperationKey`, the applied operations that a request of this wallet must not repeat. */
   deals: Map<string, NonceKey>;
 }
 
 /**
  * A deal is a cosigned operation with the caller's reference. Another wallet can send it too, with a nonce that no import
- * reads, so this searches a party's statement. The entries have no proof; a false one can only cause a refusal.
+ * reads, and so can another key of this store, so this searches a party's statement. The entries have no proof; a false
+ * one can only cause a refusal.
  */
 export class DealSearch {
   /** By account id. A new view may be of another chain. */
@@ -23,8 +25,9 @@ export class DealSearch {
   readonly #updateBatcher = new Batcher(
     { batchSizeMax: 16_384, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     async (indexes: StatementIndex[]) => {
-      for (const index of new Set(indexes)) await this.#updateIndex(index);
-      return indexes;
+      const isReadable = new Map<StatementIndex, boolean>();
+      for (const index of new Set(indexes)) isReadable.set(index, await this.#updateIndex(index));
+      return indexes.map((index) => isReadable.get(index));
     },
   );
 
@@ -33,22 +36,29 @@ export class DealSearch {
     private readonly accountId: number,
   ) {}
 
-  /** Returns `possible_duplicate` if `intent` is a deal that another wallet has applied. */
+  /** Returns `possible_duplicate` if `intent` is a deal that any wallet has applied. */
   async findDuplicate(view: StoreView, intent: Intent): Promise<LedgerError | undefined> {
     const { idempotencyKey, operation, keyTag, allowDuplicate, cosigners } = intent;
-    const [firstCosignerId] = cosigners?.[0] ?? [];
-    if (firstCosignerId === undefined || keyTag === undefined || allowDuplicate === true) return undefined;
-    const legs = operation.kind === "atomic_transfer" ? operation.legs : [];
-    const isParty = legs.some(({ sender, recipient }) => sender === this.accountId || recipient === this.accountId);
-    const index = this.#getIndex(view, isParty ? this.accountId : firstCosignerId);
-    await this.#updateBatcher.processItem(index);
-    const deal = index.deals.get(getOperationKey(operation));
+    // `cosigners` is empty if only this wallet is debited. It may have cosigned the same deal for another sender.
+    if (cosigners === undefined || keyTag === undefined || allowDuplicate === true) return undefined;
+    const index = await this.#readStatement(view, operation);
+    const deal = index?.deals.get(getOperationKey(operation));
     if (deal === undefined) return undefined;
     return new LedgerError(
       "possible_duplicate",
       `account ${deal.sender} has applied the operation and reference of ${JSON.stringify(idempotencyKey)}, with nonce ` +
         `${deal.nonce}. Only if both are intended, call again with this key and allowDuplicate: true`,
     );
+  }
+
+  /** Returns the current index of the first party that the token covers, or else of this wallet. */
+  async #readStatement(view: StoreView, operation: Operation): Promise<StatementIndex | undefined> {
+    const partyIds = listParties(operation);
+    for (const accountId of partyIds.includes(this.accountId) ? [this.accountId] : [...partyIds, this.accountId]) {
+      const index = this.#getIndex(view, accountId);
+      if (await this.#updateBatcher.processItem(index)) return index;
+    }
+    return undefined;
   }
 
   #getIndex(view: StoreView, accountId: number): StatementIndex {
@@ -58,18 +68,29 @@ export class DealSearch {
     return index;
   }
 
-  async #updateIndex(index: StatementIndex): Promise<void> {
+  /** Returns false if the token does not cover the account. */
+  async #updateIndex(index: StatementIndex): Promise<boolean> {
     const options = { account: index.accountId, cursor: index.cursor, follow: false, verify: false };
     try {
       for await (const { sender, nonce, operation, outcome, cursor } of streamOutcomes(this.session, options)) {
-        if (sender !== this.accountId && outcome === "applied" && "cosignatures" in operation)
-          index.deals.set(getOperationKey(operation), { sender, nonce });
+        // An operation that this wallet sends twice without a cosigner is no deal.
+        const isDeal = "cosignatures" in operation && (sender !== this.accountId || operation.cosignatures.length > 0);
+        if (isDeal && outcome === "applied") index.deals.set(getOperationKey(operation), { sender, nonce });
         index.cursor = cursor;
       }
+      return true;
     } catch (error) {
       // The token of a wallet that is no party need not cover one.
       if (!(error instanceof LedgerError) || error.code !== "forbidden" || index.accountId === this.accountId)
         throw error;
+      return false;
     }
   }
+}
+
+/** Returns the accounts whose statements list `operation`, whichever wallet sends it. */
+function listParties(operation: Operation): number[] {
+  if (operation.kind === "redeem") return [operation.account_id];
+  const legs = operation.kind === "atomic_transfer" ? operation.legs : [];
+  return [...new Set([...legs.map(({ sender }) => sender), ...legs.map(({ recipient }) => recipient)])];
 }

@@ -3,13 +3,13 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { type LedgerError, readDevelopmentKey } from "../../src/index.js";
+import { type Cosigner, type FinalOutcome, type LedgerError, readDevelopmentKey } from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { assertPaidTotal } from "../support/wallets.js";
 
 // Each test has its own accounts.
-void describe("a deal that the command has applied", { concurrency: true }, () => {
+void describe("an applied deal", { concurrency: true }, () => {
   const cluster = new Cluster();
   before(() => cluster.start());
   after(() => cluster.stop());
@@ -22,19 +22,29 @@ void describe("a deal that the command has applied", { concurrency: true }, () =
     writeFileSync(path, ["sender,recipient,amount", ...legs.map((leg) => Object.values(leg).join(","))].join("\n"));
     await cluster.runCommand("transfer", "--legs", path, "--reference", "quote-7");
     await cluster.waitForProducers();
-    const cosigners = await Promise.all(
-      accounts.map(async (account) => ({ account, signer: await readDevelopmentKey(cluster.walletSeedPath, account) })),
-    );
-    return {
-      idempotencyKey: "quote-7",
-      reference: "quote-7",
-      legs: legs.map((leg) => ({ ...leg, currency: "USD" })),
-      cosigners,
-    };
+    return createDeal(accounts);
   }
 
-  async function createScopedClient(account: number) {
-    const token = await cluster.issueToken(String(account));
+  async function createDeal(debitedAccounts: number[]) {
+    const cosigners = await Promise.all(
+      debitedAccounts.map(async (account) => ({
+        account,
+        signer: await readDevelopmentKey(cluster.walletSeedPath, account),
+      })),
+    );
+    const legs = debitedAccounts.map((sender) => ({ sender, recipient: 1, amount: "0.01", currency: "USD" }));
+    return { idempotencyKey: "quote-7", reference: "quote-7", legs, cosigners };
+  }
+
+  function getOutcomeOrErrorCode(payment: Promise<FinalOutcome>): Promise<string> {
+    return payment.then(
+      ({ outcome }) => outcome,
+      (error: unknown) => (error as LedgerError).code,
+    );
+  }
+
+  async function createScopedClient(account: number, ...otherAccounts: number[]) {
+    const token = await cluster.issueToken([account, ...otherAccounts].join(","));
     for (const url of cluster.listUrls()) {
       const client = cluster.createClient({ token, urls: [url] });
       await waitUntil(() => client.getAccount(account).then(Boolean, () => false));
@@ -67,13 +77,79 @@ void describe("a deal that the command has applied", { concurrency: true }, () =
     await assert.rejects((await cluster.createWallet(32)).payAtomically(request), { code: "possible_duplicate" });
   });
 
+  for (const [party, firstAccount, coveredAccount] of [
+    ["the second cosigner", 50, 51],
+    ["the recipient", 60, 1],
+  ] as const) {
+    test(`is refused from a wallet whose token covers only ${party}`, async () => {
+      const request = await applyDeal(firstAccount);
+      const wallet = await cluster.createWallet(
+        firstAccount + 2,
+        await createScopedClient(firstAccount + 2, coveredAccount),
+      );
+      await assert.rejects(wallet.payAtomically(request), { code: "possible_duplicate" });
+    });
+  }
+
+  for (const [role, firstAccount, sender] of [
+    ["a party", 70, 70],
+    ["a broker whose token covers no party", 80, 82],
+  ] as const) {
+    test(`is refused with a new key in the same store of ${role}`, async () => {
+      const request = await createDeal([firstAccount, firstAccount + 1]);
+      const wallet = await cluster.createWallet(sender, await createScopedClient(sender));
+      const { transaction } = await wallet.payAtomically(request);
+      await assert.rejects(wallet.payAtomically({ ...request, idempotencyKey: "retry" }), {
+        code: "possible_duplicate",
+      });
+      assert.deepEqual((await wallet.payAtomically(request)).transaction, transaction);
+      await assertPaidTotal(await cluster.createWallet(firstAccount + 1), 1n);
+    });
+  }
+
+  test("of a broker is refused from the only debited wallet, which needs no cosigner", async () => {
+    const request = await createDeal([90]);
+    await (await cluster.createWallet(91)).payAtomically(request);
+    await cluster.waitForProducers();
+    const wallet = await cluster.createWallet(90);
+    await assert.rejects(wallet.payAtomically(request), { code: "possible_duplicate" });
+    await assertPaidTotal(wallet, 1n);
+  });
+
+  test("excludes a transfer without a cosigner, which a new key pays again", async () => {
+    const request = await createDeal([100]);
+    const wallet = await cluster.createWallet(100);
+    for (const idempotencyKey of ["january", "february"]) await wallet.payAtomically({ ...request, idempotencyKey });
+    await assertPaidTotal(wallet, 2n);
+  });
+
+  test("is refused if another wallet applies it between the search and the signature", async () => {
+    const request = await createDeal([110, 111]);
+    const [wallet, otherWallet] = await Promise.all([cluster.createWallet(110), cluster.createWallet(111)]);
+    const cosigners = request.cosigners.map(({ account, signer }): Cosigner => ({
+      account,
+      signer: {
+        publicKey: signer.publicKey,
+        async sign(message, transaction) {
+          await getOutcomeOrErrorCode(otherWallet.payAtomically(request));
+          return signer.sign(message, transaction);
+        },
+      },
+    }));
+    const results = [
+      await getOutcomeOrErrorCode(wallet.payAtomically({ ...request, cosigners })),
+      await getOutcomeOrErrorCode(otherWallet.payAtomically(request)),
+    ].sort();
+    assert.match(results.join(), /^applied,(applied|possible_duplicate)$/);
+    expectKnownFailure("two concurrent attempts of a deal have different nonces", () => {
+      assert.equal(results[1], "possible_duplicate");
+    });
+  });
+
   test("is refused from a wallet whose token covers no party", async () => {
     const request = await applyDeal(40);
     const wallet = await cluster.createWallet(42, await createScopedClient(42));
-    const result = await wallet.payAtomically(request).then(
-      ({ outcome }) => outcome,
-      (error: unknown) => (error as LedgerError).code,
-    );
+    const result = await getOutcomeOrErrorCode(wallet.payAtomically(request));
     assert.match(result, /^(applied|possible_duplicate)$/);
     expectKnownFailure("the SDK finds another wallet's deal only on a statement that it can read", () => {
       assert.equal(result, "possible_duplicate");
