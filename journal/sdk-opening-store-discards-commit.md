@@ -11,6 +11,6 @@ without the write lock. After a commit in between, the next writer starts from t
 **Fix.** A second LMDB environment, `mutex.mdb`, is a mutex between processes. Its write lock is held to open the database and to commit. Nothing is committed to it,
 so the race cannot harm it, and the death of a process releases it. Node.js has no file lock, and a lock directory would need a rule for stale owners.
 
-**Test.** `file-store.test.ts`, "a process that is preempted while it opens a store", stops and resumes an opener with signals. It failed in three of three runs without the fix.
+**Test.** `file-store.test.ts`, "a process that is preempted while it opens a store", stops and resumes an opener with signals. It depends on timing, and failed in four of five runs without the fix.
 
 **Cost.** Two more files, a sync at each opening, and an empty transaction around each commit. Earlier versions do not take the mutex, so their workers must be stopped first.

@@ -169,21 +169,32 @@ test("more readers than LMDB's default of 126 share a store", async (context) =>
   assert.deepEqual(await Promise.all(stores.map((store) => store.getNextNonce("wallet"))), Array(200).fill(0n));
 });
 
-test("a process that is preempted while it opens a store discards no commit of another", async (context) => {
-  const directory = createStoreDirectory(context);
-  const store = new FileStore(directory);
+/** Starts a process that opens and closes the store in a loop, and is stopped at arbitrary points. */
+async function startPreemptedOpener(context: TestContext) {
+  const directory = createTemporaryDirectory();
   const script = `await store.close();
     console.log("ready");
     for (;;) await new FileStore(process.argv[1]).close();`;
   const opener = spawn(process.execPath, createScriptArguments(directory, script), {
     stdio: ["ignore", "pipe", "inherit"],
   });
-  context.after(() => opener.kill("SIGKILL"));
+  const exit = once(opener, "exit");
+  context.after(async () => {
+    opener.kill("SIGKILL");
+    await exit;
+    rmSync(directory, { recursive: true });
+  });
   await once(opener.stdout, "data");
   // This process can wait for a lock of the stopped opener, so it cannot send the signals itself.
   const signalLoop = 'while kill -STOP "$0"; do sleep 0.004; kill -CONT "$0"; sleep 0.001; done';
   const preemption = spawn("sh", ["-c", signalLoop, String(opener.pid)], { stdio: "ignore" });
   context.after(() => preemption.kill("SIGKILL"));
+  return { directory, opener };
+}
+
+test("a process that is preempted while it opens a store discards no commit of another", async (context) => {
+  const { directory, opener } = await startPreemptedOpener(context);
+  const store = new FileStore(directory);
   const nonces: (bigint | undefined)[] = [];
   for (const deadlineMs = Date.now() + 15_000; Date.now() < deadlineMs;) {
     const requests = [{ idempotencyKey: `key-${nonces.length % 8}`, operation: "00", consumedNonce: nonces.at(-8) }];
@@ -191,6 +202,18 @@ test("a process that is preempted while it opens a store discards no commit of a
     assert.equal(reservation?.nonce, BigInt(nonces.length));
     nonces.push(reservation.nonce);
     await sleep(1);
+  }
+  assert.equal(opener.exitCode ?? opener.signalCode, null);
+});
+
+test("a store opens while its last other process closes it", async (context) => {
+  const { directory, opener } = await startPreemptedOpener(context);
+  for (let nonce = 0n, deadlineMs = Date.now() + 10_000; Date.now() < deadlineMs; nonce++) {
+    const store = new FileStore(directory);
+    const requests = [{ idempotencyKey: "a", operation: "00", consumedNonce: nonce - 1n }];
+    assert.deepEqual(await store.reserveNonces("wallet", requests, 0n), [{ operation: "00", nonce }]);
+    await store.close();
+    await sleep(5);
   }
   assert.equal(opener.exitCode ?? opener.signalCode, null);
 });

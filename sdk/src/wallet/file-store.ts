@@ -2,10 +2,11 @@ import { createHash } from "node:crypto";
 import { chmodSync, closeSync, fsyncSync, mkdirSync, openSync, statSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
-import { open, type RootDatabase } from "lmdb";
+import type { RootDatabase } from "lmdb";
 
 import { LedgerError, toError } from "../errors.js";
 import { createArgumentError } from "../format/text.js";
+import { openEnvironment } from "./lmdb-environment.js";
 import type { PaymentStore, Reservation, ReservationRequest } from "./store.js";
 
 const formatKey = "format_version";
@@ -47,12 +48,18 @@ export class FileStore implements PaymentStore {
     const path = (this.#path = resolve(directory));
     const firstCreatedPath = mkdirSync(path, { recursive: true, mode: 0o700 });
     const mutexPath = join(path, "mutex.mdb");
-    this.#mutex = open({ path: mutexPath, noSubdir: true, overlappingSync: false });
+    this.#mutex = openEnvironment({ path: mutexPath, noSubdir: true, overlappingSync: false });
     // LMDB syncs only at a commit, and cannot open a file whose header a power loss has zeroed.
     syncFile(mutexPath, "r+");
     // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
     this.#database = this.#mutex.transactionSync(() =>
-      open({ path, noSubdir: false, encoding: "string", overlappingSync: false, maxReaders: readerCountMax }),
+      openEnvironment({
+        path,
+        noSubdir: false,
+        encoding: "string",
+        overlappingSync: false,
+        maxReaders: readerCountMax,
+      }),
     );
     const dataPath = join(path, "data.mdb");
     // The directory may have existed, with any mode.
