@@ -12,7 +12,7 @@ atomic transfer or redemption with the caller's reference. Two equal operations 
 
 **Open.** Two attempts that overlap in time, an entry that a producer omits, and another wallet's deal if the token covers no party.
 
-**Test.** `deals.test.ts`: five cases failed without the fix. Overlapping attempts are an expected failure.
+**Test.** `deals.test.ts`: five cases failed without the fix. Each open case is an expected failure.
 
 **Cost.** An atomic transfer or redemption with the caller's reference now reads the statement even without a cosigner, so it too needs an archive if producers prune.
 A recurring deal with a constant reference needs `allowDuplicate`. A broker makes one refused query for each party that its token does not cover.

@@ -6,6 +6,7 @@ import { after, before, describe, test } from "node:test";
 import { type Cosigner, type FinalOutcome, type LedgerError, readDevelopmentKey } from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
+import { startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal } from "../support/wallets.js";
 
 // Each test has its own accounts.
@@ -143,6 +144,20 @@ void describe("an applied deal", { concurrency: true }, () => {
     assert.match(results.join(), /^applied,(applied|possible_duplicate)$/);
     expectKnownFailure("two concurrent attempts of a deal have different nonces", () => {
       assert.equal(results[1], "possible_duplicate");
+    });
+  });
+
+  test("is refused if the producer omits it from the statement", async (context) => {
+    const request = await applyDeal(120);
+    const url = await startMockProducer(context, async ({ path, forward }) => {
+      const response = await forward<object>(cluster.listUrls()[0]);
+      return path.startsWith("/v1/outcomes") ? { ...response, outcomes: [] } : response;
+    });
+    const wallet = await cluster.createWallet(121, cluster.createClient({ urls: [url] }));
+    const result = await getOutcomeOrErrorCode(wallet.payAtomically(request));
+    assert.match(result, /^(applied|possible_duplicate)$/);
+    expectKnownFailure("a statement has no proof that it is complete", () => {
+      assert.equal(result, "possible_duplicate");
     });
   });
 
