@@ -135,6 +135,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [accounts-query-delays-payments](accounts-query-delays-payments.md): Account queries delayed all payments
 - [added-holders-lost-release-quorum](added-holders-lost-release-quorum.md): Adding dead holders stopped all receipts for good
+- [advice-after-restart-without-holders](advice-after-restart-without-holders.md): Wrong advice after a restart of all nodes
+- [amendment-ignored-later-batches-of-predecessor](amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
@@ -144,10 +146,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
 - [backup-of-emptied-directory](backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
 - [backup-test-signal-race](backup-test-signal-race.md): A backup test raced with the backup
+- [backup-unrepaired-damage](backup-unrepaired-damage.md): Damage failed a backup, or kept it incomplete for good
 - [balance-files-misread](balance-files-misread.md): Balance and genesis account files were misread
 - [batch-loses-row-results](batch-loses-row-results.md): An executed batch could get no row results
 - [benchmark-ok-with-missed-targets](benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
 - [bulk-status-rests-on-one-claim](bulk-status-rests-on-one-claim.md): One producer could hide a receipt from `fetch_statuses`
+- [certificate-repair-tore-header](certificate-repair-tore-header.md): A power loss during the repair of a certificate destroyed an intact header
 - [change-starved-under-overload](change-starved-under-overload.md): A membership change starved under overload
 - [check-accepted-invalid-configuration](check-accepted-invalid-configuration.md): `--check` accepted configurations that cannot start
 - [check-refused-installed-validator](check-refused-installed-validator.md): `--check` refused a validator that 0.2.0 had installed
@@ -163,6 +167,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [corrected-clocks-wrong-bounds](corrected-clocks-wrong-bounds.md): Bounds excluded the true time after clocks were set back
 - [corrupt-handover-ended-node](corrupt-handover-ended-node.md): A corrupt hand-over could end a node
 - [corrupt-handover-served-as-empty](corrupt-handover-served-as-empty.md): A corrupt hand-over was served as an empty list
+- [corrupt-reads-repaired-forever](corrupt-reads-repaired-forever.md): A holder whose block reads were all corrupt stayed ready
 - [cosigner-cannot-check-first-nonce](cosigner-cannot-check-first-nonce.md): The advice for a cosigner's second signature needed the sender's token
 - [cosigner-statement-omits-failures](cosigner-statement-omits-failures.md): A cosigner's statement omitted two failures
 - [country-before-currency-name](country-before-currency-name.md): "SA Rand" was paid in dollars, and "whole dollars" was refused
@@ -189,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [earlier-rules-version](earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [empty-option-value-pays](empty-option-value-pays.md): An empty option value paid
 - [empty-stream-page](empty-stream-page.md): The stream returned an empty page before its end
+- [endorsers-that-cannot-acknowledge](endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
 - [explorer-failed-issuance](explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
 - [explorer-filter-misses](explorer-filter-misses.md): The filter reported false misses
 - [explorer-frozen-blocks](explorer-frozen-blocks.md): The latest blocks froze under the pointer
@@ -219,6 +225,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
 - [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
+- [holder-lock-on-lost-block](holder-lock-on-lost-block.md): Holders stayed locked on a lost block through every recovery
 - [honest-snapshot-source-banned](honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
 - [http-cancelled-nonce-called-applied](http-cancelled-nonce-called-applied.md): The HTTP API called a cancelled nonce `applied`
 - [http-header-limit-bypassed](http-header-limit-bypassed.md): The HTTP header limit was not cumulative
@@ -245,6 +252,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [member-occupies-protocol-thread](member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [merged-report-finality-gap](merged-report-finality-gap.md): A merged report understated the finality gap
 - [misled-holder-unready](misled-holder-unready.md): A lying leader kept one holder unready
+- [more-spellings-of-units-and-senders](more-spellings-of-units-and-senders.md): Split amounts, units and senders in further spellings were paid
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
 - [new-transfer-adopts-another](new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing
 - [new-voting-record-fork](new-voting-record-fork.md): A newly created voting record forked the chain
@@ -256,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [opening-currency-blocks-stream](opening-currency-blocks-stream.md): One opening with a currency that is not ASCII stopped the outcome stream
 - [ordinary-files-refused](ordinary-files-refused.md): Ordinary spreadsheet files were refused
 - [outage-before-handover](outage-before-handover.md): A membership change prolonged an outage by up to a minute
+- [outage-prolonged-restart](outage-prolonged-restart.md): An outage prolonged the next restart by a minute
 - [outage-redates-corrected-blocks](outage-redates-corrected-blocks.md): An outage redated blocks that corrected clocks stamped
 - [output-destroys-file](output-destroys-file.md): Outputs destroyed keys, tokens and earlier results
 - [output-replaces-genesis](output-replaces-genesis.md): An output replaced the genesis, and an error was not valid JSON
@@ -269,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [prover-ignores-stop-signal](prover-ignores-stop-signal.md): A prover ignored stop signals until its segment was proven
 - [prover-partition](prover-partition.md): A prover that only one follower reached got no work
 - [pruned-producer-without-snapshot](pruned-producer-without-snapshot.md): A pruning producer with a corrupt snapshot stayed out of service
+- [pruning-changed-closed-periods](pruning-changed-closed-periods.md): Pruning changed a closed period
 - [pruning-onto-index-gap](pruning-onto-index-gap.md): Producers pruned receipts that no archive could serve
 - [qualified-currency-paid](qualified-currency-paid.md): "NZ dollar" was paid as US dollars, and "Wei Dong" was refused
 - [quota-refuses-own-request](quota-refuses-own-request.md): A request exhausted its own query quota
@@ -283,10 +293,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [refusal-revealed-balance](refusal-revealed-balance.md): An overload refusal depended on another account's balance
 - [refused-key-could-execute](refused-key-could-execute.md): A permanently refused account key could execute
 - [reinstallation-keeps-outdated-start-id](reinstallation-keeps-outdated-start-id.md): A second installation kept an outdated start id
+- [removal-beside-newly-stalled-disk](removal-beside-newly-stalled-disk.md): Open: a disk that has just stalled counts as a copy in a removal
 - [removal-counted-stalled-disk](removal-counted-stalled-disk.md): A removal counted a stalled disk as a copy of all later blocks
 - [removal-guard-counted-unverified-copies](removal-guard-counted-unverified-copies.md): The removal guard counted copies that were not verified
 - [removal-guard-lapse](removal-guard-lapse.md): The guard against removing the last copies lapsed
 - [repeat-after-key-rotation](repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
+- [repeated-view-after-rollback](repeated-view-after-rollback.md): Rolled-back validators voted twice at one rank
 - [replaced-disk-receipt-size](replaced-disk-receipt-size.md): Receipts grow after a disk replacement
 - [replaced-producers-unreachable](replaced-producers-unreachable.md): No command found a local cluster whose producers had all been replaced
 - [replaced-segment-files](replaced-segment-files.md): A holder attested into a replaced block file
@@ -298,10 +310,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [restart-without-usable-snapshots](restart-without-usable-snapshots.md): A restart of all nodes halted the chain if the pruned producers had no usable snapshot
 - [restore-across-handover-fork](restore-across-handover-fork.md): A whole-cluster restore forked although a later member had every block
 - [restore-refused-store-volumes](restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
+- [restore-staging-ended-start](restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
 - [retry-after-upgrade-refused](retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
 - [retry-with-printed-nonce](retry-with-printed-nonce.md): A retry with the printed nonce paid twice
 - [review-accepts-foreign-key](review-accepts-foreign-key.md): `transaction review` counted any key as a wallet's
 - [review-missed-halting-changes](review-missed-halting-changes.md): The review did not warn of four changes that halt the chain
+- [revision-markers-of-several-tokens](revision-markers-of-several-tokens.md): A corrected file with `rev 2` in its references was paid again
 - [rollback-across-handover-fork](rollback-across-handover-fork.md): A rollback across a hand-over forked the chain
 - [rolled-back-disk-images](rolled-back-disk-images.md): A rolled-back site forked the chain
 - [rolling-upgrade-procedure](rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
@@ -321,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [slow-clocks-lost-bounds](slow-clocks-lost-bounds.md): Clocks that were behind gave wrong times that counted as exact
 - [slow-link-fallback](slow-link-fallback.md): A validator with a long round trip never fell back
 - [slow-link-never-caught-up](slow-link-never-caught-up.md): A producer on a slow link never caught up
+- [slow-syncs-refused-reads](slow-syncs-refused-reads.md): With slow syncs, no read was answered while blocks finalized
 - [snapshot-large-account](snapshot-large-account.md): One wallet with scattered nonces broke snapshot sync
 - [softened-fault-tests-reviewed](softened-fault-tests-reviewed.md): Review of softened fault tests
 - [split-amounts-and-totals-rows](split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
@@ -341,23 +356,30 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [surviving-prover-recovery-fork](surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
 - [surviving-relays-recovery-fork](surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
 - [token-registry-not-retried](token-registry-not-retried.md): A revoked token stayed valid after a transient read error
+- [totals-row-without-a-known-label](totals-row-without-a-known-label.md): A totals row was paid although its amount was the sum of its group
 - [transfer-writes-payout-log](transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
 - [transient-full-disk](transient-full-disk.md): A disk that was full for milliseconds ended the producer
+- [transient-read-erased-handovers](transient-read-erased-handovers.md): Two transient read errors erased an intact `handovers` file
 - [truncated-headers-backup-complete](truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 - [two-candidate-columns](two-candidate-columns.md): The wrong of two columns was paid
+- [uncertified-blocks-replaced](uncertified-blocks-replaced.md): Open: a recovery can replace a final block whose data a holder has
 - [unconfirmed-negative-answer](unconfirmed-negative-answer.md): One producer's negative answer was accepted
 - [unknown-during-snapshot-load](unknown-during-snapshot-load.md): A producer called a paid transfer unknown while it loaded a snapshot
 - [unread-responses-exhaust-memory](unread-responses-exhaust-memory.md): Small unread responses took gigabytes
 - [unread-standard-error](unread-standard-error.md): A node hung while nobody read its standard error
-- [unreadable-handover-sector](unreadable-handover-sector.md): An unreadable sector in `handovers` ended the node at every start
+- [unreadable-handover-sector](unreadable-handover-sector.md): An unreadable sector in `handovers` ends the node at every start (open)
 - [unreadable-holder-counted-as-copy](unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
+- [unreadable-identity-sector](unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
+- [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [validator-ahead-of-reads](validator-ahead-of-reads.md): Open: a validator shows a final block that reads omit
 - [validator-header-gap](validator-header-gap.md): A validator that keeps all headers had a permanent gap
 - [validators-in-higher-view](validators-in-higher-view.md): Validators stayed in a higher view and stopped voting
+- [view-known-only-to-validators](view-known-only-to-validators.md): Sixteen producers took 66 s to reach the validators' view
+- [views-without-release-quorum](views-without-release-quorum.md): Views without a release quorum lifted the removal guard
 - [weighted-quota-burst](weighted-quota-burst.md): The burst of a submission quota ignored weights
 - [wrong-clock-distorts-ages](wrong-clock-distorts-ages.md): One wrong clock hid a stall or reported a backlog
 - [zero-scrub-interval](zero-scrub-interval.md): `scrub_interval_ms = 0` hung the producer
@@ -383,6 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
+- [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
 - [payout-next-period-adopts-interrupted](payout-next-period-adopts-interrupted.md): The next period's file finished an interrupted payout
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
@@ -419,6 +442,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
 - [sdk-copied-store-pays-twice](sdk-copied-store-pays-twice.md): A copied store paid a key twice
+- [sdk-damaged-store-pays-twice](sdk-damaged-store-pays-twice.md): A `FileStore` that was copied under load paid final keys again
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
@@ -438,6 +462,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
 - [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
+- [sdk-repeats-applied-deal](sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied
+- [sdk-replaced-data-file-crashes-worker](sdk-replaced-data-file-crashes-worker.md): Replacing a store's `data.mdb` crashed its running worker
 - [sdk-request-read-late](sdk-request-read-late.md): A reused request object was read after the call had returned
 - [sdk-response-exhausts-heap](sdk-response-exhausts-heap.md): One response exhausted the client's heap
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
@@ -448,6 +474,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
+- [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
+- [sdk-stream-cursor-after-cluster-restore](sdk-stream-cursor-after-cluster-restore.md): A stream's cursor skipped credits after a restore of the cluster
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners
 - [sdk-stream-on-slow-link](sdk-stream-on-slow-link.md): The SDK's stream yielded nothing on a slow link

@@ -8,9 +8,12 @@ block also counted as one of version 0.1.0, since its rules version could not be
 
 **Fix.** Before it deletes blocks, the pruner extends the file `pruned-timestamps` with their runs and the first checked height.
 
-**Test.** `PrunedTimesTest.RestartAfterPruningAClockStepMovesNoBlock`.
+**Test.** `PrunedTimesTest.RestartAfterPruningAClockStepMovesNoBlock`. The three cases of the tester's script now pass.
 
 **Cost.** Each pruning reads its headers once more, and writes a small file.
 
 **Open.** A producer that pruned the step under an earlier version, or whose file is damaged, does not fetch those headers again.
-`ProducerThatPrunedAClockStepBeforeItsUpgradeDatesLikeAnArchive` is expected to fail. A replaced disk fetches all headers, and a backup has the file.
+`ProducerThatPrunedAClockStepBeforeItsUpgradeDatesLikeAnArchive` is expected to fail. So is `ReplacedProducerDatesLikeAnArchive`: an empty
+holder may prune before it has restored the old headers. That test first passed by its timing, and failed after an unrelated change.
+Waiting for those headers would delay a replacement by about two minutes for each million blocks, so the runs should come from the
+archives instead; that was not built. A backup has the file.
