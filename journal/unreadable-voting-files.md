@@ -5,8 +5,6 @@
 **Cause.** Both loaders handled corruption, but let a failed read end the start.
 
 **Fix.** Each slot of the record has two copies in separate pages, so the readable one stands in for the other, and the next update writes both. If both are unreadable, the start still fails.
-An unreadable start id file may name a later start, so the record is ignored, and the validator rejoins like one with an empty disk. No file changes before that, so a transient error loses nothing.
+The change for start id files [was undone](transient-start-id-read.md).
 
-**Cost.** While such a start id file stays unreadable, the validator cannot help in a mass restart.
-
-**Tests.** `StartIdTest.UnreadablePageOfTheRecordLosesNoUpdate` and `FallbackStartIdTest.UnreadableFileSupersedesTheDirectoryWithoutEndingTheStart`.
+**Test.** `StartIdTest.UnreadablePageOfTheRecordLosesNoUpdate`.

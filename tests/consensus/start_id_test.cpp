@@ -3,6 +3,7 @@
 #include "consensus/voting_record.hpp"
 #include "simulator/simulated_file_system.hpp"
 #include "support/bad_sector_file.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -129,15 +130,21 @@ TEST_F(FallbackStartIdTest, DirectoryWithoutAnIdIsSupersededWithoutTheExternalFi
   EXPECT_FALSE(open_file("/old")->get_loaded_record());
 }
 
-TEST_F(FallbackStartIdTest, UnreadableFileSupersedesTheDirectoryWithoutEndingTheStart) {
+TEST_F(FallbackStartIdTest, TransientReadErrorFailsTheStartAndKeepsTheRecord) {
   for (const std::filesystem::path& path :
        {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
     SCOPED_TRACE(path);
     bad_offsets = {{path, {0}}};
-    EXPECT_FALSE(open_file("/first")->get_loaded_record());
+    EXPECT_THROW(open_file("/first"), IoError);
     bad_offsets.clear();
     EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
   }
+}
+
+TEST_F(FallbackStartIdTest, BadSectorOfAStartIdFileIsNotFatal) {
+  bad_offsets = {{"/first/voting-start-id", {0}}};
+  expect_known_failure("a bad sector in a start id file fails every start",
+                       [&] { EXPECT_NO_THROW(open_file("/first")); });
 }
 
 TEST_F(StartIdTest, UnreadablePageOfTheRecordLosesNoUpdate) {

@@ -8,33 +8,24 @@ namespace {
 
 constexpr const char* internal_file_name = "voting-start-id";
 
-/// Sets `has_read_failed` if the file opens but is unreadable.
-Result<StoredIds> read_ids(FileSystem& file_system, const std::filesystem::path& path, const StartId::Options& options,
-                           bool& has_read_failed) {
-  // A wrong owner or mode must still end the start with its error.
-  if (file_system.exists(path)) file_system.open_file(path, OpenMode::read_only);
-  try {
-    auto ids = read_value_file<StoredIds>(file_system, path, {start_id_format, options.chain_id});
-    if (ids ? ids->identity_key != options.identity_key : ids.error().code == "chain_mismatch") return StoredIds{};
-    return ids;
-  } catch (const IoError&) {
-    has_read_failed = true;
-    return StoredIds{};
-  }
+Result<StoredIds> read_ids(FileSystem& file_system, const std::filesystem::path& path,
+                           const StartId::Options& options) {
+  auto ids = read_value_file<StoredIds>(file_system, path, {start_id_format, options.chain_id});
+  if (ids ? ids->identity_key != options.identity_key : ids.error().code == "chain_mismatch") return StoredIds{};
+  return ids;
 }
 
 }  // namespace
 
 Result<StartId> StartId::load(FileSystem& file_system, Options options) {
-  bool has_read_failed = false;
-  const auto external = read_ids(file_system, options.external_file, options, has_read_failed);
+  const auto external = read_ids(file_system, options.external_file, options);
   PROOFLEDGER_RETURN_IF_ERROR(external);
-  const auto internal = read_ids(file_system, options.data_directory / internal_file_name, options, has_read_failed);
+  const auto internal = read_ids(file_system, options.data_directory / internal_file_name, options);
   PROOFLEDGER_RETURN_IF_ERROR(internal);
   const auto is_internal = [&](const Hash& id) { return id == internal->id || id == internal->previous_id; };
   Hash external_id = external->id;
   if (!options.fallback_file.empty()) {
-    const auto fallback = read_ids(file_system, options.fallback_file, options, has_read_failed);
+    const auto fallback = read_ids(file_system, options.fallback_file, options);
     PROOFLEDGER_RETURN_IF_ERROR(fallback);
     if (external_id == Hash() || find_start_time_ms(fallback->id) > find_start_time_ms(external_id)) {
       external_id = fallback->id;
@@ -45,8 +36,8 @@ Result<StartId> StartId::load(FileSystem& file_system, Options options) {
       make_start_id(options.next_id, std::max(options.wall_time_ms, find_start_time_ms(external_id).value_or(0) + 1));
   StartId start_id(file_system, std::move(options));
   start_id.external_id_ = external_id;
-  start_id.has_key_signed_ = has_read_failed || external->id != Hash();
-  start_id.is_directory_current_ = !has_read_failed && is_internal(external_id);
+  start_id.has_key_signed_ = external->id != Hash();
+  start_id.is_directory_current_ = is_internal(external_id);
   return start_id;
 }
 

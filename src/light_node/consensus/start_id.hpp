@@ -23,7 +23,6 @@ class StartId {
   };
 
   /// A missing or corrupt file has no id, nor has one of another chain or key. Fails on an unknown format version.
-  /// An unreadable file may name a later start, so the key then counts as used, and the directory as superseded.
   static Result<StartId> load(FileSystem& file_system, Options options);
 
   /// Returns true if the external file has an id, whatever the fallback file has.
