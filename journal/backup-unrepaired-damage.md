@@ -12,5 +12,4 @@ that have lost to another final block.
 **Tests.** `test_unreadable_page_of_any_file_is_reported` also restores and starts each such backup. `test_corrupt_padding_leaves_the_backup_complete`
 and `BackupInventoryTest`.
 
-**Limits.** `backup` knows which files it could not read. A later verification sees that only in files whose format it checks, so not in the manifest or log
-of the index, or in `final-certificate`.
+At first, [`restore` missed some of these files](restore-of-unreadable-files.md).

@@ -85,7 +85,9 @@ class BackupDiskFaultTest(ClusterTestCase):
                 self.cluster.kill_node(TARGET)
                 self.data_directory.rename(self.get_path("source"))
                 try:
-                    self.cluster.run_command("restore", self.get_path(path.name), node=TARGET)
+                    restore_report = self.cluster.run_command("restore", self.get_path(path.name), node=TARGET)
+                    self.assertEqual((restore_report["complete"], restore_report["corrupt_files"]),
+                                     (False, report["corrupt_files"]))
                     self.restart_and_count_repairs()
                 finally:
                     self.cluster.kill_node(TARGET)

@@ -110,7 +110,6 @@ class BackupWriter {
       PROOFLEDGER_RETURN_IF_ERROR(verify_backup_file(options_.output_directory / path, report_.manifest[path]));
     }
     report_.inventory = read_backup_inventory(options_.output_directory, report_.manifest);
-    add_unreadable_files_to_inventory();
     if (const Height height = read_last_header_height(options_.output_directory / backup_data_name);
         height < source_height) {
       return make_error("data_directory_invalid",
@@ -123,17 +122,6 @@ class BackupWriter {
   }
 
  private:
-  /// The inventory checks only the files whose format it knows. It judges an unreadable block by its repair.
-  void add_unreadable_files_to_inventory() {
-    std::vector<std::string>& corrupt_paths = report_.inventory.corrupt_paths;
-    for (const fs::path path : report_.unreadable_paths) {
-      const std::string backup_path = get_backup_path(path);
-      if (path.extension() == block_file_kind.extension || !report_.manifest.contains(backup_path)) continue;
-      const auto position = std::ranges::lower_bound(corrupt_paths, backup_path);
-      if (position == corrupt_paths.end() || *position != backup_path) corrupt_paths.insert(position, backup_path);
-    }
-  }
-
   // A node makes the index and the headers durable before a snapshot, a block before its offset, a certificate before
   // its header, a header before its FinalityCopy, a hand-over before the headers of its next epoch, and the pruned
   // height before a removal. Each is copied after what depends on it, and the blocks after all that shows them as
@@ -220,7 +208,7 @@ class BackupWriter {
   void clear_outdated_version(const fs::path& path) {
     const auto status = find_file_status(options_.data_directory / path);
     Hash& version = report_.manifest[get_backup_path(path)].source_version;
-    if (status && compute_source_version(*status) != version) version = {};
+    if (status && version != unreadable_source_version && compute_source_version(*status) != version) version = {};
   }
 
   // A restored voting record would be out of date, and an operator may keep a key here. So only known content is
@@ -282,9 +270,10 @@ class BackupWriter {
     if (unreadable_pages.count == 0) {
       file.source_version = version;
     } else {
-      // The failure may be transient, so the copy gets no source version, and no later backup links to it.
+      // The failure may be transient, so the copy does not get `version`, and no later backup links to it.
       if (is_block_file) restore_block_file_header(options_.output_directory / backup_path);
       file = hash_backup_file(options_.output_directory / backup_path);
+      if (!is_block_file) file.source_version = unreadable_source_version;
       report_.unreadable_paths.insert(path);
     }
     copied_paths_.insert(backup_path);

@@ -36,6 +36,12 @@ class InventoryReader {
   InventoryReader(const fs::path& backup_directory, BackupManifest manifest)
       : data_directory_(backup_directory / backup_data_name), unread_files_(std::move(manifest)) {
     unread_files_.erase(std::string(backup_key_name));
+    for (auto& [path, file] : unread_files_) {
+      if (file.source_version != unreadable_source_version) continue;
+      unreadable_paths_.insert(path);
+      // The source may also have been changing.
+      file.source_version = {};
+    }
   }
 
   BackupInventory read_inventory() && {
@@ -62,6 +68,8 @@ class InventoryReader {
       read_file(data_directory_.parent_path() / unread_files_.begin()->first, [](const Record&) {});
     }
     std::set<std::string> corrupt_paths(inventory_.corrupt_paths.begin(), inventory_.corrupt_paths.end());
+    // A scan finds the filler of an unreadable page only in a file whose format it knows.
+    corrupt_paths.merge(unreadable_paths_);
     for (const auto& [key, path] : damaged_block_paths_) {
       if (key.height > inventory_.pruned_height) corrupt_paths.insert(path);
     }
@@ -213,6 +221,7 @@ class InventoryReader {
   FileSystem& file_system_ = get_native_file_system();
   const fs::path data_directory_;
   BackupManifest unread_files_;
+  std::set<std::string> unreadable_paths_;
   /// The backup path of each block whose last listed record is not intact.
   std::map<BlockKey, std::string> damaged_block_paths_;
   BackupInventory inventory_;

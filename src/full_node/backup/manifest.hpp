@@ -15,6 +15,9 @@ inline constexpr std::string_view backup_key_name = "key";
 /// The subdirectory of a data directory that holds the copies of a restore until all are complete.
 inline constexpr std::string_view restore_staging_name = "restore.tmp";
 
+/// The source version of a copy with filler for unreadable pages, unless it is a block file. It matches no source.
+inline constexpr Hash unreadable_source_version{{1}};
+
 struct BackupFile {
   uint64_t size = 0;
   Hash content_hash;
