@@ -106,7 +106,9 @@ class DiagnoseTest(ClusterTestCase):
             codes = [finding["code"] for finding in command.wait_for_json(command.process.returncode)["findings"]]
             return codes if "no_quorum" in codes else None
 
-        self.assertNotIn("custody_short", wait_until("the quorum is reported missing", find_codes_without_quorum))
+        codes = wait_until("the quorum is reported missing", find_codes_without_quorum)
+        self.assertNotIn("custody_short", codes)
+        self.assertNotIn("holders_lagging", codes)
 
     def test_proving_behind(self):
         cluster = self.workspace.start_cluster(provers=1, set=["prover.thread_count=1",

@@ -76,7 +76,9 @@ class Examination {
           check_provers(), check_proving()}) {
       if (finding) diagnosis.findings.push_back(std::move(*finding));
     }
-    std::ranges::move(list_history_findings(producer_), std::back_inserter(diagnosis.findings));
+    for (Finding& finding : list_history_findings(producer_)) {
+      if (!is_lag_caused_by_validators(finding)) diagnosis.findings.push_back(std::move(finding));
+    }
     if (auto finding = check_readiness(diagnosis.findings)) diagnosis.findings.push_back(std::move(*finding));
   }
 
@@ -91,6 +93,19 @@ class Examination {
   bool is_stake_known() const { return get_field("ballots_total") > 0; }
   bool lacks_quorum() const {
     return is_stalled() && is_stake_known() && !is_stake_quorum(get_field("stake_online"), get_field("stake_total"));
+  }
+
+  /// A restarted holder attests, and counts as caught up, only once a quorum of validators has answered it.
+  bool awaits_validators() const { return lacks_quorum() || check_voting_records(reports_, get_field("stake_total")); }
+
+  /// Returns true if `finding` reports holders as lagging that all have the last final block and await the validators.
+  bool is_lag_caused_by_validators(const Finding& finding) const {
+    const auto has_last_final_block = [&](const std::string& name) {
+      const auto report = std::ranges::find(reports_, name, get_node_name);
+      return report != reports_.end() && get_number(*report, "finalized_height") >= get_field("finalized_height");
+    };
+    return finding.code == "holders_lagging" && is_stalled() && awaits_validators() &&
+           std::ranges::all_of(finding.nodes, has_last_final_block);
   }
 
   std::vector<std::string> list_absent_members(NodeRole role) const {
@@ -122,10 +137,8 @@ class Examination {
   }
 
   std::optional<Finding> check_custody() const {
-    // A restarted holder attests only once a quorum of validators has answered it.
-    const bool awaits_validators = lacks_quorum() || check_voting_records(reports_, get_field("stake_total"));
     const bool awaits_custody =
-        is_stalled() && !awaits_validators && get_field("executed_height") > get_field("available_height");
+        is_stalled() && !awaits_validators() && get_field("executed_height") > get_field("available_height");
     std::vector<std::string> names = list_nodes_with(reports_, "attesting_new_blocks", 0);
     if (get_field("custody_satisfiable") != 0 && (!awaits_custody || names.empty())) return std::nullopt;
     std::string message = fmt::format(
