@@ -6,9 +6,8 @@
 
 **Cause.** Normalization kept a separator only between ASCII digits.
 
-**Fix.** It keeps one between any two Unicode numerals. The old key still matches, but only entries that an earlier version wrote.
+**Failed attempt.** A separator was kept between any two Unicode numerals. A model tester of the payouts showed that version 0.2.0 then
+missed the key of every such name, even `۱۴۰۵/۱۰`, and paid the file again. A second payment cannot be undone and an omitted one can, so the change was reverted.
 
-**Test.** `test_names_with_differently_grouped_non_ascii_digits_are_distinct` fails without the fix.
-
-**Cost.** Version 0.2.0 takes such a name of a newer payout as a new name. Its own entries stay ambiguous, since the log has only the hash:
-`FindsTheKeyOfVersion020ForNonAsciiDigits` has the expected failure.
+**Open.** A fix needs a second hash of the name in the log. `DifferentlyGroupedNonAsciiDigitsAreDistinct` has the expected failure,
+and `NormalizationIsFixed` holds the key of version 0.2.0.

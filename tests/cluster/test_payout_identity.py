@@ -86,6 +86,30 @@ class PayoutIdentityTest(PayoutTestCase):
             self.assert_error(result, "payout_similar", f"line {line_number}")
         self.assert_paid_exactly(rows)
 
+    def test_revision_of_a_reference_that_ends_in_a_letter_or_period_is_refused(self):
+        rows = [(1, 100, "PO-12A"), (2, 100, "Fees Acme Inc.")]
+        self.run_payout(self.write_rows(rows))
+        result = self.run_payout(self.write_rows([(1, 110, "Corrected PO-12A"), (2, 110, "Fees Acme Inc. v2")]), 1)
+        self.assert_error(result, "payout_similar", "line 2")
+        self.assert_error(result, "payout_similar", "line 3")
+        self.assert_paid_exactly(rows)
+
+    def test_revision_of_a_late_amendment_is_refused(self):
+        january, february, late_rows = [(1, 1, "A")], [(2, 2, "B")], [(3, 100, "INV-7")]
+        self.run_payout(self.write_rows(january), name="jan")
+        self.run_payout(self.write_rows(february), name="feb", after="jan")
+        self.run_payout(self.write_rows(january + late_rows), name="jan", amend=True)
+        result = self.run_payout(self.write_rows([(3, 110, "INV-7 v2")]), 1, name="mar", after="feb")
+        self.assert_error(result, "payout_similar", "revision")
+        self.assert_paid_exactly(january + february + late_rows)
+
+    def test_serial_number_after_the_letter_r_is_no_revision(self):
+        self.run_payout(self.write_rows([(1, 100, "2027-R01")]))
+        self.start_payout(self.write_rows([(2, 77, "2027-R02")])).process.communicate()
+        received_amount = self.cluster.export_balances()[2] - self.initial_balances[2]
+        with expect_known_failure("a serial number has the form of a revision number"):
+            self.assertEqual(received_amount, 77)
+
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))
         edited_rows = [(recipient, amount + 1, reference + "0") for recipient, amount, reference in INVOICES]

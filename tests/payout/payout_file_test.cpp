@@ -363,6 +363,35 @@ TEST(PayoutFile, RefusesALabelledTotalOfItsOwnRecipient) {
                          "basis,recipient,amount\nTotal,2,10\nTotal,2,25"});
 }
 
+TEST(PayoutFile, RefusesATotalWhoseRowsHaveALabelToo) {
+  const std::string name = "Total Quality Logistics International Ltd";
+  expect_refusals("totals_row",
+                  {fmt::format("name,recipient,amount\n{0},2,10\n{0} Total,2,10", name).c_str(),
+                   "reference,name,recipient,amount\nA1,Total Produce,2,1\nA2,Total Produce,2,2\nA3,Acme,3,7\n"
+                   "Total due,Total Produce,2,3",
+                   "reference,name,recipient,amount\nTotal,Summa Health,2,3\nA1,Summa Health,2,1\n"
+                   "A2,Summa Health,2,2\nA3,Acme,3,7"});
+}
+
+TEST(PayoutFile, AcceptsRowsOfARecipientWhoseNameIsALabel) {
+  expect_refusals("ok", {"name,item,recipient,amount\nTotal,Diesel,2,81\nTotal,Lubricants,2,9",
+                         "name,recipient,amount\nSumma Health,2,3\nSumma Health,2,1\nSumma Health,2,2"});
+}
+
+TEST(PayoutFile, RefusesAnotherAddressUnderPayingTo) {
+  for (const char* name : {"Paying to", "Paying"}) {
+    expect_refusals("csv_invalid", {fmt::format("Payee ID,{},amount\n2,pl-0000000042-1135,5", name).c_str()},
+                    {.sender_id = 1});
+  }
+  expect_refusals("ok", {"Payee ID,Paying to wallet,amount\n2,2,5", "Payee ID,Paying wallet,amount\n2,1,5"},
+                  {.sender_id = 1});
+}
+
+TEST(PayoutFile, RefusesASplitAmountWithADashForItsDecimals) {
+  for (const char* amount : {"1,250.-", "1,250.--", "1,250.–"})
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n2,{}", amount).c_str()});
+}
+
 TEST(PayoutFile, AcceptsASumThatHasItsOwnRecipientOrTheSameText) {
   expect_refusals("ok", {"name,recipient,amount,type\nAna,2,5,Weekly\nBo,3,5,Weekly\nCy,4,10,Lump sum",
                          "name,recipient,amount\nAna,2,5\nBo,3,5\nDim Sum House,4,10",
@@ -376,8 +405,9 @@ TEST(PayoutFile, RefusesATotalWithAnUnknownLabelAndItsOwnRecipient) {
 }
 
 TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
-  for (const char* text : {"name,recipient,amount\nAna,2,5\nBo,3,5\nChan Wai Sum,4,10",
-                           "Prepared by: RM\nrecipient,amount\n2,5", "Payee,Account,amount\n2,6100,5"}) {
+  for (const char* text :
+       {"name,recipient,amount\nAna,2,5\nBo,3,5\nChan Wai Sum,4,10", "Prepared by: RM\nrecipient,amount\n2,5",
+        "Payee,Account,amount\n2,6100,5", "department,recipient,amount\nTotal Rewards,2,5\nSales,2,5"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("ambiguous text needs an option", [&] { EXPECT_TRUE(is_accepted) << text; });
   }

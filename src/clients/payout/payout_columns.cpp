@@ -33,15 +33,14 @@ struct KnownNames {
   /// A party's id may be a number of the payer's own system, and an account beside it the wallet.
   std::regex party_id{"recipientid|(payee|beneficiary|receiver)(id)?"};
   std::regex account{"account(id)?"};
-  std::string sender_roles =
-      "(from|sender|pay[eo]r|paying|paidby|source|debtor|debit|funding|originator|ordering|remitter)";
+  std::string sender_roles = "(from|sender|pay[eo]r|source|debtor|debit|funding|originator|ordering|remitter)";
   /// A role with only words for an account, or with "wallet". "Sender item id", "Source ID" and "Debit" name no wallet.
   std::regex sender_wallet{
       fmt::format("(?!(debit|debited|funding|ordering|paying|source(id|number|no))$)(account|pay|paid)?{0}(ed)?("
                   "account|acct|acc|ac)?"
                   "(id|address|number|no)?|"
                   ".*({0}.*wallet|wallet{0})(id|address|number|no)?",
-                  sender_roles)};
+                  "(" + sender_roles + "|paying(?!to)|paidby)")};
   std::regex sender{".*" + sender_roles + ".*"};
 };
 
@@ -143,8 +142,9 @@ void add_other_candidates(std::span<const std::string> header, const ColumnMappi
     if (!mapping.amount && is_amount_name(header[index]) && check_amount_unit(header[index], mapping, currency_code)) {
       columns.other_amounts.push_back(index);
     }
-    if (matches_name(known_names.sender_wallet)) columns.senders.push_back(index);
-    if (mapping.recipient || matches_name(known_names.sender)) continue;
+    const bool is_sender_wallet = matches_name(known_names.sender_wallet);
+    if (is_sender_wallet) columns.senders.push_back(index);
+    if (mapping.recipient || is_sender_wallet || matches_name(known_names.sender)) continue;
     const bool is_candidate = matches_name(known_names.wallet) || (has_party_id && matches_name(known_names.account)) ||
                               std::ranges::any_of(known_names.recipient, matches_name);
     (is_candidate ? columns.other_recipients : columns.other_addresses).push_back(index);

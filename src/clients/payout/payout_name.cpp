@@ -32,32 +32,6 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kept_sep
                                                                                          {"(", ")"},
                                                                                          {"[", "]"}}};
 
-using DigitPredicate = bool (*)(UChar32);
-
-bool is_ascii_digit(UChar32 character) {
-  return character >= '0' && character <= '9';
-}
-
-bool is_numeral(UChar32 character) {
-  return u_getIntPropertyValue(character, UCHAR_NUMERIC_TYPE) != U_NT_NONE;
-}
-
-/// Keeps a separator only between two characters that satisfy `is_digit`. Invalid UTF-8 is kept.
-std::string normalize_name(const std::string& name, DigitPredicate is_digit) {
-  std::string normalized;
-  bool follows_separator = false;
-  for (size_t offset = 0; offset < name.size(); ++offset) {
-    const bool is_separator = std::string_view(" \t\r\n-_./").find(name[offset]) != std::string_view::npos;
-    if (std::exchange(follows_separator, is_separator) && !normalized.empty()) {
-      const icu::UnicodeString prefix = icu::UnicodeString::fromUTF8(normalized);
-      const icu::UnicodeString next_text = icu::UnicodeString::fromUTF8(name.substr(offset, U8_MAX_LENGTH));
-      if (is_digit(prefix.char32At(prefix.length() - 1)) && is_digit(next_text.char32At(0))) normalized += '-';
-    }
-    if (!is_separator) normalized += std::tolower(name[offset], std::locale::classic());
-  }
-  return normalized.empty() ? name : normalized;
-}
-
 std::string convert_to_utf8(const icu::UnicodeString& text) {
   std::string result;
   return text.toUTF8String(result);
@@ -107,7 +81,7 @@ std::vector<std::string> append_each(const std::vector<std::string>& prefixes, c
 
 // The log has only hashes, and their definition cannot change, or an earlier version would miss a payout. So the other
 // spellings of `name` are enumerated.
-std::set<PayoutKey> compute_spelling_keys(const std::string& name, DigitPredicate is_digit) {
+std::set<PayoutKey> compute_spelling_keys(const std::string& name) {
   UErrorCode error = U_ZERO_ERROR;
   const std::array normalizers{icu::Normalizer2::getNFCInstance(error), icu::Normalizer2::getNFDInstance(error)};
   PROOFLEDGER_ASSERT(U_SUCCESS(error), "ICU has no normalization data: {}", u_errorName(error));
@@ -121,7 +95,7 @@ std::set<PayoutKey> compute_spelling_keys(const std::string& name, DigitPredicat
         prefixes = append_each(prefixes, list_cases(word, *normalizer));
       }
       for (const std::string& spelling : append_each(prefixes, {"", std::string(closing_separator)}))
-        spellings.insert(normalize_name(spelling, is_digit));
+        spellings.insert(normalize_payout_name(spelling));
     }
   }
   std::set<PayoutKey> keys;
@@ -132,7 +106,18 @@ std::set<PayoutKey> compute_spelling_keys(const std::string& name, DigitPredicat
 }  // namespace
 
 std::string normalize_payout_name(const std::string& name) {
-  return normalize_name(name, is_numeral);
+  const std::locale& locale = std::locale::classic();
+  std::string normalized;
+  bool follows_separator = false;
+  for (const char character : name) {
+    const bool is_separator = std::string_view(" \t\r\n-_./").find(character) != std::string_view::npos;
+    if (std::exchange(follows_separator, is_separator) && std::isdigit(character, locale) && !normalized.empty() &&
+        std::isdigit(normalized.back(), locale)) {
+      normalized += '-';
+    }
+    if (!is_separator) normalized += std::tolower(character, locale);
+  }
+  return normalized.empty() ? name : normalized;
 }
 
 PayoutKey compute_name_key(const std::string& name) {
@@ -144,16 +129,10 @@ PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name) {
   if (!log.find_payout(verbatim_key).empty()) return verbatim_key;
   const PayoutKey key = compute_name_key(normalize_payout_name(name));
   if (log.batches.empty() || !log.find_payout(key).empty()) return key;
-  // Version 0.2.0 gave 1/11 and 11/1 in non-ASCII digits one key, so its keys count only for its own entries.
-  const PayoutKey legacy_key = compute_name_key(normalize_name(name, is_ascii_digit));
-  const std::set<PayoutKey> spelling_keys = compute_spelling_keys(name, is_numeral);
-  const std::set<PayoutKey> legacy_spelling_keys = compute_spelling_keys(name, is_ascii_digit);
+  const std::set<PayoutKey> spelling_keys = compute_spelling_keys(name);
   std::set<PayoutKey> recorded_keys;
   for (const PayoutBatch& batch : log.batches) {
-    const bool is_legacy = !batch.records_skips;
-    if (is_legacy && batch.file.key == legacy_key) return legacy_key;
-    if ((is_legacy ? legacy_spelling_keys : spelling_keys).contains(batch.file.key))
-      recorded_keys.insert(batch.file.key);
+    if (spelling_keys.contains(batch.file.key)) recorded_keys.insert(batch.file.key);
   }
   return recorded_keys.size() == 1 ? *recorded_keys.begin() : key;
 }

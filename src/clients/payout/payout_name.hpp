@@ -4,16 +4,14 @@
 
 namespace proofledger {
 
-/// Removes ASCII case and separators, except that 1-11 and 11-1 stay distinct in the numerals of any script. The
-/// payout log depends on the result.
+/// Removes ASCII case and separators, except that 1-11 and 11-1 stay distinct. The payout log depends on the result.
 std::string normalize_payout_name(const std::string& name);
 
 /// Hashes `name` verbatim.
 PayoutKey compute_name_key(const std::string& name);
 
 /// Returns the key of the normalized `name`, unless `log` has that of the verbatim one, which version 0.1.0 recorded,
-/// that of version 0.2.0, or else that of exactly one name that differs only in Unicode case, normalization form or
-/// separators.
+/// or else that of exactly one name that differs only in Unicode case, normalization form or separators.
 PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name);
 
 }  // namespace proofledger

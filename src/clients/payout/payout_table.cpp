@@ -223,12 +223,13 @@ class PayoutTable : public CsvTableHandler {
     // The unit of 12,50 € need not be the sender's.
     const size_t number_end = joined.find_last_of(digits) + 1;
     const std::string_view suffix = std::string_view(joined).substr(number_end);
-    // Whatever follows 1,250.00 is a unit, as are the "/-" of rupees and the "Ft" and "Fr." of forints and francs.
+    // Whatever follows 1,250.00 is a unit, as are a dash for no decimals and the "Ft" and "Fr." of forints and francs.
     const bool has_group_and_decimals = leading_digit_count == 3 && next_field.substr(3, 1) == "." &&
                                         number_end > amount.size() + 1 + leading_digit_count;
     const bool has_unit =
-        !is_integer && (has_group_and_decimals || is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
-                        std::ranges::count(std::array{"/-", " Ft", " Fr", " Fr."}, suffix) != 0);
+        !is_integer &&
+        (has_group_and_decimals || is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
+         std::ranges::count(std::array{"/-", ".-", ".--", ".\u2013", " Ft", " Fr", " Fr."}, suffix) != 0);
     const std::string_view number = std::string_view(joined).substr(0, has_unit ? number_end : joined.size());
     if (!parse_spreadsheet_amount(number, currency_, '.') && !parse_spreadsheet_amount(number, currency_, ',')) {
       split_amount_.is_refuted |=

@@ -16,6 +16,8 @@ struct RowText {
   size_t digest = 0;
   /// A field with a word such as "Subtotal", if any.
   std::string label;
+  /// Covers all such fields, untruncated and without their digits.
+  size_t label_digest = 0;
 };
 
 struct RawRow {

@@ -67,6 +67,13 @@ std::string find_original_reference(std::string_view reference) {
   return std::string(original.empty() ? remove_leading_marker(reference) : original);
 }
 
+std::string find_alternative_original(std::string_view reference) {
+  const std::string_view original = remove_trailing_marker(reference);
+  if (original.empty()) return {};
+  if (const std::string_view suffix = remove_leading_marker(reference); !suffix.empty()) return std::string(suffix);
+  return reference[original.size()] == '.' ? std::string(original) + '.' : "";
+}
+
 std::string find_previous_revision(std::string_view reference) {
   const size_t index = reference.find_last_not_of(")].");
   if (remove_trailing_marker(reference).empty() || reference[index] < '2' || reference[index] > '9') return {};

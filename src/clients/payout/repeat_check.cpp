@@ -160,7 +160,9 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_revision_search(const ComparisonSet
   const auto project_row = [find_reference](const PayoutRow& row) {
     return Transfer{row.transfer.recipient, 0, encode_reference(find_reference(row.reference_text)).value()};
   };
-  return {{.payments = set.payout_payments, .selects_row = has_revised_reference, .project_row = project_row},
+  return {{.payments = set.payout_payments + set.late_payments,
+           .selects_row = has_revised_reference,
+           .project_row = project_row},
           "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
           "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
 }
@@ -210,6 +212,7 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
   }
   if (selection_.payout.empty()) {
     searches.push_back(make_revision_search(set, find_original_reference));
+    searches.push_back(make_revision_search(set, find_alternative_original));
     searches.push_back(make_revision_search(set, find_previous_revision));
   }
   if (set.has_new_rows) {

@@ -73,6 +73,7 @@ RowText RowTextReader::read_text(const CsvFields& fields, std::span<const size_t
     const bool has_changed = std::exchange(column_digests_[index], digest) != digest;
     boost::hash_combine(text.digest, digest);
     if (!may_be_total_label(field)) continue;
+    boost::hash_combine(text.label_digest, digest);
     // A supplier "Total Wine" in every row must not hide a "Subtotal" in another column.
     if (const std::pair priority(has_changed, is_plain_label(field)); priority >= label_priority) {
       label_priority = priority;
@@ -85,6 +86,8 @@ RowText RowTextReader::read_text(const CsvFields& fields, std::span<const size_t
 void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount amount, const RowText& text) {
   const bool follows_same_recipient = std::exchange(previous_recipient_, recipient) == recipient;
   const bool has_same_text = std::exchange(previous_text_digest_, text.digest) == text.digest;
+  const bool has_same_label = std::exchange(previous_label_digest_, text.label_digest) == text.label_digest;
+  if (!follows_same_recipient || text.label.empty()) labelled_run_heading_.reset();
   const bool is_sum = (follows_same_recipient && run_row_count_ >= 2 && amount == run_sum_) ||
                       ((follows_same_recipient || recipient == row_count_) && row_count_ >= 3 && amount == sum_);
   const bool extends_run = follows_same_recipient && has_same_text;
@@ -97,8 +100,8 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
     ++group_row_count_;
     unsummed_rows_.emplace_back(recipient, amount);
   } else {
-    const LabelledRow row{line_number, amount, text.label};
-    const bool ends_recipient_rows = follows_same_recipient && !has_same_text && is_plain_label(row.label);
+    const LabelledRow row{line_number, amount, text.label, text.label_digest};
+    const bool ends_recipient_rows = follows_same_recipient && !has_same_label && is_plain_label(row.label);
     const bool is_total = is_evident_total || ends_recipient_rows || is_subtotal_label(row.label) ||
                           is_sum_of_rows_above(row, follows_same_recipient) || is_sum_of_recipient(row, recipient);
     finish_group();
@@ -108,7 +111,8 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
       return;
     }
     LabelledPayments& payments = labelled_payments_[recipient];
-    payments = {payments.sum + amount, remove_digits(row.label)};
+    payments = {payments.sum + amount, row.label_digest};
+    check_labelled_run(row);
     heading_row_ = row;
     has_heading_recipient_ = true;
     if (row_count_ == 0) first_row_ = row;
@@ -123,8 +127,7 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
 bool TotalsRowCheck::is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const {
   if (row.amount == sum_ && is_plain_label(row.label)) return true;
   // A label that the previous payment has too, such as "Invoice total", does not distinguish this row from it.
-  if (group_row_count_ == 0 && heading_row_ && remove_digits(heading_row_->label) == remove_digits(row.label))
-    return false;
+  if (group_row_count_ == 0 && heading_row_ && heading_row_->label_digest == row.label_digest) return false;
   if (row.amount == sum_ && row_count_ >= 2) return true;
   const auto start = std::ranges::lower_bound(start_sums_, sum_ - row.amount);
   return row.amount <= sum_ && start != start_sums_.end() && *start == sum_ - row.amount &&
@@ -136,7 +139,7 @@ bool TotalsRowCheck::is_sum_of_recipient(const LabelledRow& row, AccountId recip
   const Amount unlabelled_sum = compute_recipient_sum(recipient);
   const auto entry = labelled_payments_.find(recipient);
   return row.amount == unlabelled_sum ||
-         (entry != labelled_payments_.end() && entry->second.last_label != remove_digits(row.label) &&
+         (entry != labelled_payments_.end() && entry->second.last_label_digest != row.label_digest &&
           row.amount == unlabelled_sum + entry->second.sum);
 }
 
@@ -153,11 +156,25 @@ Amount TotalsRowCheck::compute_recipient_sum(AccountId recipient) {
   return entry == recipient_sums_.end() ? 0 : entry->second;
 }
 
-void TotalsRowCheck::finish_group() {
-  if (heading_row_ && is_sum_of_group()) {
-    report_row(*heading_row_);
-    if (first_row_ && first_row_->line_number == heading_row_->line_number) first_row_.reset();
+void TotalsRowCheck::check_labelled_run(const LabelledRow& row) {
+  if (!labelled_run_heading_ || labelled_run_heading_->label_digest == row.label_digest) {
+    labelled_run_heading_ = row;
+    labelled_run_sum_ = 0;
+    return;
   }
+  labelled_run_sum_ += row.amount;
+  if (labelled_run_sum_ != labelled_run_heading_->amount) return;
+  report_heading(*labelled_run_heading_);
+  labelled_run_heading_.reset();
+}
+
+void TotalsRowCheck::report_heading(const LabelledRow& row) {
+  report_row(row);
+  if (first_row_ && first_row_->line_number == row.line_number) first_row_.reset();
+}
+
+void TotalsRowCheck::finish_group() {
+  if (heading_row_ && is_sum_of_group()) report_heading(*heading_row_);
   heading_row_.reset();
   group_row_count_ = 0;
 }

@@ -40,12 +40,12 @@ class TotalsRowCheck {
     uint64_t line_number = 0;
     Amount amount = 0;
     std::string label;
+    size_t label_digest = 0;
   };
 
   struct LabelledPayments {
     Amount sum = 0;
-    /// Without digits.
-    std::string last_label;
+    size_t last_label_digest = 0;
   };
 
   bool is_sum_of_recipient(const LabelledRow& row, AccountId recipient);
@@ -54,6 +54,9 @@ class TotalsRowCheck {
   bool is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const;
   /// Returns the sum of the unlabelled rows of `recipient` so far.
   Amount compute_recipient_sum(AccountId recipient);
+  /// Reports labelled_run_heading_ if `row` completes its sum.
+  void check_labelled_run(const LabelledRow& row);
+  void report_heading(const LabelledRow& row);
   /// Checks heading_row_, and starts the next group.
   void finish_group();
   void report_row(const LabelledRow& row);
@@ -73,6 +76,10 @@ class TotalsRowCheck {
   std::vector<Amount> start_sums_;
   std::optional<AccountId> previous_recipient_;
   size_t previous_text_digest_ = 0;
+  size_t previous_label_digest_ = 0;
+  /// A labelled row, and the sum of its recipient's rows directly below it that have another label.
+  std::optional<LabelledRow> labelled_run_heading_;
+  Amount labelled_run_sum_ = 0;
   /// The run that ends with the previous row.
   uint64_t run_row_count_ = 0;
   Amount run_sum_ = 0;
