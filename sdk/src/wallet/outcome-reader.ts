@@ -4,6 +4,8 @@ import type { FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
 
 const initialRowCount = 8;
+/** A page that waits for the quota must be served well within `timeoutMs`. */
+const waitingRowCountMax = 32;
 /** The burst of a query quota. */
 const idleTimeoutMs = 1000;
 
@@ -16,6 +18,10 @@ const idleTimeoutMs = 1000;
  */
 export class OutcomeReader {
   readonly #batcher: Batcher<bigint, FinalOutcome | undefined>;
+  readonly #waitingBatcher = new Batcher(
+    { batchSizeMax: waitingRowCountMax, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    (nonces: bigint[]) => this.session.fetchOutcomes(this.accountId, nonces),
+  );
   #lastPage = { rowCount: 0, endTimeMs: 0 };
   #resumeTimeMs = 0;
 
@@ -40,9 +46,22 @@ export class OutcomeReader {
   }
 
   /** Returns undefined if a producer has reported an exhausted query quota within the last `timeoutMs`. */
-  async fetchOutcomeWithinQuota(usedNonce: bigint, retryState?: RetryState): Promise<FinalOutcome | undefined> {
+  fetchOutcomeWithinQuota(usedNonce: bigint, retryState?: RetryState): Promise<FinalOutcome | undefined> {
+    return this.#fetchBatchedOutcome(this.#batcher, usedNonce, retryState);
+  }
+
+  /** Waits for a query quota that is known to be exhausted. */
+  fetchOutcomeAfterQuota(usedNonce: bigint, retryState: RetryState): Promise<FinalOutcome> {
+    return this.#fetchBatchedOutcome(this.#waitingBatcher, usedNonce, retryState);
+  }
+
+  async #fetchBatchedOutcome<Result>(
+    batcher: Batcher<bigint, Result>,
+    usedNonce: bigint,
+    retryState?: RetryState,
+  ): Promise<Result | FinalOutcome> {
     try {
-      return await this.#batcher.processItem(usedNonce, retryState);
+      return await batcher.processItem(usedNonce, retryState);
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
       // One pruned receipt fails the query of its whole page.

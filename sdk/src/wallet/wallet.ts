@@ -257,7 +257,11 @@ export class Wallet {
   /** A cancellation of a used nonce cannot execute, and its response has that nonce's receipt at no query quota. */
   async #fetchOutcome(usedNonce: bigint, retryState: RetryState): Promise<FinalOutcome> {
     const outcome = await this.#outcomeReader.fetchOutcomeWithinQuota(usedNonce, retryState);
-    return outcome ?? this.#submitter.consumeNonce(usedNonce, createCancellation(usedNonce), retryState);
+    if (outcome !== undefined) return outcome;
+    // A read-only token, a rotated key or the signer can refuse the cancellation.
+    return this.#submitter
+      .consumeNonce(usedNonce, createCancellation(usedNonce), retryState)
+      .catch(() => this.#outcomeReader.fetchOutcomeAfterQuota(usedNonce, retryState));
   }
 
   /** Another sender can use the reserved nonce for an equal operation, even with an equal key tag. */

@@ -48,21 +48,28 @@ void describe("a batch that is slower than timeoutMs", { concurrency: true }, ()
     }
   });
 
+  async function createQuotaClient(account: number, ...tokenOptions: string[]) {
+    const token = await cluster.issueToken(String(account), "--queries-per-second", ...tokenOptions);
+    for (const url of cluster.listUrls()) {
+      const client = cluster.createClient({ token, urls: [url] });
+      await waitUntil(() => client.getAccount(account).then(Boolean, () => false));
+    }
+    return cluster.createClient({ token, timeoutMs: 60_000 });
+  }
+
+  test("is repeated with a read-only token under a query quota", async () => {
+    const requests = createPayments(1000, 1);
+    const nonces = listNonces(await (await cluster.createWallet(13)).payBatch(requests));
+    const wallet = await cluster.createWallet(13, await createQuotaClient(13, "50", "--read-only"));
+    assert.deepEqual(listNonces(await wallet.payBatch(requests)), nonces);
+  });
+
   test("is resumed under a quota of 10 queries a second", async () => {
     const requests = createPayments(6100, 1).map((request, index) =>
       index % 100 === 0 ? { ...request, reference: `INV-${index}` } : request,
     );
     const nonces = listNonces(await (await cluster.createWallet(12)).payBatch(requests.slice(0, 6000)));
-    const token = await cluster.issueToken("12", "--queries-per-second", "10");
-    for (const url of cluster.listUrls()) {
-      await waitUntil(() =>
-        cluster
-          .createClient({ token, urls: [url] })
-          .getAccount(12)
-          .then(Boolean, () => false),
-      );
-    }
-    const wallet = await cluster.createWallet(12, cluster.createClient({ token, timeoutMs: 60_000 }));
+    const wallet = await cluster.createWallet(12, await createQuotaClient(12, "10"));
     assert.deepEqual(listNonces(await wallet.payBatch(requests)).slice(0, 6000), nonces);
     await assertPaidTotal(wallet, 6100n);
   });
