@@ -6,8 +6,9 @@ import { encodeTaggedOperation, type Intent, matchesStoredOperation } from "./in
 import { findRange, getMaximum, type UsedRange } from "./nonce-gaps.js";
 import { findAssignments, findDependentValues, insertAssignments, insertDependentRecords } from "./store-records.js";
 import { runWithView, type StoreView } from "./store-view.js";
-import type { Reservation } from "./store.js";
+import type { Reservation, ReservationRequest } from "./store.js";
 import { StoredCounter } from "./stored-counter.js";
+import type { Turn, TurnQueue } from "./turn-queue.js";
 import { findAllocationStart, type WindowOwner, windowSize } from "./window-owner.js";
 
 export interface ReservationAttempt {
@@ -37,6 +38,7 @@ export class NonceAllocator {
     private readonly dependencies: WalletDependencies,
     private readonly externalHistory: ExternalHistory,
     private readonly windowOwner: WindowOwner,
+    private readonly turnQueue: TurnQueue,
   ) {}
 
   reserveNonces(attempts: ReservationAttempt[]): Promise<ReservationResult[]> {
@@ -49,6 +51,7 @@ export class NonceAllocator {
     view: StoreView,
     attempts: ReservationAttempt[],
     retryState: RetryState,
+    turn?: Turn,
   ): Promise<ReservationResult[]> {
     const intents = attempts.map(({ intent }) => intent);
     const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
@@ -68,8 +71,18 @@ export class NonceAllocator {
       needsAssignment(attempt, results[index] as ReservationResult),
     );
     if (unassigned.length > 0) {
+      if (turn === undefined && !view.sharesWindows && (await this.#needsTurn(view))) {
+        // Only the worker that has verified a conflict replaces a nonce.
+        const unreserved = attempts.filter((_, index) => results[index]?.reservation === undefined);
+        const isDelegable = unassigned.every(
+          (attempt) => attempt.conflict === undefined && unreserved.includes(attempt),
+        );
+        return this.turnQueue.runInTurn(retryState, isDelegable ? unassigned.map(createRequest) : [], (ownTurn) =>
+          this.#processBatch(view, attempts, retryState, ownTurn),
+        );
+      }
       // Assigning precedes the fence, so that a worker that starts meanwhile does not cancel these nonces.
-      await this.#assignNonces(view, unassigned, usedRanges, retryState);
+      await this.#assignNonces(view, unassigned, usedRanges, retryState, turn);
       results = await this.#readResults(view, intents, usedRanges);
     }
 
@@ -84,6 +97,11 @@ export class NonceAllocator {
     await insertDependentRecords(view, [[`fenced/${endWindow}`]]);
     await fenceCounter.raiseValue(counterValue, endWindow);
     return this.#readResults(view, intents, usedRanges);
+  }
+
+  /** A worker that was the last to assign a nonce continues in its window until another one waits. */
+  async #needsTurn(view: StoreView): Promise<boolean> {
+    return (await view.readNextNonce()) / windowSize !== view.ownedWindow || !(await this.turnQueue.isEmpty());
   }
 
   async #readResults(view: StoreView, intents: Intent[], usedRanges: UsedRange[]): Promise<ReservationResult[]> {
@@ -112,16 +130,18 @@ export class NonceAllocator {
     attempts: ReservationAttempt[],
     usedRanges: UsedRange[],
     retryState: RetryState,
+    turn: Turn | undefined,
   ): Promise<void> {
     const { firstNonce } = this.dependencies;
     const nextNonce = getMaximum(await view.readNextNonce(), firstNonce);
     let window = await this.windowOwner.acquireWindow(view, nextNonce, usedRanges, retryState);
     const nonceMin = findAllocationStart(usedRanges, getMaximum(nextNonce, window.first)) + getSkipCount(attempts);
-    const requests = attempts.map(({ intent: { idempotencyKey, operation, keyTag }, conflict }) => ({
-      idempotencyKey,
-      operation: encodeTaggedOperation(operation, keyTag),
-      consumedNonce: conflict?.nonce,
-    }));
+    const delegated = (await turn?.takeDelegatedRequests()) ?? [];
+    const stored = await view.findReservations(
+      view.walletId,
+      delegated.map(({ idempotencyKey }) => idempotencyKey),
+    );
+    const requests = [...attempts.map(createRequest), ...delegated.filter((_, index) => stored[index] === undefined)];
     let reservations = await view.reserveNonces(view.walletId, requests, nonceMin);
     // The store never allocates below `firstNonce` again, so it does not need the option a second time.
     if (firstNonce > 0n) view.progress.addRange({ first: 0n, last: firstNonce - 1n });
@@ -136,6 +156,13 @@ export class NonceAllocator {
       window = await this.windowOwner.acquireWindow(view, reservations[0].nonce, usedRanges, retryState);
     }
   }
+}
+
+function createRequest({
+  intent: { idempotencyKey, operation, keyTag },
+  conflict,
+}: ReservationAttempt): ReservationRequest {
+  return { idempotencyKey, operation: encodeTaggedOperation(operation, keyTag), consumedNonce: conflict?.nonce };
 }
 
 function needsAssignment(

@@ -44,6 +44,7 @@ import { hasLegacyClaim, hasSignedTransactions, insertSignedTransactions, savePr
 import { runWithView, StaleViewError, type StoreView } from "./store-view.js";
 import type { PaymentStore, Reservation } from "./store.js";
 import { createCancellation, Submitter } from "./submitter.js";
+import { TurnQueue } from "./turn-queue.js";
 import { WindowOwner, windowSize } from "./window-owner.js";
 
 export interface WalletOptions {
@@ -103,6 +104,7 @@ export class Wallet {
   readonly #submitter: Submitter;
   readonly #externalHistory: ExternalHistory;
   readonly #windowOwner: WindowOwner;
+  readonly #turnQueue: TurnQueue;
   readonly #allocator: NonceAllocator;
   readonly #dealSearch: DealSearch;
   readonly #outcomeReader: OutcomeReader;
@@ -142,7 +144,8 @@ export class Wallet {
     this.#dealSearch = new DealSearch(session, accountId);
     this.#outcomeReader = new OutcomeReader(session, accountId);
     this.#windowOwner = new WindowOwner(dependencies);
-    this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner);
+    this.#turnQueue = new TurnQueue(store, walletId);
+    this.#allocator = new NonceAllocator(dependencies, this.#externalHistory, this.#windowOwner, this.#turnQueue);
   }
 
   async pay(payment: PaymentRequest): Promise<FinalOutcome> {
@@ -329,6 +332,7 @@ export class Wallet {
     const execution = retryState.deadline.limitPromise(
       this.#findOutcome(intent, retryState),
       () =>
+        this.#turnQueue.createContentionError() ??
         this.#windowOwner.createContentionError() ??
         this.#externalHistory.createImportError() ??
         retryState.createTimeoutError(),

@@ -3,7 +3,13 @@ import { after, before, describe, test } from "node:test";
 
 import { deriveReference, type LedgerError, type PaymentStore, type ReservationRequest } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
-import { assertPaidTotal, createHookedSigner, MemoryStore } from "../support/wallets.js";
+import {
+  assertPaidTotal,
+  createDefaultStore,
+  createHookedSigner,
+  MemoryStore,
+  type StoreTables,
+} from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string, reference?: string) => ({
   idempotencyKey,
@@ -29,13 +35,13 @@ function interceptCommit(
 }
 
 // A database proxy holds a commit during a failover, and then applies it to a replica that lacks earlier ones.
-void describe("a commit that reaches a store after its restore", { concurrency: 6 }, () => {
+function defineTests(createConnection: (tables?: StoreTables) => MemoryStore): void {
   const cluster = new Cluster();
   before(() => cluster.start());
   after(() => cluster.stop());
 
   async function createStore(account: number) {
-    const store = new MemoryStore();
+    const store = createConnection();
     const wallet = await cluster.createWallet(account, undefined, { store });
     await wallet.pay(createRequest("first"));
     return { store, wallet, backup: store.createBackup() };
@@ -49,18 +55,18 @@ void describe("a commit that reaches a store after its restore", { concurrency: 
       for (let commitIndex = 0, isRestored = true; isRestored; commitIndex++) {
         const account = firstAccount + commitIndex;
         const { store } = await createStore(account);
-        const secondStore = hasFence ? new MemoryStore(store.tables) : store;
+        const secondStore = hasFence ? createConnection(store.tables) : store;
         await (await cluster.createWallet(account, undefined, { store: secondStore })).pay(createRequest("second"));
         const backup = store.createBackup();
         const signer = await createHookedSigner(cluster, account, () => assert.fail("crash"));
         await assert.rejects(
-          (await cluster.createWallet(account, undefined, { store: new MemoryStore(store.tables), signer })).pay(
+          (await cluster.createWallet(account, undefined, { store: createConnection(store.tables), signer })).pay(
             createRequest("delayed"),
           ),
         );
         const [reservation] = await store.findReservations(`${cluster.createClient().chainId}/${account}`, ["delayed"]);
 
-        const workerStore = new MemoryStore(store.tables);
+        const workerStore = createConnection(store.tables);
         let commitCount = 0;
         isRestored = false;
         interceptCommit(
@@ -68,7 +74,7 @@ void describe("a commit that reaches a store after its restore", { concurrency: 
           () => commitCount++ === commitIndex,
           () => {
             workerStore.restoreBackup(backup);
-            workerStore.instanceId = "restored";
+            workerStore.instanceId &&= "restored";
             isRestored = true;
           },
         );
@@ -96,9 +102,10 @@ void describe("a commit that reaches a store after its restore", { concurrency: 
 
   test("does not hide a payment that another worker made with the same reservation", async () => {
     const { store, wallet, backup } = await createStore(10);
-    const otherWallet = await cluster.createWallet(10, undefined, { store: new MemoryStore(store.tables) });
+    const otherWallet = await cluster.createWallet(10, undefined, { store: createConnection(store.tables) });
     await otherWallet.pay(createRequest("second"));
-    // The first worker adopts the second one's window.
+    let isRestored = false;
+    // With `detectsRestores`, the first worker adopts the second one's window.
     await wallet.pay(createRequest("third"));
     interceptCommit(
       store,
@@ -107,11 +114,21 @@ void describe("a commit that reaches a store after its restore", { concurrency: 
         await otherWallet.pay(createRequest("paid"));
         await cluster.waitForProducers();
         store.restoreBackup(backup);
-        store.instanceId = "restored";
+        store.instanceId &&= "restored";
+        isRestored = true;
       },
     );
     await wallet.pay(createRequest("paid"));
-    assert.equal(store.instanceId, "restored");
+    assert.ok(isRestored);
     await assertPaidTotal(wallet, 4n);
+  });
+}
+
+void describe("a commit that reaches a store after its restore", { concurrency: true }, () => {
+  void describe("with detectsRestores", { concurrency: true }, () => {
+    defineTests((tables) => new MemoryStore(tables));
+  });
+  void describe("without detectsRestores or instanceId", { concurrency: true }, () => {
+    defineTests(createDefaultStore);
   });
 });

@@ -130,6 +130,19 @@ void describe("a key that is repeated with a copied, restored or new store", { c
     await assertPaidTotal(workers[0] ?? assert.fail(), 8n * 6n + 5n);
   });
 
+  test("28 workers that take turns claim fewer windows than they make payments", async () => {
+    const { tables } = new MemoryStore();
+    const workers = await Promise.all(Array.from({ length: 28 }, () => createWallet(39, createDefaultStore(tables))));
+    await Promise.all(
+      workers.map(async (worker, index) => {
+        for (const request of createPayments(2, 1, `worker-${index}`)) await worker.pay(request);
+      }),
+    );
+    const claimCount = [...tables.reservations.keys()].filter((key) => key.includes("/records claim/")).length;
+    assert.ok(claimCount < 56, `${claimCount} claims for 56 payments`);
+    await assertPaidTotal(workers[0] ?? assert.fail(), 56n);
+  });
+
   test("a wallet pays from firstNonce on, where a second store finds the payment", async () => {
     await cluster.sendTransactions(40, [{ nonce: 0n, operation: createTransferOperation("old") }]);
     for (let count = 0; count < 2; count++) {
