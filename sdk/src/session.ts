@@ -13,6 +13,7 @@ import {
   blockReport,
   handoverPage,
 } from "./transport/responses.js";
+import { isHistoryUnreachable } from "./transport/retry.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
 import {
   type FinalAccount,
@@ -47,6 +48,8 @@ export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
 /** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
 const accountHedgeDelayMs = 250;
+/** Each batch can repeat a probe for as long as a URL is silent. */
+const headerProbeTimeoutMs = 1000;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
@@ -119,9 +122,9 @@ export class Session {
 
   /**
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
-   * must agree unless there is only one, and a tie gives true. It is false if the header is pruned at every reachable producer.
+   * must agree unless there is only one, and a tie gives true. It is undefined if the header is pruned at every reachable producer.
    */
-  async isHeaderReplaced(height: bigint, hashPrefix: string): Promise<boolean> {
+  async isHeaderReplaced(height: bigint, hashPrefix: string): Promise<boolean | undefined> {
     const queryProducer = async (producer: Producer) => {
       const request = {
         path: `/v1/blocks/${height}`,
@@ -131,7 +134,7 @@ export class Session {
       return { producer, isReplaced: !(await producer.sendRequest(request)).header_hash.startsWith(hashPrefix) };
     };
     const first = await this.pool.runOptionalQuery(this.timeouts.timeoutMs, queryProducer);
-    if (first === undefined) return false;
+    if (first === undefined) return undefined;
     let disagreementCount = 0;
     const confirmAnswer = async (producer: Producer) => {
       if ((await queryProducer(producer)).isReplaced === first.isReplaced) return first;
@@ -141,6 +144,14 @@ export class Session {
     const confirmation = await this.pool.runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs);
     if (confirmation !== undefined || disagreementCount === 0) return first.isReplaced;
     return disagreementCount === 1 || !first.isReplaced;
+  }
+
+  /** Returns "unreachable" if no producer serves the header at `height`, but not all of them deny having it. */
+  async probeHeader(height: bigint): Promise<"available" | "pruned" | "unreachable"> {
+    const request = { path: `/v1/blocks/${height}`, response: blockReport, timeoutMs: headerProbeTimeoutMs };
+    const errors = await this.pool.collectErrors((producer) => producer.sendRequest(request));
+    if (errors === undefined) return "available";
+    return isHistoryUnreachable(errors, 1) ? "pruned" : "unreachable";
   }
 
   fetchRegistry(): Promise<FinalRegistry> {

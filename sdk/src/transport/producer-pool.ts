@@ -112,6 +112,15 @@ export class ProducerPool {
     return undefined;
   }
 
+  /** Sends `query` to all producers at once. Returns their errors if none satisfies it, and otherwise undefined. */
+  async collectErrors(query: (producer: Producer) => Promise<unknown>): Promise<Error[] | undefined> {
+    this.#checkOpen();
+    return Promise.any(this.#producers.map(query)).then(
+      () => undefined,
+      (error: unknown) => (error as AggregateError).errors.map(toError),
+    );
+  }
+
   #listProducers(firstIndex: number): Producer[] {
     return [...this.#producers.slice(firstIndex), ...this.#producers.slice(0, firstIndex)];
   }

@@ -13,10 +13,13 @@ export interface Anchor {
   height: bigint;
   timestampMs: bigint;
   headerHash: string;
+  /** The last earlier anchor whose header no reachable producer had, and which remains to be checked, or 0. */
+  uncheckedIndex: number;
 }
 
 const probeOffsets = Array.from({ length: 24 }, (_, exponent) => 2 ** exponent);
 const digitCount = 16;
+const hashDigitCount = 64;
 
 /** Returns the last anchor of the log. The first call sets the view's generation. */
 export async function loadAnchor(view: StoreView): Promise<Anchor | undefined> {
@@ -36,7 +39,8 @@ export async function loadAnchor(view: StoreView): Promise<Anchor | undefined> {
 
 /**
  * Anchors the store at `header`, a recent one, if its chain has `anchor`. Otherwise starts a generation, and throws
- * `StaleViewError`. Returns false if `header` is too old to decide that.
+ * `StaleViewError`. Returns false if `header` is too old to decide that. Must complete before the store records anything
+ * about the transactions up to `header`.
  */
 export async function verifyAnchor(
   session: Session,
@@ -44,33 +48,62 @@ export async function verifyAnchor(
   anchor: Anchor | undefined,
   header: Header,
 ): Promise<boolean> {
+  let uncheckedIndex = anchor?.uncheckedIndex ?? 0;
   if (anchor !== undefined && anchor.headerHash !== hashHeader(header)) {
     const isAbove = BigInt(header.height) > anchor.height;
     // A header that is lower and yet later is of another chain.
     if (BigInt(header.height) < anchor.height && BigInt(header.timestamp_ms) <= anchor.timestampMs) return false;
-    if (!isAbove || (await session.isHeaderReplaced(anchor.height, anchor.headerHash))) {
-      while (view.anchor?.generation === anchor.generation) await appendAnchor(view, anchor.generation + 1, header);
-    }
+    const isReplaced = !isAbove || (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
+    if (isReplaced === true) await startGeneration(view, anchor, header);
+    if (isReplaced === undefined) uncheckedIndex = anchor.index;
   }
-  await raiseAnchor(view, header);
-  return true;
-}
-
-/** Must complete before the store records anything about the transactions up to `header`. */
-export async function raiseAnchor(view: StoreView, header: Header): Promise<void> {
   for (;;) {
     checkGeneration(view);
-    if (view.anchor !== undefined && view.anchor.height >= BigInt(header.height)) return;
-    await appendAnchor(view, view.generation ?? 0, header);
+    if (view.anchor !== undefined && view.anchor.height >= BigInt(header.height)) return true;
+    // Whoever appended a successor of `anchor` has checked it too.
+    if (view.anchor !== anchor) uncheckedIndex = view.anchor?.uncheckedIndex ?? 0;
+    await appendAnchor(view, { ...describeHeader(header), generation: view.generation ?? 0, uncheckedIndex });
   }
+}
+
+/** Checks the anchors that were replaced unchecked, as while an archive was down. Throws like `verifyAnchor`. */
+export async function verifyUncheckedAnchors(session: Session, view: StoreView, header: Header): Promise<void> {
+  for (let last = view.anchor; last !== undefined && last.uncheckedIndex !== 0; last = view.anchor) {
+    const [record] = await view.findReservations(`${view.walletId}/anchors`, [String(last.uncheckedIndex)]);
+    if (record === undefined) return;
+    const anchor = parseAnchor(last.uncheckedIndex, record.operation);
+    const availability = await session.probeHeader(anchor.height);
+    if (availability === "unreachable") return;
+    const isReplaced =
+      availability === "available" && (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
+    if (isReplaced === undefined) return;
+    if (isReplaced) await startGeneration(view, anchor, header);
+    checkGeneration(view);
+    const current = view.anchor as Anchor;
+    if (current.uncheckedIndex === anchor.index)
+      await appendAnchor(view, { ...current, uncheckedIndex: anchor.uncheckedIndex });
+    checkGeneration(view);
+  }
+}
+
+async function startGeneration(view: StoreView, { generation }: Anchor, header: Header): Promise<void> {
+  while (view.anchor?.generation === generation) {
+    await appendAnchor(view, { ...describeHeader(header), generation: generation + 1, uncheckedIndex: 0 });
+  }
+}
+
+function describeHeader(header: Header) {
+  return { height: BigInt(header.height), timestampMs: BigInt(header.timestamp_ms), headerHash: hashHeader(header) };
 }
 
 /** If another worker has taken the next index, the view advances to the end of the log instead. */
-async function appendAnchor(view: StoreView, generation: number, header: Header): Promise<void> {
+async function appendAnchor(view: StoreView, anchor: Omit<Anchor, "index">): Promise<void> {
   const index = (view.anchor?.index ?? 0) + 1;
-  const numbers = [generation, header.height, header.timestamp_ms];
+  const formatNumber = (number: number | bigint) => number.toString(16).padStart(digitCount, "0");
   const operation =
-    numbers.map((number) => BigInt(number).toString(16).padStart(digitCount, "0")).join("") + hashHeader(header);
+    [anchor.generation, anchor.height, anchor.timestampMs].map(formatNumber).join("") +
+    anchor.headerHash +
+    formatNumber(anchor.uncheckedIndex);
   const request = { idempotencyKey: String(index), operation };
   const [record] = await view.reserveNonces(`${view.walletId}/anchors`, [request], 0n);
   if (record?.operation === operation) adoptAnchor(view, index, operation);
@@ -78,15 +111,19 @@ async function appendAnchor(view: StoreView, generation: number, header: Header)
 }
 
 function adoptAnchor(view: StoreView, index: number, value: string): void {
-  if (index <= (view.anchor?.index ?? 0)) return;
-  const parseNumber = (position: number) =>
-    BigInt(`0x${value.slice(position * digitCount, (position + 1) * digitCount)}`);
-  view.anchor = {
+  if (index > (view.anchor?.index ?? 0)) view.anchor = parseAnchor(index, value);
+}
+
+function parseAnchor(index: number, value: string): Anchor {
+  const parseNumber = (offset: number) => BigInt(`0x0${value.slice(offset, offset + digitCount)}`);
+  const hashEnd = 3 * digitCount + hashDigitCount;
+  return {
     index,
     generation: Number(parseNumber(0)),
-    height: parseNumber(1),
-    timestampMs: parseNumber(2),
-    headerHash: value.slice(3 * digitCount),
+    height: parseNumber(digitCount),
+    timestampMs: parseNumber(2 * digitCount),
+    headerHash: value.slice(3 * digitCount, hashEnd),
+    uncheckedIndex: Number(parseNumber(hashEnd)),
   };
 }
 

@@ -4,7 +4,7 @@ import { encodeOperation, getLastNonce } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
 import { isHistoryUnavailable } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
-import { loadAnchor, verifyAnchor } from "./chain-anchor.js";
+import { loadAnchor, verifyAnchor, verifyUncheckedAnchors } from "./chain-anchor.js";
 import { indexOutcomes } from "./external-index.js";
 import { listEnclosingRanges } from "./import-progress.js";
 import {
@@ -91,7 +91,11 @@ export class ExternalHistory {
       const account = options.waitsForPending
         ? await this.#waitForPendingNonces(view)
         : (await session.fetchRecentAccount(accountId)).account;
-      if (await verifyAnchor(session, view, anchor, account.proof.finality.headers[0] as Header)) return account;
+      const header = account.proof.finality.headers[0] as Header;
+      if (await verifyAnchor(session, view, anchor, header)) {
+        await verifyUncheckedAnchors(session, view, header);
+        return account;
+      }
       session.pool.reportFailure(session.pool.getProducer());
       await retryState.waitBeforeRetry(new Error(`no producer has proved the store's height ${anchor?.height}`));
     }

@@ -9,7 +9,7 @@ import type { BatchProgress } from "../transport/deadline.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
-import { raiseAnchor } from "./chain-anchor.js";
+import { verifyAnchor } from "./chain-anchor.js";
 import {
   type AtomicTransferRequest,
   createAtomicTransfer,
@@ -118,7 +118,7 @@ export class Wallet {
   );
   readonly #progressBatcher = new Batcher(
     { batchSizeMax: activeRowCountMax, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
-    recordProgress,
+    (items: OwnOutcome[]) => recordProgress(this.#session, items),
   );
 
   /** Use `Client.createWallet`. */
@@ -444,18 +444,24 @@ async function recordTransactions(items: SignedTransaction[]): Promise<SignedTra
   return items;
 }
 
-async function recordProgress(items: OwnOutcome[]): Promise<OwnOutcome[]> {
+async function recordProgress(session: Session, items: OwnOutcome[]): Promise<OwnOutcome[]> {
   const recordOutcomes = async (view: StoreView) => {
     const outcomes = items.flatMap((item) => (item.view === view ? item.outcome : []));
-    const { receipt } = outcomes.reduce((left, right) => (left.height > right.height ? left : right));
-    await raiseAnchor(view, receipt.proof.finality.headers[0] as Header);
+    const { receipt, height } = outcomes.reduce((left, right) => (left.height > right.height ? left : right));
+    if (height > (view.anchor?.height ?? -1)) {
+      // The cluster may have been restored since the batch verified the anchor.
+      await verifyAnchor(session, view, view.anchor, receipt.proof.finality.headers[0] as Header);
+    }
     for (const { transaction } of outcomes) {
       view.progress.addRange({ first: BigInt(transaction.nonce), last: BigInt(transaction.nonce) });
     }
     await saveProgress(view);
   };
   // The outcomes are verified, so a failure must not hide them. It costs only another query for their receipts.
-  await Promise.allSettled([...new Set(items.map(({ view }) => view))].map(recordOutcomes));
+  const recordings = [...new Set(items.map(({ view }) => view))].map((view) =>
+    limitTime(recordOutcomes(view), session.timeouts.attemptTimeoutMs, () => new Error("recordOutcomes timed out")),
+  );
+  await Promise.allSettled(recordings);
   return items;
 }
 

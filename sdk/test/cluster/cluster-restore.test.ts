@@ -2,12 +2,13 @@ import assert from "node:assert/strict";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Client, deriveReference, type LedgerError, type StreamedOutcome, type Wallet } from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, createTransferOperation, MemoryStore } from "../support/wallets.js";
+import { assertPaidTotal, createHookedSigner, createTransferOperation, MemoryStore } from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string, reference?: string) => ({
   idempotencyKey,
@@ -31,6 +32,8 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   let lostHeight: number;
   let runningStream: AsyncGenerator<StreamedOutcome>;
   let lostCursor: string;
+  let inFlightPayment: Promise<unknown>;
+  let isSignerBlocked = true;
 
   /** Returns a wallet of a new process with the account's store. */
   function createWallet(account: number, client?: Client) {
@@ -75,10 +78,19 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-0") }]);
     await cluster.waitForProducers();
     await Promise.all(
-      [10, 11, 12, 14, 16].map(async (account) => (await createWallet(account)).pay(createRequest("lost"))),
+      [10, 11, 12, 14, 16, 17, 19].map(async (account) => (await createWallet(account)).pay(createRequest("lost"))),
     );
     runningWallet = await createWallet(13);
     await runningWallet.pay(createRequest("lost"));
+    let isSigning = false;
+    const signer = await createHookedSigner(cluster, 17, async () => {
+      isSigning = true;
+      while (isSignerBlocked) await sleep(50, undefined, { ref: false });
+    });
+    const client = cluster.createClient({ timeoutMs: 600_000 });
+    const blockedWallet = await cluster.createWallet(17, client, { store: stores.get(17), signer });
+    inFlightPayment = blockedWallet.pay(createRequest("in flight"));
+    await waitUntil(() => Promise.resolve(isSigning));
     runningStream = cluster.createClient().streamOutcomes({ account: 18 });
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
     lostCursor = ((await runningStream.next()).value as StreamedOutcome).cursor;
@@ -131,6 +143,35 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   test("finds a payout row with a reused nonce", async () => {
     await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-1") }]);
     await assert.rejects((await createWallet(12)).pay(createRequest("a", "INV-1")), { code: "possible_duplicate" });
+  });
+
+  test("detects the restore after the outcome of a payment that was in flight during it", async () => {
+    isSignerBlocked = false;
+    await inFlightPayment;
+    await cluster.sendTransactions(17, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
+    await assert.rejects((await createWallet(17)).pay(createRequest("a", "INV-1")), { code: "possible_duplicate" });
+  });
+
+  test("detects the restore once the archive with the replaced header answers again", async (context) => {
+    let isArchiveAvailable = false;
+    const producerUrl = await startMockProducer(context, ({ path, forward }) =>
+      path.startsWith("/v1/blocks/") && Number(path.split("/").at(-1)) <= lostHeight
+        ? { status: 410, code: "pruned", detail: "pruned", retryable: true }
+        : forward(cluster.listUrls()[0]),
+    );
+    const archiveUrl = await startMockProducer(context, ({ forward }) =>
+      isArchiveAvailable ? forward(cluster.listUrls()[0]) : {},
+    );
+    const createArchiveWallet = () => createWallet(19, cluster.createClient({ urls: [producerUrl, archiveUrl] }));
+    await cluster.sendTransactions(19, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
+    for (let run = 0; run < 2; run++) {
+      assert.equal(await (await createArchiveWallet()).getStatus("unknown"), undefined);
+      await advanceChain(await fetchHeight());
+    }
+    isArchiveAvailable = true;
+    await assert.rejects((await createArchiveWallet()).pay(createRequest("a", "INV-1")), {
+      code: "possible_duplicate",
+    });
   });
 
   test("detects the restore under a running worker", () => assertInvoiceIsPaidOnce(runningWallet));
