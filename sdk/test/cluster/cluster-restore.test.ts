@@ -24,12 +24,13 @@ class ListingStore extends MemoryStore {
   }
 }
 
-// Each test has its own account. The first test runs while the restored chain is lower than the lost one.
+// Each test has its own account. The first two tests run while the restored chain is lower than the lost one.
 void describe("a store that has seen blocks which a restore of the cluster lost", () => {
   const cluster = new Cluster();
   const stores = new Map<number, MemoryStore>();
   let runningWallet: Wallet;
   let lostHeight: number;
+  let runningClient: Client;
   let runningStream: AsyncGenerator<StreamedOutcome>;
   let lostCursor: string;
   let inFlightPayment: Promise<unknown>;
@@ -94,7 +95,8 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     runningStream = cluster.createClient().streamOutcomes({ account: 18 });
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
     lostCursor = ((await runningStream.next()).value as StreamedOutcome).cursor;
-    lostHeight = await fetchHeight();
+    runningClient = cluster.createClient({ timeoutMs: 20_000 });
+    lostHeight = (await runningClient.getAccount(0)).height;
     await restoreCluster();
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("below the cursor") }]);
   });
@@ -105,6 +107,18 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     assert.deepEqual((await wallet.pay(createRequest("invoice"))).transaction, transaction);
     await assertPaidTotal(wallet, 1n);
   }
+
+  test("a running client reads the restored chain while that is lower", async () => {
+    assert.ok((await fetchHeight()) < lostHeight);
+    const result = await runningClient.getAccount(0).then(
+      () => "read",
+      (error: unknown) => (error as LedgerError).message,
+    );
+    assert.match(result, /^read$|did not prove account 0 at height/);
+    expectKnownFailure("a client refuses each proof below the highest that it has verified", () => {
+      assert.equal(result, "read");
+    });
+  });
 
   test("finds a key that another store paid with a reused nonce", async () => {
     await assertInvoiceIsPaidOnce(await createWallet(10));
