@@ -235,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [index-warning-not-json](index-warning-not-json.md): Warnings of the storage were not JSON records
 - [interrupted-initialization](interrupted-initialization.md): A failed `--initialize` could not be repeated
 - [invalid-registry-ends-producer](invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
+- [lagging-holders-without-quorum](lagging-holders-without-quorum.md): `diagnose` reported holders as lagging that only awaited the validators
 - [late-handover-shortens-survey](late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-validator-halt](late-validator-halt.md): A validator that starts late cannot restore a quorum (open)
 - [locked-removal-halt](locked-removal-halt.md): A power loss during the removal of a holder halted the chain
@@ -309,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [restart-without-endorsement-quorum](restart-without-endorsement-quorum.md): A restart halts the chain while 2 of 7 holders are absent (open)
 - [restart-without-usable-snapshots](restart-without-usable-snapshots.md): A restart of all nodes halted the chain if the pruned producers had no usable snapshot
 - [restore-across-handover-fork](restore-across-handover-fork.md): A whole-cluster restore forked although a later member had every block
+- [restore-of-unreadable-files](restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
 - [restore-refused-store-volumes](restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
 - [restore-staging-ended-start](restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
 - [retry-after-upgrade-refused](retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
@@ -360,6 +362,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [transfer-writes-payout-log](transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
 - [transient-full-disk](transient-full-disk.md): A disk that was full for milliseconds ended the producer
 - [transient-read-erased-handovers](transient-read-erased-handovers.md): Two transient read errors erased an intact `handovers` file
+- [transient-start-id-read](transient-start-id-read.md): One failed read of a start id file discarded an intact voting record
 - [truncated-headers-backup-complete](truncated-headers-backup-complete.md): A backup with a truncated header file was complete
 - [two-candidate-columns](two-candidate-columns.md): The wrong of two columns was paid
 - [uncertified-blocks-replaced](uncertified-blocks-replaced.md): Open: a recovery can replace a final block whose data a holder has
@@ -388,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
+- [payout-ambiguous-revision](payout-ambiguous-revision.md): Three kinds of revised reference were paid again
 - [payout-amend-equals-older-file](payout-amend-equals-older-file.md): An amendment that equalled an older file reported that payout's receipts
 - [payout-amend-selects-wrong-payout](payout-amend-selects-wrong-payout.md): An unnamed `--amend` selected an unrelated payout
 - [payout-amended-pending-row-paid-twice](payout-amended-pending-row-paid-twice.md): Correcting a pending row paid both versions
@@ -403,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
+- [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
@@ -412,6 +417,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-own-query-debt](payout-own-query-debt.md): Under a query quota, a large payout failed on every run
+- [payout-paying-to-column](payout-paying-to-column.md): A column `Paying to` was taken for the sender's
 - [payout-pending-leg-without-net-change](payout-pending-leg-without-net-change.md): A continued payout missed a pending leg that a credit offset
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
@@ -424,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
 - [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
+- [payout-split-amount-with-dash](payout-split-amount-with-dash.md): The unquoted amount `1,250.-` paid 1
 - [payout-split-amount-with-unit](payout-split-amount-with-unit.md): `1,12,50 €` paid 12 dollars
 - [payout-subtotal-with-recipient](payout-subtotal-with-recipient.md): Subtotals with a recipient were paid, and `TotalEnergies` was refused
 - [payout-subtotals](payout-subtotals.md): Subtotal rows were paid, and three smaller misreadings
@@ -438,12 +445,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 ### SDK
 
 - [sdk-account-stream-blocked](sdk-account-stream-blocked.md): An exchange ended an account's verified stream
+- [sdk-anchor-raised-unchecked](sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
 - [sdk-batch-on-slow-uplink](sdk-batch-on-slow-uplink.md): A large batch made no progress on a slow uplink
+- [sdk-client-refuses-restored-chain](sdk-client-refuses-restored-chain.md): A running SDK client times out after a restore of the cluster
 - [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
 - [sdk-copied-store-pays-twice](sdk-copied-store-pays-twice.md): A copied store paid a key twice
 - [sdk-damaged-store-pays-twice](sdk-damaged-store-pays-twice.md): A `FileStore` that was copied under load paid final keys again
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
+- [sdk-deal-search-gaps](sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
@@ -454,12 +464,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
+- [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
 - [sdk-own-missing-receipt-blocks-wallet](sdk-own-missing-receipt-blocks-wallet.md): A pruned or lost receipt of the store's last payment blocked the wallet
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
 - [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
+- [sdk-read-only-repeated-batch](sdk-read-only-repeated-batch.md): A read-only token could not repeat a paid batch under a query quota
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
 - [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
 - [sdk-repeats-applied-deal](sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied
@@ -472,9 +484,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-signer-change-repeats-key](sdk-signer-change-repeats-key.md): `allowDuplicate` repeated a key of 0.1.0 after a change of signer
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments
 - [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
+- [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
+- [sdk-store-opened-during-last-close](sdk-store-opened-during-last-close.md): A `FileStore` could not be opened after an opening overlapped its last close
 - [sdk-stream-cursor-after-cluster-restore](sdk-stream-cursor-after-cluster-restore.md): A stream's cursor skipped credits after a restore of the cluster
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners
@@ -487,3 +501,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-upgrade-response-hangs](sdk-upgrade-response-hangs.md): One HTTP 101 response blocked a wallet
 - [sdk-upgraded-store-misses-transfer](sdk-upgraded-store-misses-transfer.md): An upgraded store paid again what `transfer` had paid
 - [sdk-wallet-invariants](sdk-wallet-invariants.md): The invariants of the SDK's wallet
+- [sdk-workers-livelock](sdk-workers-livelock.md): Many workers of a custom store almost stopped paying
