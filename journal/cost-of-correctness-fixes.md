@@ -10,3 +10,17 @@ commit, alternately. Every run finalized all 4.2 million transfers without a ref
 
 On loopback, the hop that a receipt now waits for costs almost nothing. Between sites it adds their round trip, which was not measured with
 real processes. Neither was the ceiling. Each bug's entry has its cost in availability, format or protocol.
+
+## With the holders' acknowledgements
+
+The same command ran again after the later fixes, in three alternating pairs. Each run finalized all transfers and exited with 0.
+
+| Commit | p50, ms | p99, ms |
+|---|---|---|
+| `e7bac0a` | 694, 271, 251 | 5,358, 401, 352 |
+| `cbb3bba` | 688, 288, 288 | 7,356, 425, 432 |
+
+During the first pair the host was oversubscribed: the virtual cores waited about 100 s for it in each run, against under 2 s in the
+others. Both commits then refused transfers as `overloaded`, and finalized 131,000 and 127,000 a second.
+
+In three other pairs, a producer used 53.7 to 54.8 µs of CPU for each transfer at `2916127`, against 45.9 to 47.1 at `e7bac0a`.
