@@ -72,6 +72,7 @@ std::unique_ptr<Transport> create_results_forger(const FaultContext& context) {
   return std::make_unique<RecoveryRewriter>(context, [](RecoveryMessage& message) {
     // The last byte belongs to a signature, so the part stays well formed.
     if (auto* part = std::get_if<BlockPartResponse>(&message); part != nullptr && part->data) part->data->back() ^= 1;
+    if (auto* times = std::get_if<TimestampsResponse>(&message)) times->pruned.timestamps.runs.resize(1);
     auto* response = std::get_if<ResultsResponse>(&message);
     if (response != nullptr && response->results) std::ranges::fill(response->results->results, Outcome::not_registrar);
   });

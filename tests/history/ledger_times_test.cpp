@@ -4,6 +4,7 @@
 
 #include "history/timestamp_index.hpp"
 #include "simulator/simulated_file_system.hpp"
+#include "support/bad_sector_file.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -336,6 +337,24 @@ TEST(TimestampIndexTest, ScansInBoundedStepsAndResumesFromItsFile) {
   const auto times = read_after_start().value();
   EXPECT_EQ(times->get_time_ms(store->read_header(7).value()), start_ms + 6);
   EXPECT_EQ(times->get_time_ms(header), header.timestamp_ms);
+}
+
+TEST(TimestampIndexTest, UnreadableFileIsRebuiltFromTheHeaders) {
+  const TestChain chain;
+  SimulatedFileSystem disk;
+  const auto store = HeaderStore::open(disk, "data/headers", chain.get_context()).value();
+  const auto blocks = BlockStore::open(disk, "data/blocks", chain.get_context().chain_id).value();
+  BlockHeader header = store->get_last_header();
+  header.parent_hash = hash_header(header);
+  ++header.height;
+  store->append(chain.make_finality_proof({header}));
+  disk.open_file("data/timestamps", OpenMode::read_write_create)->write_at(0, Bytes(RecordLog::page_size));
+  std::set<uint64_t> bad_offsets{0};
+  DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
+    return std::make_unique<BadSectorFile>(std::move(file), bad_offsets);
+  });
+  TimestampIndex index(file_system, "data/timestamps", chain.get_context(), *store, *blocks);
+  EXPECT_EQ(index.read_times(1, std::nullopt).value()->get_time_ms(header), header.timestamp_ms);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "api/utc_time.hpp"
 #include "client/receipt_verification.hpp"
 #include "history/ledger_times.hpp"
+#include "history/pruned_timestamps.hpp"
 #include "ingress/ingress_fixture.hpp"
 
 namespace proofledger {
@@ -127,6 +128,7 @@ TEST_F(HistoryQueryTest, LaggingIndexNeverGivesAShortAnswer) {
 
 TEST_F(HistoryQueryTest, PrunedHeightsAreNamedAndLaterBalancesStayRight) {
   commit_blocks_at({1, 2, 3, 4});
+  record_pruned_timestamps(file_system, "headers", chain.get_context().chain_id, *header_store, block_store, 2);
   header_store->prune_through(2);
   outcome_index.prune_through(2);
   for (const Query& body :

@@ -1,6 +1,5 @@
 #include "history/timestamp_index.hpp"
 
-#include "history/pruned_timestamps.hpp"
 #include "storage/value_file.hpp"
 
 namespace proofledger {
@@ -18,12 +17,27 @@ TimestampIndex::TimestampIndex(FileSystem& file_system, std::filesystem::path pa
       genesis_ms_(chain.genesis.timestamp_ms),
       header_store_(header_store),
       block_store_(block_store),
-      timestamps_(
-          read_value_file<TimestampRuns>(file_system, path_, {timestamp_format, chain_id_}).value_or(TimestampRuns{})) {
-  // A producer that has become an archive serves heights that were pruned when the scan began.
-  if (!timestamps_.runs.empty() && timestamps_.runs.front().first_height > header_store.get_pruned_height() + 1) {
-    timestamps_ = {};
+      timestamps_(read_timestamp_file<TimestampRuns>(file_system, path_, {timestamp_format, chain_id_})) {
+  // Version 0.2.0 began the scan above the pruned height.
+  if (!timestamps_.runs.empty() && timestamps_.runs.front().first_height > 1) timestamps_ = {};
+}
+
+Status TimestampIndex::load_pruned_timestamps() {
+  const Height pruned_height = header_store_.get_pruned_height();
+  if (pruned_height == pruned_height_) return {};
+  PrunedTimestamps pruned = read_pruned_timestamps(file_system_, path_.parent_path(), chain_id_);
+  if (pruned.timestamps.last_height < pruned_height) {
+    return make_error("index_lagging", "this producer has yet to fetch the timestamps of its pruned blocks; {}",
+                      header_store_.get_pruned_hint());
   }
+  checked_height_ = std::min(checked_height_, pruned.checked_height);
+  if (complete_prefix_.value_or(timestamps_).last_height < pruned_height) {
+    timestamps_ = std::move(pruned.timestamps);
+    complete_prefix_.reset();
+  }
+  pruned_height_ = pruned_height;
+  times_.reset();
+  return {};
 }
 
 Status TimestampIndex::scan_through(Height height, const IndexGap& gap) {
@@ -33,17 +47,9 @@ Status TimestampIndex::scan_through(Height height, const IndexGap& gap) {
   };
   if (complete_prefix_ && !is_in_gap(complete_prefix_->last_height + 1)) {
     timestamps_ = *std::exchange(complete_prefix_, std::nullopt);
-    pruned_height_ = 0;
     times_.reset();
   }
-  if (const Height pruned_height = header_store_.get_pruned_height(); pruned_height != pruned_height_) {
-    PrunedTimestamps pruned = read_pruned_timestamps(file_system_, path_.parent_path(), chain_id_);
-    checked_height_ = std::min(checked_height_, pruned.checked_height);
-    if (timestamps_.last_height < pruned_height) timestamps_ = std::move(pruned.timestamps);
-    pruned_height_ = pruned_height;
-    times_.reset();
-  }
-  if (timestamps_.last_height < pruned_height_) timestamps_ = {.last_height = pruned_height_};
+  if (!load_pruned_timestamps()) return {};
   for (Height count = 0; timestamps_.last_height < height; ++count) {
     if (count == scan_header_count_max) {
       return make_error("index_lagging", "the timestamps are indexed up to height {}, but the query needs height {}",
@@ -85,33 +91,62 @@ bool TimestampIndex::is_timestamp_checked(Height height, RemoteReads* remote_rea
   return height >= checked_height_;
 }
 
-Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height,
-                                                                      const std::optional<TimeRange>& clocks,
-                                                                      RemoteReads* remote_reads, const IndexGap& gap) {
-  PROOFLEDGER_RETURN_IF_ERROR(scan_through(height, gap));
-  const std::lock_guard lock(mutex_);
-  // Another thread may have rewound the scan, or every header was skipped.
-  if (timestamps_.last_height < height || (complete_prefix_ && timestamps_.runs.empty())) {
-    return make_error("index_lagging", "the timestamp at height {} is not indexed", height);
-  }
-  const bool is_disputed = clocks && is_clock_disputed(timestamps_, *clocks);
-  if (times_ && !is_disputed) return times_;
-  ClockEvidence evidence{genesis_ms_, UINT64_MAX, is_disputed ? clocks : std::nullopt};
+Height TimestampIndex::find_checked_height(const TimestampRuns& timestamps, RemoteReads* remote_reads) {
+  Height checked_height = UINT64_MAX;
   // A binary search over the last blocks of the runs. An unreadable block only makes more dates uncertain.
-  const std::vector<TimestampRun>& runs = timestamps_.runs;
+  const std::vector<TimestampRun>& runs = timestamps.runs;
   for (size_t low = 0, high = runs.size(); low < high;) {
     const size_t middle = low + ((high - low) / 2);
-    const Height last_height = middle + 1 < runs.size() ? runs[middle + 1].first_height - 1 : timestamps_.last_height;
+    const Height last_height = middle + 1 < runs.size() ? runs[middle + 1].first_height - 1 : timestamps.last_height;
     if (is_timestamp_checked(last_height, remote_reads)) {
-      evidence.checked_height = last_height;
+      checked_height = last_height;
       high = middle;
     } else {
       low = middle + 1;
     }
   }
-  auto times = std::make_shared<const LedgerTimes>(timestamps_, evidence);
-  if (!is_disputed && (remote_reads == nullptr || !remote_reads->has_pending_reads())) times_ = times;
-  return times;
+  return checked_height;
+}
+
+Result<std::shared_ptr<const LedgerTimes>> TimestampIndex::read_times(Height height,
+                                                                      const std::optional<TimeRange>& clocks,
+                                                                      RemoteReads* remote_reads, const IndexGap& gap) {
+  PROOFLEDGER_RETURN_IF_ERROR(scan_through(height, gap));
+  const std::lock_guard lock(mutex_);
+  while (true) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_indexed(height));
+    const bool is_disputed = clocks && is_clock_disputed(timestamps_, *clocks);
+    if (times_ && !is_disputed) return times_;
+    const ClockEvidence evidence{genesis_ms_, find_checked_height(timestamps_, remote_reads),
+                                 is_disputed ? clocks : std::nullopt};
+    // A block that was pruned during the search has counted as unchecked.
+    if (header_store_.get_pruned_height() != pruned_height_) continue;
+    auto times = std::make_shared<const LedgerTimes>(timestamps_, evidence);
+    if (!is_disputed && (remote_reads == nullptr || !remote_reads->has_pending_reads())) times_ = times;
+    return times;
+  }
+}
+
+Status TimestampIndex::check_indexed(Height height) {
+  PROOFLEDGER_RETURN_IF_ERROR(load_pruned_timestamps());
+  // Another thread may have rewound the scan, or every header was skipped.
+  if (timestamps_.last_height < height || (complete_prefix_ && timestamps_.runs.empty())) {
+    return make_error("index_lagging", "the timestamp at height {} is not indexed", height);
+  }
+  return {};
+}
+
+Result<PrunedTimestamps> TimestampIndex::read_prefix(Height last_height, const IndexGap& gap) {
+  const auto header = header_store_.read_header(last_height);
+  PROOFLEDGER_RETURN_IF_ERROR(header);
+  PROOFLEDGER_RETURN_IF_ERROR(scan_through(last_height, gap));
+  const std::lock_guard lock(mutex_);
+  PROOFLEDGER_RETURN_IF_ERROR(check_indexed(last_height));
+  const auto end = std::ranges::upper_bound(timestamps_.runs, last_height, {}, &TimestampRun::first_height);
+  TimestampRuns prefix{last_height, {timestamps_.runs.begin(), end}};
+  if (!prefix.runs.empty()) prefix.runs.back().last_ms = std::min(header->timestamp_ms, ledger_time_max_ms);
+  const Height checked_height = find_checked_height(prefix, nullptr);
+  return PrunedTimestamps{std::move(prefix), checked_height};
 }
 
 }  // namespace proofledger

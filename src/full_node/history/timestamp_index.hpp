@@ -4,6 +4,7 @@
 
 #include "history/block_summary.hpp"
 #include "history/ledger_times.hpp"
+#include "history/pruned_timestamps.hpp"
 #include "history/remote_reads.hpp"
 #include "storage/header_store.hpp"
 
@@ -20,14 +21,23 @@ class TimestampIndex {
                  const HeaderStore& header_store, const BlockStore& block_store);
 
   /// Reads the next headers, up to `height`. Fails with "index_lagging" if more remain, or with "unavailable".
-  /// Skips unreadable headers within `gap`, whose heights no query may use.
+  /// Skips unreadable headers within `gap`, whose heights no query may use. Reads nothing while the
+  /// PrunedTimestamps end below the pruned height.
   Status scan_through(Height height, const IndexGap& gap);
   /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
-  /// `remote_reads` may be null. Fails like scan_through().
+  /// `remote_reads` may be null. Fails like scan_through(), and with "index_lagging" while that reads nothing.
   Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks,
                                                         RemoteReads* remote_reads = nullptr, const IndexGap& gap = {});
+  /// Returns what a holder needs that has pruned through `last_height`. Fails like read_times() or read_header().
+  Result<PrunedTimestamps> read_prefix(Height last_height, const IndexGap& gap);
 
  private:
+  /// Fails with "index_lagging" if the PrunedTimestamps end below the pruned height.
+  Status load_pruned_timestamps();
+  /// Fails with "index_lagging" unless timestamps_ covers the heights from 1 to `height`.
+  Status check_indexed(Height height);
+  /// Returns the last height of the first run that ends with a checked timestamp, or UINT64_MAX.
+  Height find_checked_height(const TimestampRuns& timestamps, RemoteReads* remote_reads);
   /// Returns true if the block at `height` is known to have a rules version above 1, whose holders check timestamps.
   bool is_timestamp_checked(Height height, RemoteReads* remote_reads);
 

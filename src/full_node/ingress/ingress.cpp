@@ -120,6 +120,7 @@ class ClientServiceImplementation final : public ClientService {
   void index_old_block(const CommittedBlockPtr& block) override { index_writer_.add_block(block); }
   void flush_index(Callback on_done) override { index_writer_.flush_index(std::move(on_done)); }
   size_t get_index_backlog() const override { return index_writer_.get_backlog_transaction_count(); }
+  TimestampIndex& get_timestamp_index() override { return reader_.get_timestamps(); }
 
   bool has_open_submissions() const override {
     return delivery_.has_unsent_receipts() || admission_.has_waiting_transactions();

@@ -17,4 +17,8 @@ static_assert(recovery_message_size_max <= message_size_max);
 static_assert(sizeof(ResultsResponse) + (block_transaction_count_max * sizeof(ExecutionResult)) <=
               recovery_message_size_max);
 
+/// The most runs in a TimestampsResponse.
+inline constexpr size_t transferred_run_count_max =
+    (recovery_message_size_max - sizeof(TimestampsResponse)) / sizeof(TimestampRun);
+
 }  // namespace proofledger

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "chain/certificate.hpp"
+#include "history/pruned_timestamps.hpp"
 #include "history/remote_reads.hpp"
 #include "history/snapshot.hpp"
 #include "ledger/block.hpp"
@@ -86,8 +87,17 @@ struct CertificateResponse {
   std::vector<QuorumCertificate> certificates;
 };
 
-using RecoveryMessage =
-    std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest, ResultsResponse, CustodyCheck,
-                 CustodyAnswer, BlockPartRequest, BlockPartResponse, CertificateRequest, CertificateResponse>;
+/// Asks an archive for the timestamps of the heights from 1 to `last_height`.
+struct TimestampsRequest {
+  Height last_height = 0;
+};
+
+struct TimestampsResponse {
+  PrunedTimestamps pruned;
+};
+
+using RecoveryMessage = std::variant<SnapshotRequest, SnapshotChunk, SnapshotUnavailable, ResultsRequest,
+                                     ResultsResponse, CustodyCheck, CustodyAnswer, BlockPartRequest, BlockPartResponse,
+                                     CertificateRequest, CertificateResponse, TimestampsRequest, TimestampsResponse>;
 
 }  // namespace proofledger

@@ -7,6 +7,7 @@
 #include "execution/pipeline.hpp"
 #include "history/block_store.hpp"
 #include "history/outcome_index.hpp"
+#include "history/timestamp_index.hpp"
 #include "recovery/messages.hpp"
 #include "recovery/shard_assignment.hpp"
 #include "storage/header_store.hpp"
@@ -36,6 +37,7 @@ class RecoveryHost {
   virtual void index_block(const CommittedBlockPtr& block) = 0;
   /// Returns the number of transactions in the blocks that await indexing.
   virtual size_t get_index_backlog() const = 0;
+  virtual TimestampIndex& get_timestamp_index() = 0;
 };
 
 /// What all parts of recovery share.

@@ -24,6 +24,7 @@ RecoveryService::RecoveryService(Dependencies dependencies)
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
       copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_check_interval),
       pruner_(context_, custody_queue_, dependencies.retention),
+      timestamps_(context_, custody_queue_, dependencies.retention.archive_count),
       sharder_(context_, inventory_, history_, custody_queue_, dependencies.unsharded_block_count) {}
 
 void RecoveryService::start_epoch() {
@@ -35,6 +36,7 @@ void RecoveryService::start_epoch() {
 void RecoveryService::update() {
   sync_.update();
   pruner_.update(sync_.get_served_height());
+  timestamps_.update();
   inventory_.update();
   sharder_.update(sync_.get_served_height());
   read_client_.update();
@@ -109,6 +111,8 @@ Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) 
           [&](BlockPartResponse& response) { read_client_.handle_response(sender_index, std::move(response)); },
           [&](CertificateRequest& request) { certificates_.handle_request(sender_index, request); },
           [&](CertificateResponse& response) { certificates_.handle_response(sender_index, std::move(response)); },
+          [&](TimestampsRequest& request) { timestamps_.handle_request(sender_index, request); },
+          [&](TimestampsResponse& response) { timestamps_.handle_response(sender_index, std::move(response)); },
           [&](CustodyAnswer& answer) {
             sharder_.get_checker().handle_answer(sender_index, answer);
             copy_counter_.get_checker().handle_answer(sender_index, answer);

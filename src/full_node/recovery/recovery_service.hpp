@@ -13,6 +13,7 @@
 #include "recovery/results_server.hpp"
 #include "recovery/snapshot_server.hpp"
 #include "recovery/snapshot_sync.hpp"
+#include "recovery/timestamp_exchange.hpp"
 
 namespace proofledger {
 
@@ -75,6 +76,7 @@ class RecoveryService {
   JobQueue& custody_queue_;
   CopyCounter copy_counter_;
   HistoryPruner pruner_;
+  TimestampExchange timestamps_;
   HistorySharder sharder_;
   RemoteReadServer read_server_{context_, restorer_};
   RemoteReadClient read_client_{context_};

@@ -16,6 +16,8 @@
 
 namespace proofledger {
 
+class TimestampIndex;
+
 /// The producer's block pipeline, as clients see it. Called on the protocol thread.
 class IngressHost {
  public:
@@ -84,6 +86,7 @@ class ClientService : public TransportHandler {
   virtual void flush_index(Callback on_done) = 0;
   /// Returns the number of transactions in final blocks that await indexing. A replaying producer bounds it.
   virtual size_t get_index_backlog() const = 0;
+  virtual TimestampIndex& get_timestamp_index() = 0;
 
   /// The daemon calls this once, before it accepts a connection. A service in the simulator admits anonymous clients.
   virtual void set_access_policy_source(AccessPolicySource get_policy) = 0;

@@ -2,7 +2,6 @@
 
 #include "history/timestamp_index.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -25,7 +24,7 @@ class PrunedTimesTest : public RetentionTest {
   }
 
   /// Returns the time of the final block at `height` as `member` computes it after a start.
-  uint64_t read_time_ms(ClusterMember& member, Height height) {
+  Result<uint64_t> read_time_ms(ClusterMember& member, Height height) {
     member.host.crash();
     FileSystem& disk = member.host.get_file_system();
     const ChainContext& chain = cluster.get_chain();
@@ -35,16 +34,31 @@ class PrunedTimesTest : public RetentionTest {
     const auto blocks =
         BlockStore::open(disk, "/data/blocks", chain.chain_id, settings.producer.block_segment_height_count).value();
     TimestampIndex index(disk, "/data/timestamps", chain, *headers, *blocks);
-    return index.read_times(height, std::nullopt).value()->get_time_ms(headers->read_header(height).value());
+    return index.read_times(height, std::nullopt).map([&](const auto& times) {
+      return times->get_time_ms(headers->read_header(height).value());
+    });
   }
 
   /// Returns the times of a recent block at the pruning producer and at an archive.
   std::pair<uint64_t, uint64_t> read_recent_times_ms() {
     const Height height = cluster.get_finalized_height();
-    cluster.wait_until("both have stored the header", [&] {
-      return std::min(producer.get_number("stored_final_height"), archive.get_number("stored_final_height")) >= height;
+    cluster.wait_until("both have stored the header, and the producer its pruned timestamps", [&] {
+      return std::min(producer.get_number("stored_final_height"), archive.get_number("stored_final_height")) >=
+                 height &&
+             has_pruned_timestamps();
     });
-    return {read_time_ms(producer, height), read_time_ms(archive, height)};
+    return {read_time_ms(producer, height).value(), read_time_ms(archive, height).value()};
+  }
+
+  bool has_pruned_timestamps() {
+    const auto pruned = read_pruned_timestamps(producer.host.get_file_system(), "/data", cluster.get_chain().chain_id);
+    return pruned.timestamps.last_height >= producer.get_number("pruned_height");
+  }
+
+  void remove_pruned_timestamps() {
+    FileSystem& disk = producer.host.get_file_system();
+    disk.remove_file("/data/pruned-timestamps");
+    disk.sync_directory("/data");
   }
 
   Height step_height = 0;
@@ -67,20 +81,42 @@ TEST_F(PrunedTimesTest, ReplacedProducerDatesLikeAnArchive) {
     if (time_ms != expected_time_ms) ++mismatch_count;
     archive.restart();
   }
-  expect_known_failure("a replaced producer prunes heights whose headers it has not restored",
-                       [&] { EXPECT_EQ(mismatch_count, 0); });
+  EXPECT_EQ(mismatch_count, 0);
 }
 
 TEST_F(PrunedTimesTest, ProducerThatPrunedAClockStepBeforeItsUpgradeDatesLikeAnArchive) {
   producer.host.crash();
-  FileSystem& disk = producer.host.get_file_system();
-  disk.remove_file("/data/pruned-timestamps");
-  disk.sync_directory("/data");
+  remove_pruned_timestamps();
   producer.restart();
   cluster.wait_until_ready();
   const std::pair times_ms = read_recent_times_ms();
-  expect_known_failure("a producer does not fetch the timestamps that an earlier version has pruned",
-                       [&] { EXPECT_EQ(times_ms.first, times_ms.second); });
+  EXPECT_EQ(times_ms.first, times_ms.second);
+}
+
+TEST_F(PrunedTimesTest, ProducerRefusesUntilThreeArchivesAgree) {
+  ClusterMember& absent_archive = cluster.get_member(make_producer_id(first_archive_index + 1));
+  absent_archive.host.crash();
+  cluster.get_member(make_producer_id(first_archive_index + 2)).restart("forge-results");
+  producer.host.crash();
+  remove_pruned_timestamps();
+  producer.restart();
+  cluster.run_for(5s);
+  const auto refusal = read_time_ms(producer, producer.get_number("stored_final_height"));
+  ASSERT_FALSE(refusal);
+  EXPECT_TRUE(refusal.error().code == "index_lagging") << refusal.error().message;
+
+  producer.restart();
+  absent_archive.restart();
+  const std::pair times_ms = read_recent_times_ms();
+  EXPECT_EQ(times_ms.first, times_ms.second);
+}
+
+TEST_F(PrunedTimesTest, DeletedFileIsFetchedWithoutARestartOrPruning) {
+  cluster.get_member(make_producer_id(first_archive_index + 1)).host.crash();
+  expect_no_pruning();
+  remove_pruned_timestamps();
+  const std::pair times_ms = read_recent_times_ms();
+  EXPECT_EQ(times_ms.first, times_ms.second);
 }
 
 }  // namespace
