@@ -301,6 +301,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [repeat-after-key-rotation](repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
 - [repeated-view-after-rollback](repeated-view-after-rollback.md): Rolled-back validators voted twice at one rank
 - [replaced-disk-receipt-size](replaced-disk-receipt-size.md): Receipts grow after a disk replacement
+- [replaced-producer-dated-unlike-an-archive](replaced-producer-dated-unlike-an-archive.md): A replaced pruning producer dated blocks unlike an archive
 - [replaced-producers-unreachable](replaced-producers-unreachable.md): No command found a local cluster whose producers had all been replaced
 - [replaced-segment-files](replaced-segment-files.md): A holder attested into a replaced block file
 - [request-flood-stops-finality](request-flood-stops-finality.md): A client without a token stopped finality
@@ -346,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled
 - [start-id-copy-ignored](start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
+- [start-truncates-handovers](start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
 - [statement-counterparties](statement-counterparties.md): A JSON statement named one of several counterparties
 - [statement-leap-seconds](statement-leap-seconds.md): Leap seconds in `TZ` shifted a statement's times
 - [statement-on-slow-link](statement-on-slow-link.md): A long statement timed out on a slow link
@@ -374,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-holder-counted-as-copy](unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
 - [unreadable-identity-sector](unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
+- [unreadable-timestamp-files](unreadable-timestamp-files.md): An unreadable timestamp file ended the producer
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet

@@ -12,8 +12,6 @@ block also counted as one of version 0.1.0, since its rules version could not be
 
 **Cost.** Each pruning reads its headers once more, and writes a small file.
 
-**Open.** A producer that pruned the step under an earlier version, or whose file is damaged, does not fetch those headers again.
-`ProducerThatPrunedAClockStepBeforeItsUpgradeDatesLikeAnArchive` is expected to fail. So is `ReplacedProducerDatesLikeAnArchive`: an empty
-holder may prune before it has restored the old headers. That test first passed by its timing, and failed after an unrelated change.
-Waiting for those headers would delay a replacement by about two minutes for each million blocks, so the runs should come from the
-archives instead; that was not built. A backup has the file.
+**Left open,** and [fixed later](replaced-producer-dated-unlike-an-archive.md): a producer that pruned the step under an earlier version, lost
+the file, or pruned before it had restored the old headers. The test of the last case first passed by its timing, and failed after an
+unrelated change.

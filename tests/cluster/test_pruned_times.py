@@ -31,7 +31,7 @@ class PrunedTimesTest(ClusterTestCase):
     def assert_statement_matches_archive(self) -> None:
         """Starts the stopped target, and compares a period that ends within the provisional jump."""
         self.cluster.restart_node(TARGET)
-        wait_until(f"{TARGET} has pruned", lambda: self.cluster.fetch_node_status(TARGET)["pruned_height"])
+        wait_until(f"{TARGET} has pruned", lambda: self.cluster.fetch_node_status(TARGET).get("pruned_height"))
         height = self.assert_payment_applies(self.cluster)["height"]
         end_time = datetime.fromtimestamp(int(datetime.now().timestamp()) + 1, timezone.utc)
         wait_until("the period has ended", lambda: (datetime.now(timezone.utc) - end_time).total_seconds() > 1)

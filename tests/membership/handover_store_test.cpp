@@ -60,6 +60,14 @@ TEST_F(HandoverStoreTest, DamagedRecordIsDroppedWithItsSuccessorsAndFetchedAgain
   EXPECT_EQ(open_store()->get_chain()->membership.epoch, 4);
 }
 
+TEST_F(HandoverStoreTest, IntactRecordsSurviveACorruptPredecessor) {
+  for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
+  disk.flip_bit("/data/handovers", 8 * (RecordLog::page_size + 50));
+  ASSERT_TRUE(open_store()->append(std::span(handovers).subspan(1, 1)));
+  const Epoch epoch = open_store()->get_chain()->membership.epoch;
+  expect_known_failure("a start truncates the file at its first corrupt hand-over", [&] { EXPECT_EQ(epoch, 4); });
+}
+
 TEST_F(HandoverStoreTest, BadSectorOfAHandoverIsNotFatal) {
   for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
   std::set<uint64_t> bad_offsets{RecordLog::page_size};
