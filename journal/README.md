@@ -294,7 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [refusal-revealed-balance](refusal-revealed-balance.md): An overload refusal depended on another account's balance
 - [refused-key-could-execute](refused-key-could-execute.md): A permanently refused account key could execute
 - [reinstallation-keeps-outdated-start-id](reinstallation-keeps-outdated-start-id.md): A second installation kept an outdated start id
-- [removal-beside-newly-stalled-disk](removal-beside-newly-stalled-disk.md): Open: a disk that has just stalled counts as a copy in a removal
+- [removal-beside-newly-stalled-disk](removal-beside-newly-stalled-disk.md): A disk that had just stalled counted as a copy in a removal
 - [removal-counted-stalled-disk](removal-counted-stalled-disk.md): A removal counted a stalled disk as a copy of all later blocks
 - [removal-guard-counted-unverified-copies](removal-guard-counted-unverified-copies.md): The removal guard counted copies that were not verified
 - [removal-guard-lapse](removal-guard-lapse.md): The guard against removing the last copies lapsed

@@ -11,4 +11,4 @@ left a final block on two members.
 
 **Cost.** A removal that needs a holder waits while that holder's disk lags by over a second.
 
-**Limit.** A disk that stalls within about two seconds before the removal is ordered counts like one that fails just after it.
+**Limit.** A disk that stalls within about two seconds before the removal is ordered needed [another fix](removal-beside-newly-stalled-disk.md).

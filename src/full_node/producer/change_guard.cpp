@@ -52,7 +52,10 @@ ChangeGuard::ChainCheck ChangeGuard::check_chain(Height certified_height, View v
     const BlockKey& key = tree_.get_key(height + 1);
     const BlockTree::Entry* entry = tree_.find_entry(key);
     if (entry == nullptr || !entry->data) break;
-    if (entry->data->governance_change_count != 0 && !check_block(*entry->data->block, view)) return {height, true};
+    if (entry->data->governance_change_count != 0) {
+      if (!check_block(*entry->data->block, view)) return {height, true};
+      if (awaits_remaining_holders(*entry->data->block)) break;
+    }
     accepted_tip_ = key;
   }
   return {height, false};
@@ -69,6 +72,23 @@ bool ChangeGuard::check_block(const Block& block, View view) {
     holder_.runtime.logger.warn("view {} has a membership change that leaves too few copies of final blocks", view);
   }
   return is_safe;
+}
+
+bool ChangeGuard::awaits_remaining_holders(const Block& block) const {
+  if (allows_copy_loss_) return false;
+  const Membership& membership = holder_.chain->membership;
+  const std::vector<CustodyAttestation> attestations = custody_.list_attestations(block.get_key());
+  return std::ranges::any_of(list_signed_deltas(block.transactions), [&](const MembershipDelta* delta) {
+    Membership next = membership;
+    if (!apply_slot_updates(next, *delta)) return false;
+    const auto is_remaining = [&](uint32_t index) {
+      return index < std::min(membership.producers.size(), next.producers.size()) &&
+             next.producers[index].identity_key == membership.producers[index].identity_key;
+    };
+    return !is_remaining(holder_.self_index) &&
+           std::cmp_less(std::ranges::count_if(attestations, is_remaining, &CustodyAttestation::producer_index),
+                         block_copy_count_min);
+  });
 }
 
 std::optional<Height> ChangeGuard::find_suspended_height() const {

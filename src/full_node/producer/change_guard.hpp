@@ -1,6 +1,6 @@
 #pragma once
 
-#include "availability/peer_table.hpp"
+#include "availability/custody_tracker.hpp"
 #include "ordering/batch_pool.hpp"
 #include "ordering/block_tree.hpp"
 
@@ -13,18 +13,28 @@ namespace proofledger {
 /// A refusal lapses only after a restart. Holders judge by heartbeats, so they can disagree. A change that has stalled
 /// finality through the view of an honest leader is therefore suspended: leaders drop it for a time, even if they find
 /// it safe.
+///
+/// Heartbeats lag, so they do not prove the copies of the latest blocks. A holder therefore attests its own removal
+/// only after block_copy_count_min holders that stay have attested that block. Every custody certificate of the block
+/// then implies that many copies among them: it has either an honest removed signer, or enough signers that stay.
 class ChangeGuard {
  public:
   using DeltaPredicate = std::function<bool(const MembershipDelta&)>;
   struct ChainCheck {
     /// The chain has no unsafe change up to this height.
     Height accepted_height = 0;
-    /// True if the next block has one, and false if there is no such block or its data is missing.
+    /// True if the next block has one. False if there is no such block, or its data or attestations are missing.
     bool is_next_refused = false;
   };
 
-  ChangeGuard(const HolderContext& holder, const BlockTree& tree, BatchPool& pool, DeltaPredicate removes_needed_copies)
-      : holder_(holder), tree_(tree), pool_(pool), removes_needed_copies_(std::move(removes_needed_copies)) {}
+  ChangeGuard(const HolderContext& holder, const BlockTree& tree, BatchPool& pool, const CustodyTracker& custody,
+              bool allows_copy_loss, DeltaPredicate removes_needed_copies)
+      : holder_(holder),
+        tree_(tree),
+        pool_(pool),
+        custody_(custody),
+        allows_copy_loss_(allows_copy_loss),
+        removes_needed_copies_(std::move(removes_needed_copies)) {}
 
   /// Removes the unsafe and suspended changes that the next block could include from the pool. Their clients resend
   /// them.
@@ -41,12 +51,16 @@ class ChangeGuard {
   bool is_suspended(const MembershipDelta& delta) const;
   /// Returns false if `block` has an unsafe change.
   bool check_block(const Block& block, View view);
+  /// Returns true if `block` removes this holder, and under block_copy_count_min holders that stay have attested it.
+  bool awaits_remaining_holders(const Block& block) const;
   /// Records that a block with `delta` has no custody in `view`.
   void record_pending_change(const MembershipDelta& delta, View view);
 
   const HolderContext& holder_;
   const BlockTree& tree_;
   BatchPool& pool_;
+  const CustodyTracker& custody_;
+  bool allows_copy_loss_;
   DeltaPredicate removes_needed_copies_;
   /// This block and its ancestors were accepted in `checked_view_`.
   BlockKey accepted_tip_;

@@ -83,7 +83,8 @@ OrderingService::OrderingService(const Dependencies& dependencies)
                                   }}),
       clock_(holder_, tree_, dependencies.pipeline, custody_,
              dependencies.block_store.list_blocks(dependencies.final_height + 1)),
-      change_guard_(holder_, tree_, pool_, dependencies.removes_needed_copies),
+      change_guard_(holder_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
+                    dependencies.removes_needed_copies),
       context_{holder_,  dependencies.settings, tree_,  pool_,         writer_,      exchange_,
                custody_, dependencies.pipeline, clock_, change_guard_, delay_meter_, dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}

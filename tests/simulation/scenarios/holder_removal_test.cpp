@@ -4,7 +4,6 @@
 #include "faults/forwarding_transport.hpp"
 #include "simulation/copy_checks.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -63,8 +62,35 @@ TEST(HolderRemovalTest, HolderWhoseDiskHasJustStalledIsNoCopy) {
   cluster.run_for(200ms);
   cluster.change_membership({.producers = {{3, cluster.get_plan().create_producer(3)}}});
   cluster.run_for(10s);
-  expect_known_failure("a disk that stalled under 2 s before a removal counts as a copy",
-                       [&] { EXPECT_EQ(cluster.get_final_epoch(), 0); });
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
+}
+
+TEST(HolderRemovalTest, DiskStallDuringARemovalKeepsThreeCopiesAndFinality) {
+  std::set<Epoch> final_epochs;
+  for (const uint32_t removed_index : {0, 3}) {
+    for (const Duration stall_delay : {0ms, 20ms, 60ms, 400ms}) {
+      SCOPED_TRACE(fmt::format("removed_index {}, stall_delay {} ms", removed_index, stall_delay / 1ms));
+      SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
+      cluster.wait_until_ready();
+      cluster.start_load({.transactions_per_second = 10});
+      cluster.run_for(2s);
+      cluster.change_membership({.producers = {{removed_index, cluster.get_plan().create_producer(removed_index)}}});
+      // The replacement is stopped, so it adds no copy.
+      cluster.get_member(make_producer_id(removed_index)).host.crash();
+      cluster.run_for(stall_delay);
+      cluster.get_member(make_producer_id(2)).host.settings.sync_duration = {10min, 10min};
+      cluster.run_for(1s);
+      const Height height = cluster.get_finalized_height();
+      cluster.run_for(14s);
+      final_epochs.insert(cluster.get_final_epoch());
+      if (cluster.get_final_epoch() == 0) {
+        EXPECT_GT(cluster.get_finalized_height(), height);
+      } else {
+        check_member_copies(cluster, cluster.get_plan().get_last_chain().base_header.height);
+      }
+    }
+  }
+  EXPECT_EQ(final_epochs, (std::set<Epoch>{0, 1}));
 }
 
 TEST_F(ArchiveRemovalTest, PrunedBlocksKeepFourCopies) {
