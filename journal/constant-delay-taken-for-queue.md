@@ -20,3 +20,6 @@ measured.
 change there and one with saturated threads. `UplinksAreTheLimit` still has one view change. Its light p99 was 2.6 s, and is 3.9 s since
 holders acknowledge proposals, with 1.5% duplicates and a p99 of 669 ms after the drain. It had no passing bound, and now has one beside its
 expected failure, which only rules out a collapse.
+
+**Review.** A model reviewer who did not write the bound found it stricter than before: it replaced no assertion, and the goals of the expected failure are unchanged.
+The reviewer's run had a light p99 of 2.8 s, 195 refusals, 1.7% duplicates, one view change, and a p99 of 623 ms after the drain.

@@ -20,3 +20,7 @@ an endorsed Join for that view or a lower one followed it. A new check forbids t
 **Tests.** `ViewChangeTest.HolderEndorsesNoSecondStartOfAnAcknowledgedView`, and the mutation `repeated_view`.
 
 **Another seed.** In 92000054, the scenario needed a recovery while a change of the governance keys was pending, and signed it with the new keys. It now uses those of the recovery's epoch.
+
+**Review.** A model reviewer who did not write the exemption found it wider than needed. It accepted any endorsement, even an invalid one, a Join that was
+endorsed before the disk was lost, and a view in which other rounds had certificates. It now requires a valid endorsement quorum, first sent after the loss, while
+no vote of that view or a later one is certified. Lost votes of later views stay exempt, since those views follow the repeated one.

@@ -46,3 +46,13 @@ A model reviewer who wrote none of them read the changed tests.
 | `pending-results` | It fails on the same histories |
 | `ReturnOfMostClocksFromTheFutureMovesNoBlockOfAClosedPeriod` | Narrower than the expected failure that it replaces: a block of an open period can still be redated. The promise concerns closed periods, and a random test now checks it. |
 | `closed` in the statement check | Weaker for `from_time` with `to_height`: it accepts an open statement at any time, not only after a jump |
+
+## Second review
+
+Another model reviewer, who wrote none of the reviewed changes, gave these verdicts and made the corrections.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `ReturnOfMostClocksFromTheFutureMovesNoBlockOfAClosedPeriod` | The narrowing stands: the expected failure forbade the documented redating of open periods. But its one passing assertion was lost. | It asserts again that the block has the later date until the clocks return |
+| `closed` in the statement check | Weaker | A range from a time to a height may be open only if it begins after the start of a jump that is unconfirmed at that height. Only the checker's own tests request such a range. |
+| `getBlock` with 410 in `test_http_api.py` | Weaker: `test_retention.py` requested it, but did not validate it against `openapi.yaml` | It does |

@@ -11,3 +11,6 @@
 **Cost.** A sector that stays unreadable ends every start again, which is a known issue. Ignoring the file is unsafe, since it may name a later start.
 
 **Tests.** `TransientReadErrorFailsTheStartAndKeepsTheRecord`, and the expected failure `BadSectorOfAStartIdFileIsNotFatal`.
+
+**Review.** A model reviewer who did not write the change found the first test as strict about safety as the one that it replaces: no start with an unreadable
+file loads the record. The expected failure covered only one of the three files that had to be survivable. It now covers all three, and each fails the start.

@@ -56,5 +56,6 @@ A model reviewer who did not write the change read the code and the changed test
 
 `acknowledgement.pml` has one proposal in flight, and assumes that every Join is endorsed. Rule 3 therefore has only its unit test and its mutation.
 
-Of 24 mutations that were run, 23 were caught. `read-grants` was missed, and is no longer listed: since a release waits for a release quorum to
-[sync the certificate](rolled-back-disk-images.md), the final heights of a read quorum already cover every released block. Its test and the check of the grants stay.
+Of 24 mutations that were run, 23 were caught. `read-grants` was missed: since a release waits for a release quorum to
+[sync the certificate](rolled-back-disk-images.md), the final heights of a read quorum already cover every released block. A model reviewer found
+that dropping the mutation left the check of the grants untested. It is listed again, with `FreshnessMonitorTest.ReadAwaitsTheHeightThatASilentHolderWasGranted`.

@@ -30,6 +30,20 @@ function stopDuringLastBlock(stopped_nodes: string[]): Corruption {
   });
 }
 
+/** Adds an open statement from a time to a height, and a block with `timestampMs` after the last one. */
+function addOpenStatement(fromMs: number, timestampMs: number): Corruption {
+  return corrupt((history) => {
+    history.appendBlock({ ...history.getBlock(5).content, timestampMs });
+    history.addAnswer({ type: "account", account_id: 1 }, history.getBlock(6).createAccountReport(1));
+    const range = { from_time: new Date(fromMs).toISOString(), to_height: 6 };
+    const heights = { from_height: fromMs > 5000 ? 6 : 5, to_height: 6 };
+    history.addAnswer(
+      { type: "statement", account_id: 1, range, earlier_entry_count: 0 },
+      { ...history.statement, ...heights, closed: false, opening_balance: "30", entries: [] },
+    );
+  });
+}
+
 function changeRow(list: "batch" | "statuses", index: number, fields: object): Corruption {
   return corrupt((history) => Object.assign(getElement(history[list].results, index), fields));
 }
@@ -193,6 +207,8 @@ const CORRUPTIONS: Pick<CorruptionTable, FullHistoryCheck> & Partial<CorruptionT
     ],
     ["a wrong opening balance", /opening_balance/, corrupt(({ statement }) => (statement.opening_balance = "0"))],
     ["a wrong closing balance", /closing_balance/, corrupt(({ statement }) => (statement.closing_balance = "0"))],
+    ["an open range without a timestamp jump", /closed is false/, addOpenStatement(5500, 6000)],
+    ["an open range that begins before a timestamp jump", /closed is false/, addOpenStatement(4500, 70_000)],
     ["a shortened range", /to_height/, corrupt(({ statement }) => (statement.to_height = 2))],
     [
       "a page that repeats the one before",
@@ -325,6 +341,11 @@ testPermittedChanges([
     ),
   ],
 ]);
+
+test("a range that begins within a provisional timestamp jump may be open", async () => {
+  const report = await runChecker(addOpenStatement(5500, 70_000)());
+  assert.doesNotMatch(formatReport(report), /closed is false/);
+});
 
 test("the correct history passes every check, and exercises all but those of currencies and shards", async () => {
   const report = await runChecker(new FullHistory());

@@ -4,7 +4,8 @@ import shutil
 import unittest
 from pathlib import Path
 
-from harness import ClusterTestCase, send_http_request, wait_until
+from api_client import call_operation, exercised_responses
+from harness import ClusterTestCase, wait_until
 
 # Under load, short block intervals fill a segment of 1,024 blocks in seconds.
 SETTINGS = ["producer.retention_block_count=16", "producer.snapshot_interval_transactions=4000",
@@ -28,10 +29,12 @@ class RetentionTest(ClusterTestCase):
             cluster.run_command("bench", rate=500, seconds=5)
         for node in producers:
             wait_until_pruned(node)
-        for path in (f"/v1/blocks/{payment['height']}", "/v1/transactions/1/7"):
-            status, problem = send_http_request(producers[0]["url"] + path)
+        for name, parameters in (("getBlock", {"height": payment["height"]}),
+                                 ("getTransaction", {"sender": 1, "nonce": "7"})):
+            status, problem = call_operation(producers[0]["url"], name, **parameters)
             self.assertEqual((status, problem["code"]), (410, "pruned"), problem)
             self.assertIn("ask an archive: 127.0.0.1:", problem["detail"])
+        self.assertIn(("getBlock", "410"), exercised_responses)
 
         cluster.kill_node("producer-1")
         shutil.rmtree(producers[1]["data_directory"])

@@ -142,9 +142,13 @@ TEST_F(FallbackStartIdTest, TransientReadErrorFailsTheStartAndKeepsTheRecord) {
 }
 
 TEST_F(FallbackStartIdTest, BadSectorOfAStartIdFileIsNotFatal) {
-  bad_offsets = {{"/first/voting-start-id", {0}}};
-  expect_known_failure("a bad sector in a start id file fails every start",
-                       [&] { EXPECT_NO_THROW(open_file("/first")); });
+  for (const std::filesystem::path& path :
+       {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
+    SCOPED_TRACE(path);
+    bad_offsets = {{path, {0}}};
+    expect_known_failure("a bad sector in a start id file fails every start",
+                         [&] { EXPECT_NO_THROW(open_file("/first")); });
+  }
 }
 
 TEST_F(StartIdTest, UnreadablePageOfTheRecordLosesNoUpdate) {

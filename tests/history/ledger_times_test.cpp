@@ -139,6 +139,7 @@ TEST(LedgerTimesTest, ClocksThatWereAheadForLongerThanTheirLeadMoveNoBlockAndGet
 }
 
 TEST(LedgerTimesTest, ReturnOfMostClocksFromTheFutureMovesNoBlockOfAClosedPeriod) {
+  ASSERT_EQ(compute_dates({0, year}, 1).estimates[1], year);
   EXPECT_EQ(compute_dates({0, year}, 1).closed_time, 0);
   const Dates dates = compute_dates({0, year, 4}, 1);
   EXPECT_EQ(dates.estimates, (Seconds{0, 0, 4}));

@@ -88,6 +88,7 @@ void ClusterMember::flip_disk_bit() {
 void ClusterMember::begin_data_loss() {
   host.crash();
   ++data_loss_count;
+  data_loss_time = host.get_simulator().get_time();
   if (get_id().role != NodeRole::producer) return;
   scan_durable_blocks();
   for (const BlockKey& key : durable_keys_) loss_times_[key] = host.get_simulator().get_time();

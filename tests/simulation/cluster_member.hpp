@@ -93,6 +93,8 @@ class ClusterMember {
   bool skips_periodic_snapshots = false;
   /// How often the disk was restored, erased or corrupted.
   uint64_t data_loss_count = 0;
+  /// The simulator's time of the last such loss.
+  TimePoint data_loss_time;
 
  private:
   Result<std::unique_ptr<Node>> create_node(const Runtime& runtime);

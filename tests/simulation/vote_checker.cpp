@@ -108,7 +108,11 @@ void VoteChecker::observe_join(const JoinRequest& request) {
   const auto [entry, is_new] = joins_.try_emplace(hash_join(chain_.chain_id, join), join, clock_.get_time());
   if (is_new && join.challenge_root != Hash()) challenge_ranks_.emplace(clock_.get_time(), Rank{join.view, 0});
   TimePoint& endorsement_time = entry->second.endorsement_time;
-  if (!request.endorsements.empty() && endorsement_time == TimePoint::min()) endorsement_time = clock_.get_time();
+  const bool is_view_certified = certified_votes_.upper_bound({join.view, 0}) != certified_votes_.end();
+  if (endorsement_time == TimePoint::min() && !is_view_certified &&
+      verify_endorsement_quorum(chain_, entry->first, request.endorsements)) {
+    endorsement_time = clock_.get_time();
+  }
 }
 
 void VoteChecker::observe_certificate(const QuorumCertificate& certificate) {
@@ -144,7 +148,7 @@ VoteChecker::History& VoteChecker::get_history(const ClusterMember& validator) {
   if (std::exchange(history.data_loss_count, validator.data_loss_count) != validator.data_loss_count) {
     history.bases.clear();
     if (!history.votes.empty()) history.lost_rank = history.votes.rbegin()->first;
-    history.lost_vote_time = history.last_vote_time;
+    history.data_loss_time = validator.data_loss_time;
   }
   return history;
 }
@@ -153,7 +157,7 @@ VoteChecker::History& VoteChecker::get_history(const ClusterMember& validator) {
 // Holders acknowledge a proposal before its certificate, so they endorse no Join that forgets a certified vote.
 void VoteChecker::erase_forgotten_votes(History& history, View view) const {
   for (const auto& [digest, observed] : joins_) {
-    if (observed.endorsement_time <= history.lost_vote_time || observed.join.view > view) continue;
+    if (observed.endorsement_time <= history.data_loss_time || observed.join.view > view) continue;
     const Rank first_rank{observed.join.view, 0};
     std::erase_if(history.votes, [&](const auto& entry) {
       return entry.first > first_rank && entry.first <= history.lost_rank && !certified_votes_.contains(entry.first);
@@ -188,7 +192,6 @@ void VoteChecker::check_vote(const ClusterMember& validator, const Proposal& pro
 
   History& history = get_history(validator);
   if (rank.view <= history.lost_rank.view) erase_forgotten_votes(history, rank.view);
-  history.last_vote_time = clock_.get_time();
   const auto [entry, is_new] = history.votes.emplace(rank, make_vote(chain_, proposal));
   PROOFLEDGER_CHECK(is_new, "{} for two different proposals", format_vote());
   // The justify stands for the votes up to its rank, which the loop below omits.

@@ -50,7 +50,7 @@ class VoteChecker {
     Join join;
     TimePoint send_time;
     std::set<uint32_t> signers;
-    /// When it was first sent with endorsements.
+    /// When it was first sent with a valid endorsement quorum while no vote of its view or a later one was certified.
     TimePoint endorsement_time = TimePoint::min();
   };
   /// What one validator has signed.
@@ -63,9 +63,7 @@ class VoteChecker {
     uint64_t data_loss_count = 0;
     /// The last vote before the last loss of data.
     Rank lost_rank;
-    TimePoint last_vote_time;
-    /// When the vote at lost_rank was sent.
-    TimePoint lost_vote_time = TimePoint::max();
+    TimePoint data_loss_time = TimePoint::max();
   };
   /// The last process of a validator that has answered a survey.
   struct SurveyedProcess {

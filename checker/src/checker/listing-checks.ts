@@ -10,6 +10,9 @@ import { findCompleteHeight } from "./model-checks.js";
 import type { Observations } from "./observations.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
+const TIMESTAMP_STEP_MAX_MS = 60_000;
+const PROVISIONAL_DURATION_MAX_MS = 3_600_000;
+
 type Entry = Omit<OutcomeEntry, "time_ms">;
 type Position = Pick<Entry, "height" | "index">;
 type ExpectEqual = (actual: unknown, expected: unknown, name: string) => void;
@@ -83,6 +86,22 @@ function compareLists(actual: string[], expected: string[], expectEqual: ExpectE
   expectEqual(actual[firstDifference], expected[firstDifference], `entry ${firstDifference}`);
 }
 
+/** Returns true if `timeMs` is after the start of a timestamp jump that the headers up to `height` do not confirm. */
+function mayBeProvisional(headersByHeight: Observations["headersByHeight"], timeMs: number, height: number): boolean {
+  let remainingMs = 0;
+  let previousMs: number | undefined;
+  for (const [headerHeight, header] of [...headersByHeight].sort(([left], [right]) => left - right)) {
+    const timestampMs = Number(header.timestamp_ms);
+    previousMs ??= timestampMs;
+    const stepMs = timestampMs - previousMs;
+    if (stepMs > TIMESTAMP_STEP_MAX_MS) {
+      if (previousMs < timeMs) remainingMs = Math.max(remainingMs, Math.min(stepMs, PROVISIONAL_DURATION_MAX_MS));
+    } else if (stepMs > 0 && headerHeight <= height) remainingMs -= stepMs;
+    previousMs = Math.max(previousMs, timestampMs);
+  }
+  return remainingMs > 0;
+}
+
 /** The first block at or after a time has a timestamp that reaches it, and its parent has not. */
 function checkStatementRange(
   { headersByHeight }: Observations,
@@ -103,8 +122,11 @@ function checkStatementRange(
   else expectEqual(statement.from_height, range.from_height ?? 1, "from_height");
   if (range.to_time && statement.closed) expectFirstBlock(statement.to_height + 1, range.to_time, "to_time");
   if (range.to_height) expectEqual(statement.to_height, range.to_height, "to_height");
-  // After an outage, the height at which a time begins may still change.
-  if (!range.to_time && (!range.from_time || statement.closed))
+  const mayBeOpen =
+    range.from_time !== undefined &&
+    statement.from_height <= statement.to_height &&
+    mayBeProvisional(headersByHeight, Date.parse(range.from_time), statement.to_height);
+  if (!range.to_time && (statement.closed || !mayBeOpen))
     expectEqual(statement.closed, range.to_height !== undefined, "closed");
 }
 

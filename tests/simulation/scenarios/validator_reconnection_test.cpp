@@ -138,6 +138,7 @@ TEST(FullHistoryValidatorTest, KnowsAnOldGapAfterARestart) {
   ClusterMember& validator = cluster.get_member(make_validator_id(3));
   validator.host.crash();
   ++validator.data_loss_count;
+  validator.data_loss_time = validator.host.get_simulator().get_time();
   // As a skip leaves them: one short segment, and one without a file.
   SimulatedFileSystem& disk = validator.host.get_file_system();
   for (const auto& [path, content] : disk.copy_image().files) {
