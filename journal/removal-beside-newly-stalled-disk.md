@@ -15,7 +15,7 @@ No message and no rule of the validators changes. The heartbeats still decide ad
 | Every holder awaits three attestations | Deadlock: none attests first |
 
 **Tests.** `HolderRemovalTest.HolderWhoseDiskHasJustStalledIsNoCopy` was an expected failure, and has the mutation `removal-attestations`.
-`DiskStallDuringARemovalKeepsThreeCopiesAndFinality` stalls the disk after the submission, and counts the copies on the members' disks.
+`DiskStallDuringARemovalKeepsThreeCopiesAndFinality` stalls the disk before and after the submission, and counts the copies on the members' disks.
 
 **Cost.** A last block that needs the removed signer takes one more message delay. If a needed disk stalls once the removal is ordered, finality
 waits until a later leader drops the change. As for the rest of the guard, `allows_copy_loss` and a [locked change after restarts](locked-removal-halt.md) skip the rule.

@@ -68,17 +68,24 @@ TEST(HolderRemovalTest, HolderWhoseDiskHasJustStalledIsNoCopy) {
 TEST(HolderRemovalTest, DiskStallDuringARemovalKeepsThreeCopiesAndFinality) {
   std::set<Epoch> final_epochs;
   for (const uint32_t removed_index : {0, 3}) {
-    for (const Duration stall_delay : {0ms, 20ms, 60ms, 400ms}) {
+    for (const Duration stall_delay : {-500ms, -200ms, 0ms, 20ms, 60ms, 400ms}) {
       SCOPED_TRACE(fmt::format("removed_index {}, stall_delay {} ms", removed_index, stall_delay / 1ms));
       SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
       cluster.wait_until_ready();
       cluster.start_load({.transactions_per_second = 10});
       cluster.run_for(2s);
+      const auto stall_disk = [&] {
+        cluster.get_member(make_producer_id(2)).host.settings.sync_duration = {10min, 10min};
+      };
+      if (stall_delay < 0ms) {
+        stall_disk();
+        cluster.run_for(-stall_delay);
+      }
       cluster.change_membership({.producers = {{removed_index, cluster.get_plan().create_producer(removed_index)}}});
       // The replacement is stopped, so it adds no copy.
       cluster.get_member(make_producer_id(removed_index)).host.crash();
-      cluster.run_for(stall_delay);
-      cluster.get_member(make_producer_id(2)).host.settings.sync_duration = {10min, 10min};
+      cluster.run_for(std::max<Duration>(stall_delay, 0ms));
+      stall_disk();
       cluster.run_for(1s);
       const Height height = cluster.get_finalized_height();
       cluster.run_for(14s);
@@ -86,7 +93,7 @@ TEST(HolderRemovalTest, DiskStallDuringARemovalKeepsThreeCopiesAndFinality) {
       if (cluster.get_final_epoch() == 0) {
         EXPECT_GT(cluster.get_finalized_height(), height);
       } else {
-        check_member_copies(cluster, cluster.get_plan().get_last_chain().base_header.height);
+        check_member_copies(cluster, cluster.get_finalized_height());
       }
     }
   }
