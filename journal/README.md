@@ -470,7 +470,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
 - [sdk-own-missing-receipt-blocks-wallet](sdk-own-missing-receipt-blocks-wallet.md): A pruned or lost receipt of the store's last payment blocked the wallet
+- [sdk-payment-in-flight-during-restore](sdk-payment-in-flight-during-restore.md): A payment in flight during a restore of the cluster was paid twice
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
+- [sdk-pending-deal-repeated](sdk-pending-deal-repeated.md): The SDK repeated a deal that was pending
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
 - [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
@@ -498,6 +500,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-stream-on-slow-link](sdk-stream-on-slow-link.md): The SDK's stream yielded nothing on a slow link
 - [sdk-stream-time-bounds](sdk-stream-time-bounds.md): The verified stream accepted forged time bounds
 - [sdk-surrogate-keys-share-reference](sdk-surrogate-keys-share-reference.md): Keys that differ in an unpaired surrogate shared a receipt
+- [sdk-terminated-thread-blocks-store](sdk-terminated-thread-blocks-store.md): A terminated worker thread blocks every process of a `FileStore`
 - [sdk-timestamp-nonces](sdk-timestamp-nonces.md): The SDK could not pay beside a sender that uses timestamps as nonces
 - [sdk-upgrade-needs-every-producer](sdk-upgrade-needs-every-producer.md): A store's upgrade waits for a stopped producer
 - [sdk-upgrade-queries-pruned-fence](sdk-upgrade-queries-pruned-fence.md): A pruned fence delays a store's upgrade

@@ -14,6 +14,7 @@ twice in six ways. Version 0.2.1 replaces those rules with these.
 5. A changed `instanceId`, a lower counter, or a missing record that the process has seen discards all that the process has cached.
 6. A receipt without the key's hash is the key's only if the store recorded that transaction's hash before it was sent.
 7. A record that depends on earlier ones counts only if its [marker](sdk-commit-after-restore.md) exists.
+8. A request is [sent](sdk-payment-in-flight-during-restore.md) only to a chain that has the anchor which covers its claim and its fences.
 
 Of two stores with one key, the one with the higher window therefore has the other's reservation, finds its payment, or has cancelled it.
 

@@ -10,6 +10,7 @@ import { open } from "lmdb";
 
 import { FileStore } from "../src/index.js";
 import { createTemporaryDirectory, runProgram } from "./support/cluster.js";
+import { expectKnownFailure } from "./support/known-failure.js";
 import { WorkerGroup } from "./support/workers.js";
 
 function createStoreDirectory(context: TestContext) {
@@ -149,6 +150,33 @@ test("a process that exits during a reservation terminates, and releases the sto
     0n,
   );
   assert.deepEqual(reservations, [{ operation: "00", nonce: 0n }]);
+});
+
+test("a thread that is terminated during a reservation releases the store", async (context) => {
+  const directory = createStoreDirectory(context);
+  // The store reads `operation` inside its transaction.
+  const threadScript = `const { parentPort, workerData } = await import("node:worker_threads");
+    const { FileStore } = await import("${new URL("../src/index.js", import.meta.url).href}");
+    const request = { idempotencyKey: "a", get operation() { parentPort.postMessage("locked"); for (;;); } };
+    await new FileStore(workerData).reserveNonces("wallet", [request], 0n);`;
+  const script = `const { Worker } = require("node:worker_threads");
+    const thread = new Worker(new URL(process.argv[1]), { workerData: process.argv[2] });
+    thread.once("message", () => { thread.terminate(); console.log("terminated"); });
+    process.stdin.resume();`;
+  const threadUrl = `data:text/javascript,${encodeURIComponent(threadScript)}`;
+  const owner = spawn(process.execPath, ["--eval", script, threadUrl, directory], {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  context.after(() => owner.kill("SIGKILL"));
+  await once(owner.stdout, "data");
+  const options = { timeout: 10_000, killSignal: "SIGKILL" } as const;
+  const result = await runProgram(process.execPath, createScriptArguments(directory, ""), options).then(
+    () => "opened",
+    (error: unknown) => ((error as { killed?: boolean }).killed ? "timed out" : assert.fail(error as Error)),
+  );
+  expectKnownFailure("lmdb deadlocks in the cleanup of a thread that has a synchronous transaction", () => {
+    assert.equal(result, "opened");
+  });
 });
 
 test("a commit that cannot be written rejects only its own promise, and later ones succeed", async (context) => {

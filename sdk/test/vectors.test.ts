@@ -115,7 +115,7 @@ test("a client fetches hand-overs page by page", async (context) => {
   const url = await startMockProducer(context, ({ path }) => {
     const firstEpoch = Number(/first_epoch=(\d+)/.exec(path)?.[1]);
     if (Number.isNaN(firstEpoch))
-      return { pending: { balance: "0", next_nonce: "0", used_nonces: [] }, account_proof: proof };
+      return { pending: { height: 0, balance: "0", next_nonce: "0", used_nonces: [] }, account_proof: proof };
     return { handovers: handovers.slice(firstEpoch, firstEpoch + 1) };
   });
   const account = await new Client({ genesis, urls: [url] }).getAccount(proof.proof.account_id);

@@ -46,6 +46,7 @@ export const blockReport = defineResponse({ header_hash: bytes32 });
 
 export const accountReport = defineResponse({
   pending: defineResponse({
+    height: safeInteger,
     balance: uint64,
     next_nonce: uint64,
     used_nonces: defineListParser(defineResponse({ first: uint64, last: uint64 })),

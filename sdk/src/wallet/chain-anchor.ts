@@ -18,6 +18,8 @@ export interface Anchor {
 }
 
 const probeOffsets = Array.from({ length: 24 }, (_, exponent) => 2 ** exponent);
+/** A restore and a recovery of the cluster take longer, so a check of this age still holds. */
+const anchorCheckAgeMaxMs = 1000;
 const digitCount = 16;
 const hashDigitCount = 64;
 
@@ -64,6 +66,25 @@ export async function verifyAnchor(
     if (view.anchor !== anchor) uncheckedIndex = view.anchor?.uncheckedIndex ?? 0;
     await appendAnchor(view, { ...describeHeader(header), generation: view.generation ?? 0, uncheckedIndex });
   }
+}
+
+/**
+ * Throws `StaleViewError` if the chain has lost the view's anchor, and so possibly the claim and the fences that make its
+ * nonces safe. Must complete before each submission of a request. It does not access the store.
+ */
+export async function confirmAnchor(session: Session, view: StoreView, accountId: number): Promise<void> {
+  checkGeneration(view);
+  const { anchor } = view;
+  // The monotonic clock omits the time for which the machine was suspended.
+  const startTimeMs = Date.now();
+  if (anchor === undefined || Math.abs(startTimeMs - view.anchorCheckTimeMs) < anchorCheckAgeMaxMs) return;
+  // This waits for a recovery to end. Until then, producers can deny having any header.
+  const header = (await session.fetchAccount(accountId)).proof.finality.headers[0] as Header;
+  if (hashHeader(header) !== anchor.headerHash && (await session.isHeaderReplaced(anchor.height, anchor.headerHash))) {
+    view.isStale = true;
+    throw new StaleViewError();
+  }
+  view.anchorCheckTimeMs = startTimeMs;
 }
 
 /** Checks the anchors that were replaced unchecked, as while an archive was down. Throws like `verifyAnchor`. */

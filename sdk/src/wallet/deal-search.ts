@@ -22,6 +22,10 @@ interface StatementIndex {
 export class DealSearch {
   /** By account id. A new view may be of another chain. */
   readonly #indexes = new WeakMap<StoreView, Map<number, StatementIndex>>();
+  readonly #finalityBatcher = new Batcher(
+    { batchSizeMax: 16_384, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    (calls: undefined[]) => this.#waitForExecutedBlocks().then(() => calls),
+  );
   readonly #updateBatcher = new Batcher(
     { batchSizeMax: 16_384, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
     async (indexes: StatementIndex[]) => {
@@ -36,11 +40,12 @@ export class DealSearch {
     private readonly accountId: number,
   ) {}
 
-  /** Returns `possible_duplicate` if `intent` is a deal that any wallet has applied. */
+  /** Returns `possible_duplicate` if `intent` is a deal that any wallet has applied, also in a pending block. */
   async findDuplicate(view: StoreView, intent: Intent): Promise<LedgerError | undefined> {
     const { idempotencyKey, operation, keyTag, allowDuplicate, cosigners } = intent;
     // `cosigners` is empty if only this wallet is debited. It may have cosigned the same deal for another sender.
     if (cosigners === undefined || keyTag === undefined || allowDuplicate === true) return undefined;
+    await this.#finalityBatcher.processItem(undefined);
     const index = await this.#readStatement(view, operation);
     const deal = index?.deals.get(getOperationKey(operation));
     if (deal === undefined) return undefined;
@@ -49,6 +54,23 @@ export class DealSearch {
       `account ${deal.sender} has applied the operation and reference of ${JSON.stringify(idempotencyKey)}, with nonce ` +
         `${deal.nonce}. Only if both are intended, call again with this key and allowDuplicate: true`,
     );
+  }
+
+  /**
+   * Returns once the blocks that were executed at the call are final, since a statement lists no others. The lowest
+   * claimed height counts, so neither one producer nor a dropped block prolongs the wait.
+   */
+  async #waitForExecutedBlocks(): Promise<void> {
+    const { session } = this;
+    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
+    for (let executedHeight = Infinity; ;) {
+      const { account, pendingStates } = await session.fetchRecentAccount(this.accountId);
+      executedHeight = Math.min(executedHeight, ...pendingStates.map(({ height }) => height));
+      if (account.height >= executedHeight) return;
+      await retryState.waitBeforeRetry(
+        new Error(`block ${executedHeight}, which may have this deal, is not final yet`),
+      );
+    }
   }
 
   /** Returns the current index of the first party that the token covers, or else of this wallet. */

@@ -20,7 +20,8 @@ const pageSize = 4096;
 
 /**
  * A store in a directory on a local disk, which up to 4,000 processes on one machine may share. It is an LMDB
- * database: a commit is synced, and a process that dies inside a transaction releases the write lock.
+ * database: a commit is synced, and a process that dies inside a transaction releases the write lock. A worker thread
+ * that is terminated inside one keeps it until its process is killed.
  *
  * LMDB has no checksums, and a damaged file, such as a copy that was made during a commit, can lack a key that has been paid.
  * So each commit updates a digest of all records, and the constructor reads them all to check it.

@@ -30,6 +30,8 @@ export class StoreView implements PaymentStore {
   firstClaimSequence: bigint | undefined;
   /** The last anchor that this view has seen. */
   anchor: Anchor | undefined;
+  /** The `Date.now()` at the start of the last check that found the anchor on the chain. */
+  anchorCheckTimeMs = 0;
   /** How often the store has discarded its records of the ledger. It is set by `loadAnchor`, and never changes. */
   generation: number | undefined;
   isStale = false;

@@ -15,9 +15,11 @@ import { limitTime, type RetryState } from "../transport/retry.js";
 import { SubmissionLimit } from "../transport/submission-limit.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
+import { confirmAnchor } from "./chain-anchor.js";
 import { type Intent, keyTagModulus } from "./intent.js";
 import { fetchUsedRanges, listUnchangedGaps, splitWideRange, subtractRanges, type UsedRange } from "./nonce-gaps.js";
 import { encodePublicKey } from "./requests.js";
+import type { StoreView } from "./store-view.js";
 
 /** Ten minutes of blocks at the highest rate. */
 const validityBlockCount = 12_000;
@@ -27,12 +29,19 @@ const smallTreeRangeCountMax = 8;
 /** Without `expiryHeight`, a transaction is valid for at least `validityBlockCount` blocks. */
 type TransactionContent = Pick<Intent, "operation" | "keyTag" | "cosigners"> & {
   expiryHeight?: bigint;
+  /** The view that permitted the nonce. The transaction is sent only to a chain that has its anchor. */
+  view?: StoreView;
   /** Completes before each signed version of the transaction is sent. */
   recordTransaction?: (transaction: Transaction) => Promise<unknown>;
 };
 
 export function createCancellation(lastNonce: bigint): TransactionContent {
   return { operation: { kind: "cancel_nonces", last_nonce: String(lastNonce) } };
+}
+
+interface Submission extends Pick<TransactionContent, "view"> {
+  transaction: Transaction;
+  retryState?: RetryState;
 }
 
 interface Attempt {
@@ -51,8 +60,8 @@ export class Submitter {
     { batchSizeMax: 64, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
     (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
   );
-  readonly #submissionBatcher: Batcher<Transaction, Attempt>;
-  readonly #atomicBatcher: Batcher<Transaction, Attempt>;
+  readonly #submissionBatcher: Batcher<Submission, Attempt>;
+  readonly #atomicBatcher: Batcher<Submission, Attempt>;
 
   constructor(
     private readonly session: Session,
@@ -67,7 +76,7 @@ export class Submitter {
   }
 
   /** Each batch costs a pairing or two, so few slots make batches grow when verification falls behind. */
-  #createSubmissionBatcher(rowCountMax: number): Batcher<Transaction, Attempt> {
+  #createSubmissionBatcher(rowCountMax: number): Batcher<Submission, Attempt> {
     const limit = new SubmissionLimit(rowCountMax, this.session.timeouts.attemptTimeoutMs);
     const limits = {
       get batchSizeMax() {
@@ -76,7 +85,7 @@ export class Submitter {
       activeBatchCountMax: 8,
       delayPerActiveBatchMs: 15,
     };
-    return new Batcher(limits, (transactions) => this.#submitBatch(transactions, limit));
+    return new Batcher(limits, (submissions) => this.#submitBatch(submissions, limit));
   }
 
   /** Returns the account as of the first call, or of the last `refreshAccount`. */
@@ -101,7 +110,8 @@ export class Submitter {
     for (;;) {
       retryState.checkDeadline();
       const account = this.getAccount();
-      const [{ producer, result }] = await Promise.all([batcher.processItem(transaction, retryState), account]);
+      const attempt = batcher.processItem({ transaction, view: content.view, retryState }, retryState);
+      const [{ producer, result }] = await Promise.all([attempt, account]);
       if (!(result instanceof Error)) return result;
       await retryState.waitAfterFailure(producer, result);
       const code = result instanceof LedgerError ? result.code : undefined;
@@ -152,7 +162,7 @@ export class Submitter {
 
   async #submitCancellation(firstNonce: bigint, lastNonce: bigint): Promise<Attempt> {
     const cancellation = await this.#signTransaction(String(firstNonce), createCancellation(lastNonce));
-    return this.#submissionBatcher.processItem(cancellation);
+    return this.#submissionBatcher.processItem({ transaction: cancellation });
   }
 
   #closeGapsOnce(refusedNonce: bigint): Promise<void> {
@@ -232,7 +242,16 @@ export class Submitter {
     return limitTime(Promise.all(results), timeoutMs, createError);
   }
 
-  async #submitBatch(transactions: Transaction[], limit: SubmissionLimit): Promise<Attempt[]> {
+  async #submitBatch(submissions: Submission[], limit: SubmissionLimit): Promise<Attempt[]> {
+    for (const view of new Set(submissions.flatMap(({ view }) => view ?? []))) {
+      await confirmAnchor(this.session, view, this.accountId);
+    }
+    // A call that has timed out must send nothing more. The other calls of the batch retry.
+    if (submissions.some(({ retryState }) => retryState?.deadline.isExpired())) {
+      const result = new Error("a call of the batch timed out before its submission");
+      return new Array<Attempt>(submissions.length).fill({ producer: this.session.pool.getProducer(), result });
+    }
+    const transactions = submissions.map(({ transaction }) => transaction);
     const { producer, results } = await this.#hedger.sendBatch((target) =>
       limit
         .sendRows(transactions.length, () => this.session.submitTransactions(target, transactions))

@@ -382,7 +382,7 @@ export class Wallet {
       ({ signature } = transaction);
       return this.#recordingBatcher.processItem({ view, transaction });
     };
-    const request = intent.keyTag === undefined ? intent : { ...intent, recordTransaction };
+    const request = intent.keyTag === undefined ? { ...intent, view } : { ...intent, view, recordTransaction };
     // A cancellation returns the key's earlier receipt, or frees the key for a new nonce.
     const content = isSignable ? request : createCancellation(nonce);
     const outcome = await (isUsed

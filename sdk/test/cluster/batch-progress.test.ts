@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
 import { startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, listNonces } from "../support/wallets.js";
+import { assertPaidTotal, createHookedSigner, listNonces } from "../support/wallets.js";
 
 // Each test has its own account.
 void describe("a batch that is slower than timeoutMs", { concurrency: true }, () => {
@@ -46,6 +47,25 @@ void describe("a batch that is slower than timeoutMs", { concurrency: true }, ()
         ["timeout", "timeout"],
       );
     }
+  });
+
+  test("sends no row that times out during the check of the store's anchor", async (context) => {
+    let [isBlocked, transferCount] = [false, 0];
+    const url = await startMockProducer(context, async ({ transactions, forward }) => {
+      transferCount += transactions.filter(({ operation }) => operation.kind === "transfer").length;
+      await waitUntil(() => !isBlocked);
+      return forward(cluster.listUrls()[0]);
+    });
+    const signer = await createHookedSigner(cluster, 14, () => {
+      isBlocked = true;
+      return sleep(1500);
+    });
+    await (await cluster.createWallet(14)).payBatch(createPayments(1, 1, "first"));
+    const wallet = await cluster.createWallet(14, cluster.createClient({ urls: [url], timeoutMs: 5000 }), { signer });
+    const [row] = await wallet.payBatch(createPayments(1, 1));
+    isBlocked = false;
+    await sleep(2000);
+    assert.deepEqual([row?.status, transferCount], ["unresolved", 0]);
   });
 
   async function createQuotaClient(account: number, ...tokenOptions: string[]) {

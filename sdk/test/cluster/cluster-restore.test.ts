@@ -4,11 +4,24 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Client, deriveReference, type LedgerError, type StreamedOutcome, type Wallet } from "../../src/index.js";
+import {
+  type Client,
+  deriveReference,
+  type LedgerError,
+  type StreamedOutcome,
+  type Transaction,
+  type Wallet,
+} from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
-import { assertPaidTotal, createHookedSigner, createTransferOperation, MemoryStore } from "../support/wallets.js";
+import {
+  assertPaidTotal,
+  createHookedSigner,
+  createTransferOperation,
+  listNonces,
+  MemoryStore,
+} from "../support/wallets.js";
 
 const createRequest = (idempotencyKey: string, reference?: string) => ({
   idempotencyKey,
@@ -35,6 +48,9 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   let lostCursor: string;
   let inFlightPayment: Promise<unknown>;
   let isSignerBlocked = true;
+  /** By account, the function that unblocks the signer of a batch and returns the nonces of its outcomes. */
+  const blockedBatches = new Map<number, () => Promise<bigint[]>>();
+  let lostTransaction: Transaction;
 
   /** Returns a wallet of a new process with the account's store. */
   function createWallet(account: number, client?: Client) {
@@ -52,6 +68,22 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
       const account = await cluster.createClient().getAccount(2);
       await cluster.sendTransactions(2, [{ nonce: account.nextNonce, operation: createTransferOperation("filler") }]);
       return account.height > height;
+    });
+  }
+
+  async function startBlockedBatch(account: number) {
+    let [isSigning, isBlocked] = [false, true];
+    const signer = await createHookedSigner(cluster, account, async () => {
+      isSigning = true;
+      while (isBlocked) await sleep(50, undefined, { ref: false });
+    });
+    const client = cluster.createClient({ timeoutMs: 600_000 });
+    const wallet = await cluster.createWallet(account, client, { store: new ListingStore(), signer });
+    const batch = wallet.payBatch([createRequest("other"), createRequest("invoice")]);
+    await waitUntil(() => isSigning);
+    blockedBatches.set(account, async () => {
+      isBlocked = false;
+      return listNonces(await batch);
     });
   }
 
@@ -74,6 +106,11 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
       await cluster.runCommand("backup", "--node", name, "--output", getBackupPath(name));
     await cluster.runCommand("cluster", "up");
 
+    // The claim of account 20 is the first lost transaction, so the backups have the header that its store saw before.
+    await startBlockedBatch(20);
+    for (const account of [21, 22]) await (await createWallet(account)).pay(createRequest("lost"));
+    await startBlockedBatch(21);
+    lostTransaction = (await (await createWallet(22)).pay(createRequest("invoice"))).transaction;
     await advanceChain((await fetchHeight()) + 30);
     await (await cluster.createWallet(11, undefined, { store: new MemoryStore() })).pay(createRequest("invoice"));
     await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-0") }]);
@@ -164,6 +201,31 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await inFlightPayment;
     await cluster.sendTransactions(17, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
     await assert.rejects((await createWallet(17)).pay(createRequest("a", "INV-1")), { code: "possible_duplicate" });
+  });
+
+  for (const [window, account] of [
+    ["the first window", 20],
+    ["a later window", 21],
+  ] as const) {
+    test(`does not send a payment in flight after the loss of its claim of ${window}`, async () => {
+      await advanceChain(lostHeight);
+      const otherWallet = await createOtherWallet(account);
+      const { transaction } = await otherWallet.pay(createRequest("invoice"));
+      const nonces = await blockedBatches.get(account)?.();
+      assert.equal(nonces?.[1], BigInt(transaction.nonce));
+      await assertPaidTotal(otherWallet, 2n);
+    });
+  }
+
+  test("does not pay twice if a transaction that was sent before the restore is delivered after it", async () => {
+    await (await createOtherWallet(22)).pay(createRequest("invoice"));
+    const { nonce, operation, expiry_height } = lostTransaction;
+    const [status] = await cluster.sendTransactions(22, [
+      { nonce: BigInt(nonce), operation, expiryHeight: BigInt(expiry_height) },
+    ]);
+    expectKnownFailure("no store fences a window whose claim is lost", () => {
+      assert.equal(status, "conflict");
+    });
   });
 
   test("detects the restore once the archive with the replaced header answers again", async (context) => {

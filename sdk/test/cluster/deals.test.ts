@@ -2,12 +2,26 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Cosigner, type FinalOutcome, type LedgerError, readDevelopmentKey } from "../../src/index.js";
+import {
+  type Cosigner,
+  type FinalOutcome,
+  type LedgerError,
+  readDevelopmentKey,
+  type Wallet,
+} from "../../src/index.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal } from "../support/wallets.js";
+
+function getOutcomeOrErrorCode(payment: Promise<FinalOutcome>): Promise<string> {
+  return payment.then(
+    ({ outcome }) => outcome,
+    (error: unknown) => (error as LedgerError).code,
+  );
+}
 
 // Each test has its own accounts.
 void describe("an applied deal", { concurrency: true }, () => {
@@ -35,13 +49,6 @@ void describe("an applied deal", { concurrency: true }, () => {
     );
     const legs = debitedAccounts.map((sender) => ({ sender, recipient: 1, amount: "0.01", currency: "USD" }));
     return { idempotencyKey: "quote-7", reference: "quote-7", legs, cosigners };
-  }
-
-  function getOutcomeOrErrorCode(payment: Promise<FinalOutcome>): Promise<string> {
-    return payment.then(
-      ({ outcome }) => outcome,
-      (error: unknown) => (error as LedgerError).code,
-    );
   }
 
   async function createScopedClient(account: number, ...otherAccounts: number[]) {
@@ -170,4 +177,39 @@ void describe("an applied deal", { concurrency: true }, () => {
       assert.equal(result, "possible_duplicate");
     });
   });
+});
+
+test("a pending deal is refused with a new key and from the other party, and its own key gets its outcome", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start();
+  const signalProvers = (signal: NodeJS.Signals) => {
+    for (const { pid } of cluster.listNodes("prover")) process.kill(pid, signal);
+  };
+  const [wallet, otherWallet] = await Promise.all([cluster.createWallet(10), cluster.createWallet(11)]);
+  // A wallet's first payment claims a window, which needs finality.
+  for (const party of [wallet, otherWallet]) await party.pay({ idempotencyKey: "first", recipient: 1, minorUnits: 1n });
+  const cosigners = await Promise.all(
+    [10, 11].map(async (account) => ({ account, signer: await readDevelopmentKey(cluster.walletSeedPath, account) })),
+  );
+  const legs = cosigners.map(({ account }) => ({ sender: account, recipient: 1, amount: "0.01" }));
+  const sendDeal = (sender: Wallet, idempotencyKey: string) =>
+    getOutcomeOrErrorCode(sender.payAtomically({ idempotencyKey, reference: "quote-7", legs, cosigners }));
+
+  const results: Promise<string>[] = [];
+  signalProvers("SIGSTOP");
+  try {
+    results.push(sendDeal(wallet, "first attempt"));
+    for (const url of cluster.listUrls()) {
+      const client = cluster.createClient({ urls: [url] });
+      await waitUntil(() => client.getAccount(11).then(({ balance, pendingBalance }) => balance !== pendingBalance));
+    }
+    results.push(sendDeal(wallet, "first attempt"), sendDeal(wallet, "retry"), sendDeal(otherWallet, "retry"));
+    // A search that ignores pending blocks ends within this time.
+    await sleep(3000);
+  } finally {
+    signalProvers("SIGCONT");
+  }
+  assert.deepEqual(await Promise.all(results), ["applied", "applied", "possible_duplicate", "possible_duplicate"]);
+  await assertPaidTotal(otherWallet, 2n);
 });
