@@ -145,6 +145,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
 - [backup-of-emptied-directory](backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
+- [backup-of-unreadable-pruned-height](backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
 - [backup-test-signal-race](backup-test-signal-race.md): A backup test raced with the backup
 - [backup-unrepaired-damage](backup-unrepaired-damage.md): Damage failed a backup, or kept it incomplete for good
 - [balance-files-misread](balance-files-misread.md): Balance and genesis account files were misread
@@ -159,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [clock-excursion-changes-closed-periods](clock-excursion-changes-closed-periods.md): Most clocks jumped ahead and returned, which changed closed periods
 - [closed-standard-streams](closed-standard-streams.md): A closed standard stream released the directory lock
 - [cluster-addresses-pinned](cluster-addresses-pinned.md): `--cluster` pinned each holder's index to an outdated address
+- [command-repeats-brokered-deal](command-repeats-brokered-deal.md): `transfer --legs` repeated a deal that a broker had applied
 - [compiler-hardening](compiler-hardening.md): The programs had no stack protector
 - [complete-backup-of-unmounted-volumes](complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete

@@ -67,9 +67,10 @@ class PrunedTimesTest(ClusterTestCase):
             shutil.rmtree(self.data_directory)
             shutil.copytree(self.get_path("outdated"), self.data_directory)
             self.assert_statement_matches_archive()
-        with self.subTest("backup of an unreadable file"), inject_unreadable_page(path, 0):
-            report = self.cluster.run_command("backup", node=TARGET, output=self.get_path("backup"))
-            self.assertEqual(report["unreadable_files"], [path.name])
+        for name in path.name, "pruned-height":
+            with self.subTest("backup of an unreadable file", name=name), inject_unreadable_page(path.parent / name, 0):
+                report = self.cluster.run_command("backup", node=TARGET, output=self.get_path(f"backup-{name}"))
+                self.assertEqual(report["unreadable_files"], [name])
         with self.subTest("unreadable file"):
             self.cluster.kill_node(TARGET)
             # The fault follows the inode, so a file that replaces this one is readable.

@@ -4,7 +4,8 @@ import json
 import shutil
 
 from api_client import call_operation, sign_transactions
-from deal_case import DealCase, make_old_exchange, make_old_redemption, post_transaction
+from deal_case import (OLD_REFERENCE, DealCase, make_cosignatures, make_old_exchange, make_old_redemption,
+                       post_transaction)
 from harness import SMALL_CLUSTER, run_command, send_http_request, wait_until
 from known_failure import expect_known_failure
 from payout_case import pause_finality
@@ -88,6 +89,22 @@ class RepeatedDraftTest(DealCase):
                 self.assertEqual(self.get_balance(wallet), "999996.00")
         for command in self.make_exchange(30, "old"), self.make_redemption(34, "old"):
             self.assertEqual(self.run_command(*command, nonce=900)["outcome"], "applied")
+
+    def test_only_debited_wallet_does_not_repeat_the_deal_of_a_broker(self):
+        command = "transfer", "--legs", self.write_legs([(84, 85, 3), (84, 86, 1)]), "--reference", "old"
+        # Without a cosigner in either transfer, the reference is no idempotency key.
+        for options in {}, {}, {"nonce": 500}:
+            self.assertEqual(self.run_command(*command, **options)["outcome"], "applied")
+        path = self.try_signed_draft(command)
+        legs = [{"sender": 84, "recipient": 86, "amount": "100"}, {"sender": 84, "recipient": 85, "amount": "300"}]
+        operation = {"kind": "atomic_transfer", "legs": legs, "reference": OLD_REFERENCE,
+                     "cosignatures": make_cosignatures([84])}
+        post_transaction(self.cluster, *sign_transactions(self.cluster, [(86, 900, operation)]))
+        for arguments in (command, (*command, "--nonce", 501), (*command, "--draft", self.create_path("json")),
+                          ("transaction", "sign", path, "--wallet", 84), ("transaction", "submit", path)):
+            self.assertIn("nonce 900 of wallet 86", self.assert_refused("possible_duplicate", *arguments))
+        self.assertEqual(self.run_command(*command, nonce=500)["outcome"], "applied")
+        self.assertEqual(self.get_balance(84), "999984.00")
 
     def test_pending_deal_without_a_net_change_is_not_repeated(self):
         path = self.try_signed_draft(("transfer", "--legs", self.write_legs([(53, 52, 1), (52, 54, 1)]),

@@ -20,6 +20,11 @@ bool is_deal(const Transaction& transaction) {
           !list_cosigners(transaction.sender, transaction.operation).empty());
 }
 
+bool can_repeat_deal(const Transaction& transaction) {
+  return is_deal(transaction) ||
+         (find_kind<AtomicTransfer>(transaction.operation) != nullptr && has_caller_reference(transaction.operation));
+}
+
 Operation normalize_deal(const Operation& operation) {
   const auto* transfer = find_kind<AtomicTransfer>(operation);
   if (transfer == nullptr) return replace_cosignatures(operation, {});

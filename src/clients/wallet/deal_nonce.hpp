@@ -14,6 +14,8 @@ inline constexpr Nonce draft_nonce_count = Nonce{1} << 22;
 inline constexpr uint32_t nonce_attempt_count_max = 64;
 
 bool is_deal(const Transaction& transaction);
+/// Also true for the legs of a single debited wallet, which are a deal if another wallet sends them.
+bool can_repeat_deal(const Transaction& transaction);
 /// Removes what differs between the attempts of one deal: the cosignatures and the order of the legs.
 Operation normalize_deal(const Operation& operation);
 bool is_same_deal(const Operation& left, const Operation& right);

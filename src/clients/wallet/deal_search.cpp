@@ -82,6 +82,7 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
     if (record.outcome != Outcome::applied) return;
     if (is_opening(entry, party.get_id())) opening_witnesses.insert(producer_index);
     if (!is_same_deal(entry.operation, transaction.operation)) return;
+    if (record.sender == transaction.sender && !is_deal(transaction)) return;
     duplicate_witnesses.insert(producer_index);
     search.duplicate = make_applied_deal_error(entry.position.height, {record.sender, record.first_nonce});
     if (duplicate_witnesses.size() < 2) {
@@ -126,15 +127,15 @@ DealSearch search_deal(Client& client, const Transaction& transaction, Duration 
   return search;
 }
 
-Status check_search(const DealSearch& search, Nonce nonce, bool is_confirmed) {
+Status check_search(const DealSearch& search, std::optional<Nonce> nonce, bool is_confirmed) {
   if (search.duplicate) return tl::unexpected(*search.duplicate);
   if (!search.failure || is_confirmed) return {};
   const std::string_view advice = search.failure->code == "forbidden" ? "with a token that covers that wallet too"
                                                                       : "later or with a longer --timeout";
   return make_error(search.failure->code,
                     "{}; this command had no effect. Repeat it {}. Only if no earlier version, other program or other "
-                    "issuer has applied this deal, add --nonce {}",
-                    search.failure->message, advice, nonce);
+                    "issuer has applied this deal, add {}",
+                    search.failure->message, advice, nonce ? fmt::format("--nonce {}", *nonce) : "an unused --nonce");
 }
 
 Result<Nonce> prove_next_deal_nonce(Wallet& sender, const Operation& deal) {
@@ -153,6 +154,10 @@ Result<Nonce> choose_deal_nonce(Client& client, const Transaction& transaction, 
     nonce = find_next_deal_nonce(transaction.operation, [&](Nonce next) { return search.used_nonces.contains(next); });
   if (nonce) PROOFLEDGER_RETURN_IF_ERROR(check_search(search, *nonce, /*is_confirmed=*/false));
   return nonce;
+}
+
+Status check_no_equal_deal(Client& client, const Transaction& transaction, Duration timeout) {
+  return check_search(search_deal(client, transaction, timeout), std::nullopt, /*is_confirmed=*/false);
 }
 
 Status check_deal(Client& client, const Transaction& transaction, Duration timeout, bool is_confirmed) {

@@ -172,11 +172,12 @@ Result<CommandOutput> run_operation(const OperationOptions& options, const Walle
                            .nonce = options.nonce,
                            .generates_reference = !options.reference,
                            .on_signed = std::bind_front(print_retry_options, sender_option)};
-  if (is_deal(transaction)) {
+  if (options.nonce && can_repeat_deal(transaction)) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_deal(*connection.client, transaction, connection.timeout, /*is_confirmed=*/true));
+  } else if (is_deal(transaction)) {
     request.choose_nonce = [&] { return choose_deal_nonce(*connection.client, transaction, connection.timeout); };
-    if (options.nonce)
-      PROOFLEDGER_RETURN_IF_ERROR(
-          check_deal(*connection.client, transaction, connection.timeout, /*is_confirmed=*/true));
+  } else if (can_repeat_deal(transaction)) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_no_equal_deal(*connection.client, transaction, connection.timeout));
   }
   if (is_draft) return write_draft(options, connection, request);
   const Result<SubmissionResult> result = identity ? sign_and_send(options, connection, request)

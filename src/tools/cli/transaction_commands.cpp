@@ -107,7 +107,7 @@ Status check_draft_nonce(const Transaction& transaction, bool is_confirmed) {
 /// `connection` is null for an offline signer.
 Status check_drafted_deal(const DraftOptions& options, const WalletConnection* connection,
                           const Transaction& transaction) {
-  if (connection == nullptr || !is_deal(transaction)) return {};
+  if (connection == nullptr || !can_repeat_deal(transaction)) return {};
   return check_deal(*connection->client, transaction, connection->timeout, options.expected_nonce.has_value());
 }
 

@@ -1,0 +1,16 @@
+# `transfer --legs` repeated a deal that a broker had applied
+
+**Found by** a model tester of the clients.
+
+**Symptom.** A broker applied legs that debit one other wallet, which cosigned. That wallet then sent the same legs and reference, and paid twice.
+
+**Cause.** The second transfer has no cosigner, so it is no deal, and the command did not search for one. [The SDK's fix](sdk-deal-search-gaps.md)
+of the same mistake had not been applied to the commands.
+
+**Fix.** Sending, drafting, signing and submitting search for every atomic transfer with the caller's reference. Two equal transfers conflict if either has a cosigner.
+
+**Test.** `test_only_debited_wallet_does_not_repeat_the_deal_of_a_broker`.
+
+**Cost.** Such a transfer reads its sender's whole statement from two producers, and needs a `--nonce` if that fails.
+
+**Open.** The two have different senders and so no common nonce: sent at once, both execute, as the README says of the SDK's deals.
