@@ -30,6 +30,11 @@ class AnchorSource {
   /// Returns an anchor at the highest of the observed transactions and the verified anchors.
   Result<CacheAnchor> create_anchor();
   Result<bool> verify_anchor(const CacheAnchor& anchor);
+  /// Like verify_anchor(), but discards the header hashes that were fetched before.
+  Result<bool> reverify_anchor(const CacheAnchor& anchor) {
+    header_hashes_.clear();
+    return verify_anchor(anchor);
+  }
   AnchorVerifier get_verifier() { return std::bind_front(&AnchorSource::verify_anchor, this); }
 
  private:

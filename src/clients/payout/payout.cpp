@@ -283,19 +283,30 @@ class PayoutRun {
   /// Sends the rows without a result. `new_nonces` are those that were unused before.
   Result<Progress> send_batch(const PayoutBatch& batch, const NonceSet& new_nonces, const EntryWaiter& wait_for_entry) {
     matched_payments_.reset();
-    Result<bool> is_sent = send_rows(wallet_, file_.rows, batch.first_row_nonce, wait_for_entry, options_.on_progress);
+    CacheAnchor entry_anchor;
+    const auto anchor_entry = [&]() -> Result<bool> {
+      Result<bool> has_entry = wait_for_entry();
+      if (!has_entry || !*has_entry) return has_entry;
+      return anchors_.create_anchor().map([&](const CacheAnchor& anchor) {
+        entry_anchor = anchor;
+        return true;
+      });
+    };
+    Result<bool> is_sent = send_rows(wallet_, file_.rows, batch.first_row_nonce, anchor_entry, options_.on_progress);
     // Under a quota, rows time out while others become final. Only a timeout without progress ends the run.
     for (uint64_t open_count = new_nonces.size(); !is_sent && is_sent.error().code == "timeout";) {
       const uint64_t previous_count = std::exchange(open_count, 0);
       file_.rows.visit_rows(
           [&](const PayoutRow& row) { open_count += row.result.status == RowStatus::unknown ? 1 : 0; });
       if (open_count == 0 || open_count == previous_count) break;
+      PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, entry_anchor));
       is_sent = send_rows(
           wallet_, file_.rows, batch.first_row_nonce,
           [&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); }, options_.on_progress);
     }
     PROOFLEDGER_RETURN_IF_ERROR(is_sent);
     if (!*is_sent) return Progress::repeat;
+    PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, entry_anchor));
     history_.record_rows(file_.rows, new_nonces);
 
     // After a cancellation, a concurrent run may have paid the rows with a later batch.
@@ -310,6 +321,41 @@ class PayoutRun {
     });
     const bool needs_step = has_lost_nonce || (has_failure && (may_retry_failures_ || options_.skips_paid_rows));
     return needs_step ? Progress::repeat : Progress::done;
+  }
+
+  /// Returns whether the chain has the block of `entry_anchor`, which covers the entry of `batch` and all earlier
+  /// payments, and has used every nonce of `batch` for which a row has a receipt.
+  Result<bool> verify_results(const PayoutBatch& batch, const CacheAnchor& entry_anchor) {
+    const Result<NonceSet> entry_nonces = wallet_.prove_used_nonces({batch.entry_nonce, batch.entry_nonce});
+    PROOFLEDGER_RETURN_IF_ERROR(entry_nonces);
+    if (entry_nonces->empty()) return false;
+    const Result<NonceSet> unused_nonces = wallet_.prove_unused_nonces(batch.get_row_nonces());
+    PROOFLEDGER_RETURN_IF_ERROR(unused_nonces);
+    bool has_lost_row = false;
+    if (!unused_nonces->empty()) {
+      file_.rows.visit_rows([&](const PayoutRow& row) {
+        has_lost_row |= row.result.status != RowStatus::unknown && contains(*unused_nonces, row.result.nonce);
+      });
+    }
+    if (has_lost_row) return false;
+    return anchors_.reverify_anchor(entry_anchor);
+  }
+
+  /// A receipt stays valid after a restore has replaced its block. Unless verify_results() holds, fails and sets every
+  /// row to `unknown`.
+  Status confirm_results(const PayoutBatch& batch, const CacheAnchor& entry_anchor) {
+    const Result<bool> is_confirmed = verify_results(batch, entry_anchor);
+    if (is_confirmed.value_or(false)) return {};
+    for (size_t index = 0; index < file_.rows.get_chunk_count(); ++index) {
+      RowChunk chunk = file_.rows.read_chunk(index);
+      for (PayoutRow& row : chunk) row.result = {.status = RowStatus::unknown, .nonce = row.result.nonce};
+      file_.rows.write_chunk(index, chunk);
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(is_confirmed);
+    return make_error("chain_mismatch",
+                      "the chain has lost the payout's entry at nonce {} or some of its rows during this run, as after "
+                      "a restore of the cluster. If the next run fails with payout_similar, add --skip-paid",
+                      batch.entry_nonce);
   }
 
   /// Sets match_ and the rows' results to what `payments` have paid.

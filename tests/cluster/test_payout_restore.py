@@ -1,0 +1,66 @@
+"""A payout that keeps running while the cluster is restored from backups that lack some of its rows."""
+
+import shutil
+import signal
+
+from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, wait_until, write_csv
+from known_failure import expect_known_failure
+from payout_case import ROW_FIRST_NONCE, fetch_executed_nonces, interrupt_command
+
+ROW_COUNT = 1500
+SENDER = 1
+RECIPIENT = 2
+
+
+class PayoutRestoreTest(ClusterTestCase):
+    def start_payout(self, cluster, **options):
+        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount", "reference"],
+                         [(RECIPIENT, "0.01", f"INV-{index}") for index in range(ROW_COUNT)])
+        return cluster.start_command("payout", file, "--from", SENDER, name="january", **options)
+
+    def count_paid_rows(self, cluster):
+        return cluster.export_balances()[RECIPIENT] - DEFAULT_BALANCE
+
+    def run_through_restore(self, cluster):
+        token_file = self.get_path(f"{self.id()}.token")
+        cluster.run_command("token", "issue", accounts="all", submissions_per_second=20, output=token_file)
+        cluster.stop()
+        backups = {node["name"]: self.get_path(f"{self.id()}-{node['name']}")
+                   for node in cluster.list_nodes("producer")}
+        for name, path in backups.items():
+            cluster.run_command("backup", node=name, output=path)
+        cluster.start()
+        command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
+        wait_until("100 rows are paid", lambda: self.count_paid_rows(cluster) >= 100)
+        command.process.send_signal(signal.SIGSTOP)
+        try:
+            self.assertLess(len(fetch_executed_nonces(cluster, SENDER)), ROW_COUNT)
+            cluster.stop()
+        finally:
+            command.process.send_signal(signal.SIGCONT)
+        for node in cluster.list_nodes("producer") + cluster.list_nodes("validator"):
+            shutil.rmtree(node["data_directory"])
+        for name, path in backups.items():
+            cluster.run_command("restore", path, node=name)
+        cluster.start(no_wait=True)
+        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5)
+        report = command.wait_for_json(1)
+        self.assert_error(report, "chain_mismatch", "restore")
+        self.assertEqual(report["outcomes"], {"unknown": ROW_COUNT})
+
+    def test_loss_of_the_entry_fails_the_run(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.run_through_restore(cluster)
+        row_nonces = [nonce for nonce in fetch_executed_nonces(cluster, SENDER) if nonce >= ROW_FIRST_NONCE]
+        # All rows have one recipient and amount, so each lost row resembles the paid ones.
+        self.start_payout(cluster, skip_paid=True, allow_repeats=True).wait_for_json(0)
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
+        with expect_known_failure("rows in flight execute on a restored chain that lacks their entry"):
+            self.assertEqual(len(row_nonces), 0)
+
+    def test_loss_of_rows_after_the_entry_fails_the_run(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        interrupt_command(cluster, SENDER, lambda: self.start_payout(cluster))
+        self.run_through_restore(cluster)
+        self.start_payout(cluster).wait_for_json(0)
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
