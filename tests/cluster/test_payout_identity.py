@@ -94,6 +94,26 @@ class PayoutIdentityTest(PayoutTestCase):
         self.assert_error(result, "payout_similar", "line 3")
         self.assert_paid_exactly(rows)
 
+    def test_later_revision_and_combined_markers_are_refused(self):
+        references = {"A-1 v9": "A-1 v10", "A-2 v1": "A-2 v3", "A-3 V1": "A-3 v2", "A-4 Rev A": "A-4 Rev B",
+                      "A-5": "Corrected A-5 v2", "A-6": "Corrected \u2013 A-6", "42": "Corrected 42",
+                      "New York Trading Co.": "New York Trading Co. v2"}
+        rows = [(1 + index, 100, reference) for index, reference in enumerate(references)]
+        self.run_payout(self.write_rows(rows))
+        revised_rows = [(recipient, 101, references[reference]) for recipient, _, reference in rows]
+        self.assert_error(self.run_payout(self.write_rows(revised_rows), 1), "payout_similar",
+                          f"{len(rows)} possibly repeated rows")
+        new_rows = [(1, 102, "A-11 v10"), (4, 102, "A-14 Rev B"), (7, 102, "Corrected 43")]
+        self.run_payout(self.write_rows(new_rows))
+        self.assert_paid_exactly(rows + new_rows)
+
+    def test_revision_with_another_marker_than_the_paid_one_is_refused(self):
+        self.run_payout(self.write_rows([(1, 100, "INV-1 v2")]))
+        self.start_payout(self.write_rows([(1, 110, "Corrected INV-1")])).process.communicate()
+        received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]
+        with expect_known_failure("the marker of a paid reference is not removed"):
+            self.assertEqual(received_amount, 100)
+
     def test_revision_of_a_late_amendment_is_refused(self):
         january, february, late_rows = [(1, 1, "A")], [(2, 2, "B")], [(3, 100, "INV-7")]
         self.run_payout(self.write_rows(january), name="jan")

@@ -1,32 +1,64 @@
 #include "payout/reference_revision.hpp"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 namespace proofledger {
 namespace {
 
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
 TEST(ReferenceRevision, RemovesOnlyARevisionMarkerAfterANumber) {
   for (const char* reference : {"INV-1b", "INV-1-R", "INV-1 v2", "INV-1_rev1", "INV-1 (corrected)", "INV-1 Corr."})
-    EXPECT_EQ(find_original_reference(reference), "INV-1") << reference;
+    EXPECT_THAT(list_earlier_references(reference), Contains("INV-1")) << reference;
   for (const char* reference : {"", "b", "1", "INV-1", "INV-10", "INV-1-2", "2027-Q1", "2027-01 bonus", "Plan B", "v2"})
-    EXPECT_EQ(find_original_reference(reference), "") << reference;
+    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
 }
 
 TEST(ReferenceRevision, RemovesAMarkerOfSeveralTokensOrAtTheStart) {
   for (const char* reference : {"INV-1 rev 2", "INV-1 Rev.2", "INV-1 Rev A", "INV-1-R01", "INV-1, corrected",
                                 "INV-1 revision", "INV-1 [corrected]", "INV-1 – corrected", "Corrected: INV-1"})
-    EXPECT_EQ(find_original_reference(reference), "INV-1") << reference;
-  EXPECT_EQ(find_original_reference("Salary January v2"), "Salary January");
-  EXPECT_EQ(find_original_reference("給与 corrected"), "給与");
+    EXPECT_THAT(list_earlier_references(reference), Contains("INV-1")) << reference;
+  EXPECT_THAT(list_earlier_references("Salary January v2"), Contains("Salary January"));
+  EXPECT_THAT(list_earlier_references("給与 corrected"), Contains("給与"));
   for (const char* reference : {"corrected", "Rev 2", "Rev A", "Newton 1", "INV-R1001", "–v2"})
-    EXPECT_EQ(find_original_reference(reference), "") << reference;
+    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
 }
 
 TEST(ReferenceRevision, DecrementsOnlyARevisionNumber) {
-  EXPECT_EQ(find_previous_revision("INV-1 v2"), "INV-1 v1");
-  EXPECT_EQ(find_previous_revision("INV-1 (rev 03)"), "INV-1 (rev 02)");
-  for (const char* reference : {"", ".", "INV-2", "INV-1 v1", "INV-1b", "2027-Q2"})
-    EXPECT_EQ(find_previous_revision(reference), "") << reference;
+  EXPECT_THAT(list_earlier_references("INV-1 v2"),
+              ElementsAre("INV-1", "INV-1 V0", "INV-1 V1", "INV-1 v0", "INV-1 v1"));
+  EXPECT_THAT(list_earlier_references("INV-1 (rev 03)"), Contains("INV-1 (rev 02)"));
+  EXPECT_THAT(list_earlier_references("INV-1b"), ElementsAre("INV-1"));
+  for (const char* reference : {"", ".", "INV-2", "2027-Q2", "Fee 2.0", "-5", "(Jan) rent"})
+    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
+}
+
+TEST(ReferenceRevision, ListsExactlyTheEarlierRevisionsOfTheSameOriginal) {
+  const std::vector<std::string> originals{"INV-1", "INV-11", "42", "PO-1A", "PO-1B", "New York Co.", "[A-1]", "給与"};
+  for (const char* pattern : {"{0} v{1}", "{0}-R{1:02}", "{0} (rev {1})", "{0} Rev {2:c}", "{0} v{1}.0"}) {
+    const auto format_revision = [&](const std::string& original, int number) {
+      return fmt::format(fmt::runtime(pattern), original, number, 'A' + number - 1);
+    };
+    for (const char* prefix : {"", "Corrected ", "Corrected – ", "UPDATED: "}) {
+      for (const std::string& original : originals) {
+        for (int number = 1; number <= 10; ++number) {
+          const std::string revision = prefix + format_revision(original, number);
+          const std::set<std::string> references = list_earlier_references(revision);
+          for (const std::string& other : originals) {
+            ASSERT_EQ(references.contains(other), other == original) << revision << ", " << other;
+            for (int paid_number = 1; paid_number <= 10; ++paid_number) {
+              const bool is_earlier = paid_number < number || (paid_number == number && *prefix != 0);
+              const std::string paid = format_revision(other, paid_number);
+              ASSERT_EQ(references.contains(paid), other == original && is_earlier) << revision << ", " << paid;
+            }
+          }
+        }
+      }
+    }
+  }
 }
 
 }  // namespace

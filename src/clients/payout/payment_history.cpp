@@ -24,14 +24,16 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
     for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
       for (const PayoutRow& row : rows.read_chunk(chunk_index)) {
         if (!search.selects_row(row)) continue;
-        transfers.push_back(search.project_row(row));
-        line_numbers.push_back(row.line_number);
+        search.project_row(row, transfers);
+        line_numbers.resize(transfers.size(), row.line_number);
       }
     }
     if (transfers.empty()) break;
     RowTable table(std::move(transfers), search.rule);
     PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search));
+    std::optional<uint64_t> previous_line_number;
     for (const auto& [row_index, paid] : std::move(table).take_matches()) {
+      if (std::exchange(previous_line_number, line_numbers[row_index]) == line_numbers[row_index]) continue;
       on_match(line_numbers[row_index], paid);
       if (search.rule == MatchRule::equal) search.remove_payment(paid);
     }

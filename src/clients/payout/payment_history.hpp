@@ -25,8 +25,9 @@ struct HistorySearch {
   RowSelector selects_row = is_row_unpaid;
   /// Searched in addition to `payments`.
   std::vector<PaidTransfer> cosigned_legs;
-  /// Returns the fields of a selected row that are compared.
-  std::function<Transfer(const PayoutRow&)> project_row = &PayoutRow::transfer;
+  /// Appends the transfers that are compared for a selected row. The row gets the match of the first that has one.
+  std::function<void(const PayoutRow&, std::vector<Transfer>&)> project_row =
+      [](const PayoutRow& row, std::vector<Transfer>& transfers) { transfers.push_back(row.transfer); };
 
   void remove_payment(const PaidTransfer& paid) {
     if (paid.foreign_sender) {

@@ -1,15 +1,14 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
 namespace proofledger {
 
-/// Returns "INV-1" for a revised reference such as "INV-1b", "Corrected INV-1" or "INV-1-v2", and otherwise nothing.
-std::string find_original_reference(std::string_view reference);
-/// Returns the second candidate of an ambiguous `reference`: "PO-1A" for "Corrected PO-1A", and "Inc." for "Inc. v2".
-std::string find_alternative_original(std::string_view reference);
-/// Returns "INV-1 v1" for "INV-1 v2", and nothing unless `reference` has a revision number that ends in 2 to 9.
-std::string find_previous_revision(std::string_view reference);
+/// Returns the references that `reference` may revise: those with up to three markers removed, or with a lower revision
+/// number or letter. "Corrected INV-1 v2" yields "INV-1", "INV-1 v1" and "INV-1 v2", among others. The ledger has only
+/// the hash of a long reference, so paid references cannot be normalized instead.
+std::set<std::string> list_earlier_references(std::string_view reference);
 
 }  // namespace proofledger

@@ -151,20 +151,16 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& se
               format_removal_advice() + " without --skip-paid"};
 }
 
-RepeatCheck::AdvisedSearch RepeatCheck::make_revision_search(const ComparisonSet& set,
-                                                             std::string (*find_reference)(std::string_view)) {
-  const auto has_revised_reference = [&set, find_reference](const PayoutRow& row) {
-    return set.selects_row(row) && !find_reference(row.reference_text).empty();
+RepeatCheck::AdvisedSearch RepeatCheck::make_revision_search(const ComparisonSet& set) {
+  // No payment has the amount 0, so only the reference can match. Those that derive from a valid one are valid.
+  const auto project_row = [](const PayoutRow& row, std::vector<Transfer>& transfers) {
+    for (const std::string& reference : list_earlier_references(row.reference_text))
+      transfers.push_back({row.transfer.recipient, 0, encode_reference(reference).value()});
   };
-  // No payment has the amount 0, so only the original reference can match. A part of a valid reference is valid.
-  const auto project_row = [find_reference](const PayoutRow& row) {
-    return Transfer{row.transfer.recipient, 0, encode_reference(find_reference(row.reference_text)).value()};
-  };
-  return {{.payments = set.payout_payments + set.late_payments,
-           .selects_row = has_revised_reference,
-           .project_row = project_row},
-          "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
-          "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
+  return {
+      {.payments = set.payout_payments + set.late_payments, .selects_row = set.selects_row, .project_row = project_row},
+      "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
+      "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
 }
 
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
@@ -210,11 +206,7 @@ Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& count
                          : "",
                      removal_advice)});
   }
-  if (selection_.payout.empty()) {
-    searches.push_back(make_revision_search(set, find_original_reference));
-    searches.push_back(make_revision_search(set, find_alternative_original));
-    searches.push_back(make_revision_search(set, find_previous_revision));
-  }
+  if (selection_.payout.empty()) searches.push_back(make_revision_search(set));
   if (set.has_new_rows) {
     searches.push_back({{.payments = counted_payments, .rule = MatchRule::equal},
                         "Each is a duplicate of a paid row of the file; remove it unless it is a further payment"});

@@ -77,9 +77,8 @@ class RepeatCheck {
   Status check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const;
   AdvisedSearch make_late_search(const ComparisonSet& set, MatchRule rule) const;
   AdvisedSearch make_cosigned_search(const ComparisonSet& set, MatchRule rule) const;
-  /// Finds the rows for which `find_reference` returns the reference of another payout's payment. The result refers to
-  /// `set`.
-  static AdvisedSearch make_revision_search(const ComparisonSet& set, std::string (*find_reference)(std::string_view));
+  /// Finds the rows whose reference may revise that of another payout's payment.
+  static AdvisedSearch make_revision_search(const ComparisonSet& set);
   Status check_new_name(const ComparisonSet& set) const;
   /// Fails with `code` if any search has a match, and lists the matches of each search with its advice.
   Status refuse_matches(const ErrorCode& code, const std::vector<AdvisedSearch>& searches) const;

@@ -1,0 +1,13 @@
+# `v10` after `v9`, and combined markers, were paid again
+
+**Found by.** A model tester of the clients.
+
+**Symptom.** `v10` after `v9`, `v3` after `v1`, `Rev B` after `Rev A`, `Corrected INV-1 v2` and `Corrected 42` were paid beside their originals.
+
+**Cause.** Three functions each derived one candidate, by removing one marker or decrementing one digit.
+
+**Fix.** One function lists all references that result from removing up to three markers and lowering the revision by up to nine. One search compares them all.
+
+**Test.** `test_later_revision_and_combined_markers_are_refused` fails without the fix. `ListsExactlyTheEarlierRevisionsOfTheSameOriginal` checks both directions for all small cases.
+
+**Open.** `Corrected INV-1` after `INV-1 v2` is paid. The marker of a paid reference is not removed, because the cache has only its fingerprint, and the ledger only the hash of a long one.
