@@ -392,6 +392,81 @@ TEST(PayoutFile, RefusesASplitAmountWithADashForItsDecimals) {
     expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n2,{}", amount).c_str()});
 }
 
+/// Returns a row whose reference has a label if bit 0 of `label_mask` is set, and whose name has one if bit 1 is.
+std::string format_supplier_row(unsigned recipient, unsigned amount, unsigned label_mask) {
+  return fmt::format("{},{}.00,{},{}\n", recipient, amount, (label_mask & 1) != 0 ? "Total care plan" : "INV-1",
+                     (label_mask & 2) != 0 ? "Total Produce" : "Acme");
+}
+
+TEST(PayoutFile, NoCombinationOfLabelledPaymentsHidesATotalOrIsRefused) {
+  for (unsigned label_mask = 0; label_mask < 256; ++label_mask) {
+    for (const unsigned recipient_step : {0U, 1U}) {
+      const std::string prefix = "recipient,amount,reference,name\n" + format_supplier_row(7, 20, label_mask);
+      std::string group;
+      for (unsigned index = 1; index <= 3; ++index)
+        group += format_supplier_row(7 + index * recipient_step, 200U >> index, label_mask >> (2 * index));
+      expect_refusals("ok", {(prefix + group).c_str()});
+      for (const char* total : {"7,175.00,Batch total,\n", "7,175.00,Total February,Total Produce\n"}) {
+        expect_refusals("totals_row", {fmt::format("{}{}{}", prefix, total, group).c_str(),
+                                       fmt::format("{}{}{}", prefix, group, total).c_str()});
+      }
+    }
+  }
+}
+
+TEST(PayoutFile, EqualLabelsInDifferentColumnsAreDistinct) {
+  expect_refusals("totals_row", {"recipient,amount,reference,name\n8,5.00,INV-2,Acme\n7,100.00,Fuel,Total\n"
+                                 "7,50.00,Oil,Total\n7,150.00,Total,"});
+}
+
+TEST(PayoutFile, RefusesASplitAmountWithAnyTerminator) {
+  const std::array marks{"", ".", "/", "=", "-", "–", "—", "−", "*", ":", " /", ". "};
+  for (const char* first : marks) {
+    for (const char* second : marks) {
+      const auto format_file = [&](const char* fields) {
+        return fmt::format("recipient,amount,reference\n7,{}{}{}\n8,10.00,INV-2", fields, first, second);
+      };
+      expect_refusals("amount_invalid", {format_file("1,250").c_str(), format_file("12,50").c_str()});
+      expect_refusals("ok", {format_file("1.00,250").c_str(), format_file("1,2500").c_str()});
+    }
+  }
+}
+
+TEST(PayoutFile, RefusesAThousandsGroupBeforeAWordUnlessTheColumnHasSuchValues) {
+  const char* text = "recipient,amount,reference\n7,1,250 net\n8,10.00,1002";
+  expect_refusals("amount_invalid", {text});
+  expect_refusals("ok", {text}, {.has_integer_amounts = true});
+  expect_refusals("ok", {"recipient,amount,note\n7,900,250 chairs\n8,10.50,2 desks"});
+  for (const char* note : {"20%", "100 %", "100 Main Street", "123A", "101-B", "12月", "1/2", "250-17", "1st", "18+"})
+    expect_refusals("ok", {fmt::format("recipient,amount,note\n7,500,{}", note).c_str()});
+}
+
+TEST(PayoutFile, RefusesAShortRowOnlyIfItHasASecondReading) {
+  for (const char delimiter : {';', '\t', '|'}) {
+    const auto expect_code = [&](const std::string& code, std::string text) {
+      std::ranges::replace(text, ';', delimiter);
+      expect_refusals(code, {text.c_str()});
+    };
+    for (const std::string text :
+         {"id;recipient;amount;reference\n8;20;1002", "recipient;hours;amount;reference\n8;20.00;1002",
+          "id;amount;recipient;reference\n20.00;8;12", "name;id;recipient;amount;reference\nAna;8;20;1002"}) {
+      expect_code("csv_invalid", text);
+      expect_code("ok", text + ";");
+    }
+    for (const char* text : {"recipient;amount;reference;note\n8;20", "name;recipient;amount;reference\nAna;8;20",
+                             "recipient;name;amount;reference\n8;Ana;20", "id;name;recipient;amount;note\n1;Ana;8;20",
+                             "id;recipient;amount;reference\n1;pl-0000000042-1135;20"})
+      expect_code("ok", text);
+  }
+}
+
+TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
+  for (const char* text : {"recipient,amount,note\n7,1,250 per month", "recipient;amount;reference\n8;1002"}) {
+    const bool is_accepted = read_text(text).has_value();
+    expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
+  }
+}
+
 TEST(PayoutFile, AcceptsASumThatHasItsOwnRecipientOrTheSameText) {
   expect_refusals("ok", {"name,recipient,amount,type\nAna,2,5,Weekly\nBo,3,5,Weekly\nCy,4,10,Lump sum",
                          "name,recipient,amount\nAna,2,5\nBo,3,5\nDim Sum House,4,10",

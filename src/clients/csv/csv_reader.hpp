@@ -43,6 +43,8 @@ class CsvTableHandler {
   virtual Status handle_title(const CsvFields& /*fields*/) { return {}; }
   /// `fields` end with the last name.
   virtual Status handle_header(const CsvFields& fields, char delimiter) = 0;
+  /// Precedes handle_row() for a row with fewer `fields` than the header, which is then padded with empty ones.
+  virtual Status check_short_row(const CsvFields& /*fields*/) const { return {}; }
   /// `fields` has the size of the header, and may be modified.
   virtual Status handle_row(CsvFields& fields, size_t line_number) = 0;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sodium/crypto_shorthash_siphash24.h>
 
+#include <boost/locale/encoding_utf.hpp>
 #include <map>
 #include <regex>
 #include <set>
@@ -46,6 +47,18 @@ bool resembles_currency_column(const std::string& name) {
   const std::string normalized_name = normalize_column_name(name);
   return std::ranges::any_of(std::array{"currenc", "hrung", "valuta"},
                              [&](const char* part) { return normalized_name.find(part) != std::string::npos; });
+}
+
+/// Returns true if `suffix` has only the punctuation that may end an amount, as in 250.- and 250/=.
+bool is_amount_terminator(std::string_view suffix) {
+  return boost::locale::conv::utf_to_utf<char32_t>(std::string(suffix))
+             .find_first_not_of(U" \u00A0\u202F.:/=*-\u2010\u2011\u2012\u2013\u2014\u2015\u2212") ==
+         std::u32string::npos;
+}
+
+/// Returns true if `suffix` is a space and one word, as in "250 net".
+bool is_single_word(std::string_view suffix) {
+  return suffix.size() > 1 && suffix.find_last_of(' ') == 0 && std::ispunct(static_cast<uint8_t>(suffix[1])) == 0;
 }
 
 class PayoutTable : public CsvTableHandler {
@@ -93,6 +106,29 @@ class PayoutTable : public CsvTableHandler {
     });
   }
 
+  /// Fails if the row is also a valid payment with the missing fields before its recipient or amount.
+  Status check_short_row(const CsvFields& fields) const override {
+    const auto [first_column, last_column] = std::minmax(columns_.recipient, columns_.amount);
+    // The empty recipient or amount is refused later.
+    if (last_column >= fields.size()) return {};
+    for (size_t last_shift = 1; last_shift <= header_.size() - fields.size() && last_shift < last_column;
+         ++last_shift) {
+      for (size_t first_shift = 0; first_shift <= std::min(last_shift, first_column); ++first_shift) {
+        if (first_column - first_shift >= last_column - last_shift) continue;
+        const auto get_field = [&](size_t column) -> const std::string& {
+          return fields[column - (column == first_column ? first_shift : last_shift)];
+        };
+        if (!find_account(get_field(columns_.recipient)) || !is_valid_amount(get_field(columns_.amount))) continue;
+        return make_error("csv_invalid",
+                          "expected {} fields, got {}, so the row may also mean recipient {} and amount {}; add a "
+                          "delimiter for each empty field",
+                          header_.size(), fields.size(), quote_field(get_field(columns_.recipient)),
+                          quote_field(get_field(columns_.amount)));
+      }
+    }
+    return {};
+  }
+
   Status handle_row(CsvFields& fields, size_t line_number) override {
     const Status status =
         check_currencies(fields, line_number).and_then([&] { return check_other_candidates(fields); });
@@ -121,6 +157,7 @@ class PayoutTable : public CsvTableHandler {
 
   ExtraColumns finish_table() const {
     split_amount_.report_to(errors_);
+    split_before_word_.report_to(errors_);
     for (const auto& [index, check] : currency_checks_) {
       if (auto mismatch = check.find_mismatch()) {
         mismatch->second.message += "; if the column has another meaning, give --ignore-column";
@@ -145,12 +182,13 @@ class PayoutTable : public CsvTableHandler {
     return field.starts_with("pl-") || field.starts_with("PL-");
   }
 
+  bool is_valid_amount(std::string_view text) const {
+    return parse_spreadsheet_amount(text, currency_, '.') || parse_spreadsheet_amount(text, currency_, ',');
+  }
+
   bool resembles_payment(const CsvFields& fields) const {
     const auto is_account = [](const std::string& field) { return find_account(field).has_value(); };
-    const auto is_amount = [&](const std::string& field) {
-      return !is_account(field) &&
-             (parse_spreadsheet_amount(field, currency_, '.') || parse_spreadsheet_amount(field, currency_, ','));
-    };
+    const auto is_amount = [&](const std::string& field) { return !is_account(field) && is_valid_amount(field); };
     static const std::regex total_label("(grand|control|batch)?(total|sum)(amount|value)?");
     for (size_t index = 0; index < fields.size(); ++index) {
       const bool is_total = index > 0 && std::regex_match(normalize_column_name(fields[index - 1]), total_label);
@@ -211,6 +249,7 @@ class PayoutTable : public CsvTableHandler {
 
   /// The row 7,1,250.00 has as many fields as a header with a third column. 1,250 and 12,50 may also be an integer and
   /// a numeric reference, which they are if that column has an integer in a row that no split can have produced.
+  /// The same holds for "1,250 net", with a number and a word in that row.
   void check_split_amount(const CsvFields& fields, size_t line_number) {
     const std::string& amount = fields[columns_.amount];
     const std::string& next_field = fields[columns_.amount + 1];
@@ -223,28 +262,31 @@ class PayoutTable : public CsvTableHandler {
     // The unit of 12,50 € need not be the sender's.
     const size_t number_end = joined.find_last_of(digits) + 1;
     const std::string_view suffix = std::string_view(joined).substr(number_end);
-    // Whatever follows 1,250.00 is a unit, as are a dash for no decimals and the "Ft" and "Fr." of forints and francs.
+    // Whatever follows 1,250.00 is a unit, as are a terminator and the "Ft" and "Fr." of forints and francs.
     const bool has_group_and_decimals = leading_digit_count == 3 && next_field.substr(3, 1) == "." &&
                                         number_end > amount.size() + 1 + leading_digit_count;
-    const bool has_unit =
-        !is_integer &&
-        (has_group_and_decimals || is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
-         std::ranges::count(std::array{"/-", ".-", ".--", ".\u2013", " Ft", " Fr", " Fr."}, suffix) != 0);
-    const std::string_view number = std::string_view(joined).substr(0, has_unit ? number_end : joined.size());
-    if (!parse_spreadsheet_amount(number, currency_, '.') && !parse_spreadsheet_amount(number, currency_, ',')) {
+    const bool has_unit = !is_integer && (has_group_and_decimals || is_unit_name(suffix) ||
+                                          is_currency_abbreviation(suffix) || is_amount_terminator(suffix) ||
+                                          std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0);
+    const bool has_word = !has_unit && is_single_word(std::string_view(next_field).substr(leading_digit_count));
+    if (!is_valid_amount(std::string_view(joined).substr(0, has_unit || has_word ? number_end : joined.size()))) {
       split_amount_.is_refuted |=
           is_integer && (amount.find_first_of(".,") != std::string::npos || leading_digit_count > 3);
+      split_before_word_.is_refuted |= has_word;
       return;
     }
+    if (has_word && (leading_digit_count != 3 || mapping_.has_integer_amounts)) return;
+    const bool is_tentative = is_integer || has_word;
     const Error error{"amount_invalid",
                       fmt::format("amount {} and the next field may be the one amount {}, which needs quotation marks; "
                                   "if they are two values, {}",
                                   quote_field(amount), quote_field(joined),
-                                  is_integer ? "give --integer-amounts" : "write the amount with decimals")};
-    if (!is_integer) {
+                                  is_tentative ? "give --integer-amounts" : "write the amount with decimals")};
+    TentativeError& tentative_error = has_word ? split_before_word_ : split_amount_;
+    if (!is_tentative) {
       errors_.add_error(line_number, error);
-    } else if (split_amount_.needs_occurrence()) {
-      split_amount_.first_occurrence.emplace(line_number, error);
+    } else if (tentative_error.needs_occurrence()) {
+      tentative_error.first_occurrence.emplace(line_number, error);
     }
   }
 
@@ -261,6 +303,7 @@ class PayoutTable : public CsvTableHandler {
   RowTextReader text_reader_;
   bool may_split_amounts_ = false;
   TentativeError split_amount_;
+  TentativeError split_before_word_;
   /// By column index.
   std::map<size_t, CurrencyColumnCheck> currency_checks_;
   std::set<size_t> partly_digested_columns_;

@@ -16,7 +16,7 @@ struct RowText {
   size_t digest = 0;
   /// A field with a word such as "Subtotal", if any.
   std::string label;
-  /// Covers all such fields, untruncated and without their digits.
+  /// Covers all such fields, untruncated and without their digits, and their column indexes.
   size_t label_digest = 0;
 };
 

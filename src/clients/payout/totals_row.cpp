@@ -73,7 +73,7 @@ RowText RowTextReader::read_text(const CsvFields& fields, std::span<const size_t
     const bool has_changed = std::exchange(column_digests_[index], digest) != digest;
     boost::hash_combine(text.digest, digest);
     if (!may_be_total_label(field)) continue;
-    boost::hash_combine(text.label_digest, digest);
+    boost::hash_combine(text.label_digest, std::pair(index, digest));
     // A supplier "Total Wine" in every row must not hide a "Subtotal" in another column.
     if (const std::pair priority(has_changed, is_plain_label(field)); priority >= label_priority) {
       label_priority = priority;
@@ -87,7 +87,7 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
   const bool follows_same_recipient = std::exchange(previous_recipient_, recipient) == recipient;
   const bool has_same_text = std::exchange(previous_text_digest_, text.digest) == text.digest;
   const bool has_same_label = std::exchange(previous_label_digest_, text.label_digest) == text.label_digest;
-  if (!follows_same_recipient || text.label.empty()) labelled_run_heading_.reset();
+  if (!follows_same_recipient) recipient_start_index_ = row_count_;
   const bool is_sum = (follows_same_recipient && run_row_count_ >= 2 && amount == run_sum_) ||
                       ((follows_same_recipient || recipient == row_count_) && row_count_ >= 3 && amount == sum_);
   const bool extends_run = follows_same_recipient && has_same_text;
@@ -97,10 +97,10 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
   const bool is_payment = std::ranges::count(payment_lines_, line_number) != 0;
   const bool is_evident_total = is_sum && !has_same_text;
   if (is_payment || (text.label.empty() && !is_evident_total)) {
-    ++group_row_count_;
+    group_headings_.clear();
     unsummed_rows_.emplace_back(recipient, amount);
   } else {
-    const LabelledRow row{line_number, amount, text.label, text.label_digest};
+    const LabelledRow row{line_number, amount, text.label, text.label_digest, row_count_};
     const bool ends_recipient_rows = follows_same_recipient && !has_same_label && is_plain_label(row.label);
     const bool is_total = is_evident_total || ends_recipient_rows || is_subtotal_label(row.label) ||
                           is_sum_of_rows_above(row, follows_same_recipient) || is_sum_of_recipient(row, recipient);
@@ -112,22 +112,21 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
     }
     LabelledPayments& payments = labelled_payments_[recipient];
     payments = {payments.sum + amount, row.label_digest};
-    check_labelled_run(row);
-    heading_row_ = row;
-    has_heading_recipient_ = true;
+    last_label_indexes_[row.label_digest] = row.index;
+    pending_headings_.emplace(sum_ + 2 * amount, row);
     if (row_count_ == 0) first_row_ = row;
   }
   start_sums_.push_back(sum_);
   ++row_count_;
   sum_ += amount;
-  has_heading_recipient_ &= group_row_count_ == 0 || follows_same_recipient;
-  if (has_heading_recipient_ && is_sum_of_group()) finish_group();
+  match_headings();
 }
 
 bool TotalsRowCheck::is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const {
   if (row.amount == sum_ && is_plain_label(row.label)) return true;
   // A label that the previous payment has too, such as "Invoice total", does not distinguish this row from it.
-  if (group_row_count_ == 0 && heading_row_ && heading_row_->label_digest == row.label_digest) return false;
+  const auto last_index = last_label_indexes_.find(row.label_digest);
+  if (last_index != last_label_indexes_.end() && last_index->second + 1 == row.index) return false;
   if (row.amount == sum_ && row_count_ >= 2) return true;
   const auto start = std::ranges::lower_bound(start_sums_, sum_ - row.amount);
   return row.amount <= sum_ && start != start_sums_.end() && *start == sum_ - row.amount &&
@@ -143,12 +142,6 @@ bool TotalsRowCheck::is_sum_of_recipient(const LabelledRow& row, AccountId recip
           row.amount == unlabelled_sum + entry->second.sum);
 }
 
-bool TotalsRowCheck::is_sum_of_group() const {
-  return heading_row_ &&
-         group_row_count_ >= (has_heading_recipient_ ? 1 : get_summand_count_min(heading_row_->label)) &&
-         heading_row_->amount == sum_ - start_sums_[start_sums_.size() - group_row_count_];
-}
-
 Amount TotalsRowCheck::compute_recipient_sum(AccountId recipient) {
   for (const auto& [row_recipient, amount] : std::exchange(unsummed_rows_, {}))
     recipient_sums_[row_recipient] += amount;
@@ -156,16 +149,17 @@ Amount TotalsRowCheck::compute_recipient_sum(AccountId recipient) {
   return entry == recipient_sums_.end() ? 0 : entry->second;
 }
 
-void TotalsRowCheck::check_labelled_run(const LabelledRow& row) {
-  if (!labelled_run_heading_ || labelled_run_heading_->label_digest == row.label_digest) {
-    labelled_run_heading_ = row;
-    labelled_run_sum_ = 0;
-    return;
+void TotalsRowCheck::match_headings() {
+  while (!pending_headings_.empty() && pending_headings_.begin()->first <= sum_) {
+    const auto node = pending_headings_.extract(pending_headings_.begin());
+    const LabelledRow& row = node.mapped();
+    if (node.key() != sum_ || last_label_indexes_.at(row.label_digest) != row.index) continue;
+    if (row.index >= recipient_start_index_) {
+      report_heading(row);
+    } else if (row_count_ - row.index > get_summand_count_min(row.label)) {
+      group_headings_.push_back(row);
+    }
   }
-  labelled_run_sum_ += row.amount;
-  if (labelled_run_sum_ != labelled_run_heading_->amount) return;
-  report_heading(*labelled_run_heading_);
-  labelled_run_heading_.reset();
 }
 
 void TotalsRowCheck::report_heading(const LabelledRow& row) {
@@ -174,9 +168,7 @@ void TotalsRowCheck::report_heading(const LabelledRow& row) {
 }
 
 void TotalsRowCheck::finish_group() {
-  if (heading_row_ && is_sum_of_group()) report_heading(*heading_row_);
-  heading_row_.reset();
-  group_row_count_ = 0;
+  for (const LabelledRow& row : std::exchange(group_headings_, {})) report_heading(row);
 }
 
 void TotalsRowCheck::finish_file() {

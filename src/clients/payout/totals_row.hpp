@@ -3,6 +3,7 @@
 // A totals row can have a valid recipient, such as the row count.
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "csv/csv_reader.hpp"
 #include "ledger/transaction.hpp"
@@ -24,7 +25,8 @@ class RowTextReader {
 /// has that row's recipient or the row count as its own. A run is consecutive rows with one recipient and text.
 ///
 /// A row with a label may also be the sum of all other rows, of any number of rows directly above it, of its
-/// recipient's rows above it or directly below it, or of all unlabelled rows directly below it.
+/// recipient's rows above it, or of a group. A group is any number of rows directly below it, none with the same label,
+/// that all have its recipient or that end before a labelled row or at the end of the file.
 class TotalsRowCheck {
  public:
   /// The rows at `payment_lines` are never reported.
@@ -41,6 +43,8 @@ class TotalsRowCheck {
     Amount amount = 0;
     std::string label;
     size_t label_digest = 0;
+    /// row_count_ before the row.
+    uint64_t index = 0;
   };
 
   struct LabelledPayments {
@@ -49,15 +53,13 @@ class TotalsRowCheck {
   };
 
   bool is_sum_of_recipient(const LabelledRow& row, AccountId recipient);
-  /// Returns true if heading_row_ has the sum of the group so far.
-  bool is_sum_of_group() const;
   bool is_sum_of_rows_above(const LabelledRow& row, bool follows_same_recipient) const;
   /// Returns the sum of the unlabelled rows of `recipient` so far.
   Amount compute_recipient_sum(AccountId recipient);
-  /// Reports labelled_run_heading_ if `row` completes its sum.
-  void check_labelled_run(const LabelledRow& row);
+  /// Resolves the pending_headings_ that sum_ has reached.
+  void match_headings();
   void report_heading(const LabelledRow& row);
-  /// Checks heading_row_, and starts the next group.
+  /// Reports group_headings_.
   void finish_group();
   void report_row(const LabelledRow& row);
 
@@ -66,20 +68,19 @@ class TotalsRowCheck {
   uint64_t row_count_ = 0;
   Amount sum_ = 0;
   std::optional<LabelledRow> first_row_;
-  /// The labelled row directly above the group, unless it is reported.
-  std::optional<LabelledRow> heading_row_;
-  /// The group is the unlabelled rows since the last labelled one.
-  size_t group_row_count_ = 0;
-  /// Every row of the group has the recipient of heading_row_.
-  bool has_heading_recipient_ = false;
+  /// The labelled rows, by the value of sum_ at which the rows below them add up to their amount.
+  std::multimap<Amount, LabelledRow> pending_headings_;
+  /// Those that are totals if their group ends with the previous row.
+  std::vector<LabelledRow> group_headings_;
+  /// By label digest: the index of the last row with it.
+  boost::unordered_flat_map<size_t, uint64_t> last_label_indexes_;
+  /// All rows from this index on have previous_recipient_.
+  uint64_t recipient_start_index_ = 0;
   /// For each row since the last total of the rows above it: sum_ before that row.
   std::vector<Amount> start_sums_;
   std::optional<AccountId> previous_recipient_;
   size_t previous_text_digest_ = 0;
   size_t previous_label_digest_ = 0;
-  /// A labelled row, and the sum of its recipient's rows directly below it that have another label.
-  std::optional<LabelledRow> labelled_run_heading_;
-  Amount labelled_run_sum_ = 0;
   /// The run that ends with the previous row.
   uint64_t run_row_count_ = 0;
   Amount run_sum_ = 0;
