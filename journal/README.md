@@ -413,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
+- [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
@@ -428,7 +429,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
+- [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
 - [payout-sender-and-account-columns](payout-sender-and-account-columns.md): Columns of the payer and of the account were ignored
+- [payout-shifted-fields](payout-shifted-fields.md): `1,250/=` paid 1, and a short row paid its reference
 - [payout-skip-paid-counts-earlier-period](payout-skip-paid-counts-earlier-period.md): `--skip-paid` counted last month's salaries
 - [payout-skip-paid-counts-earlier-retry](payout-skip-paid-counts-earlier-retry.md): `--skip-paid` counted January's retry for February
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
@@ -442,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-superseded-amendment](payout-superseded-amendment.md): A superseded `--amend` run paid a withdrawn row
 - [payout-title-misread](payout-title-misread.md): A title selected the wrong currency or scale
 - [payout-token-quota](payout-token-quota.md): Under a quota, a payout failed on every repetition
+- [payout-total-above-labelled-rows](payout-total-above-labelled-rows.md): A labelled payment hid the totals row above it
 - [payout-two-edited-fields](payout-two-edited-fields.md): An unnamed file with two edited fields in every row is paid again
 - [payout-unknown-unit-abbreviation](payout-unknown-unit-abbreviation.md): `Amount (RM)` was paid in dollars
 - [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
