@@ -10,4 +10,6 @@
 
 **Test.** `test_later_revision_and_combined_markers_are_refused` fails without the fix. `ListsExactlyTheEarlierRevisionsOfTheSameOriginal` checks both directions for all small cases.
 
+**Cost.** A dry run of 200,000 rows that all end in `v12`, after 200,000 payments, took 7.6 to 7.8 s instead of 1.1 to 1.4 s (two runs each, on a busy machine).
+
 **Open.** `Corrected INV-1` after `INV-1 v2` is paid. The marker of a paid reference is not removed, because the cache has only its fingerprint, and the ledger only the hash of a long one.
