@@ -117,7 +117,7 @@ export class StoreView implements PaymentStore {
 /** `Wallet` objects with one store object share its views, so that each does not need a claim of its own. */
 const viewsByStore = new WeakMap<PaymentStore, Map<string, StoreView>>();
 
-function getView(store: PaymentStore, walletId: string): StoreView {
+export function getView(store: PaymentStore, walletId: string): StoreView {
   const views = viewsByStore.get(store) ?? new Map<string, StoreView>();
   let view = views.get(walletId);
   if (view === undefined || view.isStale) {

@@ -1,5 +1,5 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
-import type { Header } from "../format/chain.js";
+import { hashHeader, type Header } from "../format/chain.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
@@ -41,7 +41,7 @@ import {
   type WalletCurrency,
 } from "./requests.js";
 import { hasLegacyClaim, hasSignedTransactions, insertSignedTransactions, saveProgress } from "./store-records.js";
-import { runWithView, StaleViewError, type StoreView } from "./store-view.js";
+import { getView, runWithView, StaleViewError, type StoreView } from "./store-view.js";
 import type { PaymentStore, Reservation } from "./store.js";
 import { createCancellation, Submitter } from "./submitter.js";
 import { TurnQueue } from "./turn-queue.js";
@@ -165,6 +165,7 @@ export class Wallet {
   async payBatch(requests: readonly PaymentRequest[]): Promise<(FinalOutcome | UnresolvedRow)[]> {
     const intents = await this.#validateBatch(requests);
     const results = new Array<FinalOutcome | UnresolvedRow>(intents.length);
+    const firstView = getView(this.#dependencies.store, this.#dependencies.walletId);
     const rows = intents.entries();
     const progress: BatchProgress = { lastOutcomeTimeMs: 0 };
     let failure: Error | undefined;
@@ -181,7 +182,31 @@ export class Wallet {
       }
     };
     await Promise.all(Array.from({ length: Math.min(intents.length, activeRowCountMax) }, executeRows));
+    // The detection of a restore of the cluster makes the view stale.
+    if (firstView.isStale) await this.#replaceLostOutcomes(intents, results);
     return results;
+  }
+
+  /** Makes each row unresolved whose block the producers report as replaced. Without an answer, its receipt counts. */
+  async #replaceLostOutcomes(intents: Intent[], results: (FinalOutcome | UnresolvedRow)[]): Promise<void> {
+    const isReplacedByHash = new Map<string, boolean | undefined>();
+    for (const [index, row] of results.entries()) {
+      if (row.status !== "final") continue;
+      const hash = hashHeader(row.receipt.proof.finality.headers[0] as Header);
+      try {
+        if (!isReplacedByHash.has(hash))
+          isReplacedByHash.set(hash, await this.#session.isHeaderReplaced(BigInt(row.height), hash));
+      } catch {
+        // Each further query could take another `timeoutMs`.
+        return;
+      }
+      if (isReplacedByHash.get(hash) !== true) continue;
+      const cause = new Error(`a restore of the cluster lost block ${row.height}, which had its outcome`);
+      results[index] = {
+        status: "unresolved",
+        error: new UnresolvedError((intents[index] as Intent).idempotencyKey, cause),
+      };
+    }
   }
 
   /** Applies all legs or none. A cosigner may be asked again, for a later expiry height or after a lost nonce. */

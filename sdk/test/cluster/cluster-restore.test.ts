@@ -12,7 +12,7 @@ import {
   type Transaction,
   type Wallet,
 } from "../../src/index.js";
-import { Cluster, waitUntil } from "../support/cluster.js";
+import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import {
@@ -51,6 +51,8 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   /** By account, the function that unblocks the signer of a batch and returns the nonces of its outcomes. */
   const blockedBatches = new Map<number, () => Promise<bigint[]>>();
   let lostTransaction: Transaction;
+  let partialBatch: ReturnType<Wallet["payBatch"]>;
+  let isLastRowBlocked = true;
 
   /** Returns a wallet of a new process with the account's store. */
   function createWallet(account: number, client?: Client) {
@@ -87,6 +89,18 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     });
   }
 
+  /** The first 64 rows are one batch of the signer, so they become final while the last row is blocked. */
+  async function startPartialBatch(account: number) {
+    const signer = await createHookedSigner(cluster, account, async (nonce) => {
+      while (nonce === 64n && isLastRowBlocked) await sleep(50, undefined, { ref: false });
+    });
+    const store = new ListingStore();
+    const wallet = await cluster.createWallet(account, cluster.createClient({ timeoutMs: 600_000 }), { store, signer });
+    stores.set(account, store);
+    partialBatch = wallet.payBatch(createPayments(65, 1));
+    await waitUntil(async () => (await cluster.createClient().getAccount(account)).nextNonce === 64n);
+  }
+
   async function restoreCluster() {
     await cluster.runCommand("cluster", "down");
     for (const { data_directory } of [...cluster.listNodes("producer"), ...cluster.listNodes("validator")])
@@ -110,6 +124,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await startBlockedBatch(20);
     for (const account of [21, 22]) await (await createWallet(account)).pay(createRequest("lost"));
     await startBlockedBatch(21);
+    await startPartialBatch(23);
     lostTransaction = (await (await createWallet(22)).pay(createRequest("invoice"))).transaction;
     await advanceChain((await fetchHeight()) + 30);
     await (await cluster.createWallet(11, undefined, { store: new MemoryStore() })).pay(createRequest("invoice"));
@@ -216,6 +231,18 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
       await assertPaidTotal(otherWallet, 2n);
     });
   }
+
+  test("reports the lost rows of a running batch as unresolved, and pays them in the next run", async () => {
+    await advanceChain(lostHeight);
+    isLastRowBlocked = false;
+    const finalRowCount = (await partialBatch).filter(({ status }) => status === "final").length;
+    await cluster.waitForProducers();
+    const { balanceMinorUnits } = await cluster.createClient().getAccount(23);
+    assert.deepEqual([finalRowCount, openingBalance - balanceMinorUnits], [1, 1n]);
+    const wallet = await createWallet(23);
+    await wallet.payBatch(createPayments(65, 1));
+    await assertPaidTotal(wallet, 65n);
+  });
 
   test("does not pay twice if a transaction that was sent before the restore is delivered after it", async () => {
     await (await createOtherWallet(22)).pay(createRequest("invoice"));

@@ -1,0 +1,17 @@
+# A batch that ran through a restore of the cluster reported lost rows as paid
+
+**Found by.** A model tester of the clients.
+
+**Symptom.** `payBatch` returned 600 rows as `applied`, of which 474 had arrived.
+
+**Cause.** The batch kept the receipts of the lost blocks, although its store had detected the restore.
+
+**Fix.** If the store's view became stale during a batch, the batch checks the header of each outcome. A row of a replaced block is `unresolved`.
+It is not sent again automatically: the caller may have paid it otherwise since.
+
+**Limit.** A batch that times out before it has read the restored chain returns the receipts that it has, as an earlier `pay` did.
+That includes a [client which refuses the lower chain](sdk-client-refuses-restored-chain.md).
+
+**Test.** `cluster-restore.test.ts`: "reports the lost rows of a running batch".
+
+**Cost.** Two header queries for each block of a batch, only after a restore of the store or the cluster.
