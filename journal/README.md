@@ -224,6 +224,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [halted-survivor-recovery-fork](halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [handover-only-on-removed-members](handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
 - [handovers-not-scrubbed](handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
+- [healthy-after-holder-replacement](healthy-after-holder-replacement.md): `diagnose` said `healthy` after a holder's replacement, although blocks were lost
 - [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
 - [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
@@ -237,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [index-warning-not-json](index-warning-not-json.md): Warnings of the storage were not JSON records
 - [interrupted-initialization](interrupted-initialization.md): A failed `--initialize` could not be repeated
 - [invalid-registry-ends-producer](invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
+- [lagging-holders-with-single-url](lagging-holders-with-single-url.md): With one URL, `diagnose` reported holders as lagging that only awaited the validators
 - [lagging-holders-without-quorum](lagging-holders-without-quorum.md): `diagnose` reported holders as lagging that only awaited the validators
 - [late-handover-shortens-survey](late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time
 - [late-validator-halt](late-validator-halt.md): A validator that starts late cannot restore a quorum (open)

@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 
-from harness import ClusterTestCase, poll_until, send_http_request, wait_until
+from harness import ClusterTestCase, Command, poll_until, send_http_request, wait_until
 
 
 def run_diagnosis(cluster):
@@ -92,6 +92,29 @@ class DiagnosisAccuracyTest(ClusterTestCase):
         wait_until("every holder knows that the payment's block is final",
                    lambda: all(cluster.fetch_node_status(name)["certified_height"] >= height for name in names))
         wait_until("the loss is reported", lambda: "blocks_unavailable" in list_codes(run_diagnosis(cluster)))
+
+    def test_single_url_reports_no_lag_while_holders_await_the_validators(self):
+        cluster = self.workspace.start_cluster(validators=4, archives=1)
+        self.assert_payment_applies(cluster)
+        for index in (0, 1):
+            cluster.kill_node(f"validator-{index}")
+        wait_until("the quorum is reported missing", lambda: "no_quorum" in list_codes(run_diagnosis(cluster)))
+        names = [name for name, state in cluster.get_states().items() if state != "stopped"]
+        for name in names:
+            cluster.kill_node(name)
+        for name in names:
+            cluster.restart_node(name)
+
+        def wait_for_missing_quorum(url):
+            def find_codes():
+                codes = list_codes(Command("diagnose", json=True, urls=url).wait_for_result())
+                return "no_quorum" in codes and codes
+
+            return wait_until(f"{url} reports the missing quorum", find_codes)
+
+        for node in cluster.list_nodes("producer"):
+            self.assertNotIn("holders_lagging", wait_for_missing_quorum(node["url"]))
+            self.assertNotIn("holders_lagging", list_codes(send_http_request(node["url"] + "/v1/diagnosis")[1]))
 
     def test_long_idle_interval_is_not_a_stall(self):
         cluster = self.workspace.start_cluster(validators=4, set="producer.idle_block_interval_ms=1800000")

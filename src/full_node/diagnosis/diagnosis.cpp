@@ -100,9 +100,11 @@ class Examination {
 
   /// Returns true if `finding` reports holders as lagging that all have the last final block and await the validators.
   bool is_lag_caused_by_validators(const Finding& finding) const {
+    const std::vector<std::string> names_at_final_height = get_node_list(producer_, "lagging_holders_at_final_height");
     const auto has_last_final_block = [&](const std::string& name) {
       const auto report = std::ranges::find(reports_, name, get_node_name);
-      return report != reports_.end() && get_number(*report, "finalized_height") >= get_field("finalized_height");
+      if (report == reports_.end()) return std::ranges::count(names_at_final_height, name) != 0;
+      return get_number(*report, "finalized_height") >= get_field("finalized_height");
     };
     return finding.code == "holders_lagging" && is_stalled() && awaits_validators() &&
            std::ranges::all_of(finding.nodes, has_last_final_block);

@@ -27,6 +27,26 @@ const ProducerMember* find_new_archive(const std::vector<ProducerMember>& holder
   return nullptr;
 }
 
+/// Returns the lowest finalized height in the heartbeats of the live holders that have caught up, or 0 if none has.
+Height find_common_finalized_height(const PeerTable& peers) {
+  std::optional<Height> height;
+  for (uint32_t index = 0; index < peers.get_count(); ++index) {
+    const HistoryClaim& claim = peers.get_status(index).history;
+    if (!peers.is_live(index) || claim.state == HistoryState::catching_up) continue;
+    height = std::min(height.value_or(UINT64_MAX), claim.finalized_height);
+  }
+  return height.value_or(0);
+}
+
+/// Returns the highest finalized height in the heartbeats of the live holders.
+Height find_highest_finalized_height(const PeerTable& peers) {
+  Height height = 0;
+  for (uint32_t index = 0; index < peers.get_count(); ++index) {
+    if (peers.is_live(index)) height = std::max(height, peers.get_status(index).history.finalized_height);
+  }
+  return height;
+}
+
 }  // namespace
 
 HolderMonitor::HolderMonitor(const RecoveryContext& context)
@@ -124,11 +144,14 @@ void HolderMonitor::add_status(NodeStatus& status) const {
   std::vector<NodeId>& restoring_holders = status.node_lists["restoring_holders"];
   std::vector<NodeId>& stalled_holders = status.node_lists["stalled_holders"];
   std::vector<NodeId>& unready_holders = status.node_lists["unready_holders"];
+  std::vector<NodeId>& holders_at_final_height = status.node_lists["lagging_holders_at_final_height"];
+  const Height final_height = find_highest_finalized_height(peers);
   for (uint32_t index = 0; index < peers.get_count(); ++index) {
     if (!peers.is_live(index)) continue;
     const HistoryClaim& claim = peers.get_status(index).history;
     if (claim.state == HistoryState::catching_up || claim.finalized_height < sampled_heights_.front()) {
       lagging_holders.push_back(make_producer_id(index));
+      if (claim.finalized_height == final_height) holders_at_final_height.push_back(make_producer_id(index));
     } else if (claim.state != HistoryState::complete) {
       (claim.state == HistoryState::stalled ? stalled_holders : restoring_holders).push_back(make_producer_id(index));
     } else if (!peers.get_status(index).is_ready) {
@@ -149,8 +172,10 @@ void HolderMonitor::add_copy_counts(NodeStatus& status) const {
     holdings.push_back(get_held_heights(peers.get_status(index)));
     stored_height = std::max(stored_height, peers.get_status(index).durable_height);
   }
+  // The samples may predate a snapshot load or a replay, so every height that the heartbeats cover counts too.
+  const Height common_height = std::min(find_common_finalized_height(peers), context_.pipeline.get_finalized_height());
   HeightSet final_heights;
-  final_heights += HeightInterval(1, get_reported_height() + 1);
+  final_heights += HeightInterval(1, std::max(get_reported_height(), common_height) + 1);
   // The pipeline stops before a final block that no holder has.
   if (sampled_heights_.front() == context_.pipeline.get_finalized_height() &&
       stored_height < sampled_certified_heights_.front()) {

@@ -67,6 +67,16 @@ class ReplayingProducerTest : public HistoryRestorationTest {
   ReplayingProducerTest() : HistoryRestorationTest(4, false) {}
 };
 
+TEST_F(ReplayingProducerTest, IsListedAsLaggingBelowTheFinalHeight) {
+  const ClusterMember& observer = get_follower(cluster, 1);
+  target.restore_disk({});
+  target.restart();
+  cluster.wait_until("the lag is reported", [&] {
+    return observer.get_status().node_lists["lagging_holders"] == std::vector{target.get_id()};
+  });
+  EXPECT_TRUE(observer.get_status().node_lists.at("lagging_holders_at_final_height").empty());
+}
+
 TEST_F(ReplayingProducerTest, LeavesItsProversToTheOthers) {
   const auto count_other_threads = [&] {
     uint64_t thread_count = 0;
@@ -274,6 +284,26 @@ TEST_P(LostHistoryTest, ChainContinuesThroughDiskReplacementsAndRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Snapshots, LostHistoryTest, testing::Bool());
+
+TEST_F(HistoryRestorationTest, ReplacedHolderCountsALostBlockAsSoonAsItIsReady) {
+  for (uint32_t index = 0; index < 4; ++index) corrupt_block(get_producer(index), 800'000);
+  replace_disk(target);
+  cluster.wait_until("the loss is reported", [&] { return target.get_number("unavailable_blocks") == 1; });
+
+  replace_disk(target);
+  cluster.wait_until("the holder is ready", [&] { return target.get_status().is_ready; });
+  EXPECT_EQ(target.get_number("unavailable_blocks"), 1);
+  EXPECT_EQ(target.get_number("under_replicated_blocks"), 1);
+}
+
+TEST_F(HistoryRestorationTest, ReplacedHolderCountsUnderReplicatedBlocksAsSoonAsItServes) {
+  const Height height = cluster.get_finalized_height();
+  get_follower(cluster, 3).host.crash();
+  replace_disk(target);
+  ASSERT_GE(target.get_number("finalized_height"), height);
+  ASSERT_GT(target.get_number("missing_blocks"), 0);
+  EXPECT_GE(target.get_number("under_replicated_blocks"), target.get_number("missing_blocks"));
+}
 
 }  // namespace
 }  // namespace proofledger
