@@ -13,4 +13,5 @@ of the same mistake had not been applied to the commands.
 
 **Cost.** Such a transfer reads its sender's whole statement from two producers, and needs a `--nonce` if that fails.
 
-**Open.** The two have different senders and so no common nonce: sent at once, both execute, as the README says of the SDK's deals.
+**Open.** The two have different senders and so no common nonce. If the other program's attempt arrives after the search, both execute
+(`test_delayed_deal_of_another_program_is_not_repeated`). Only a rule of the ledger, with state for each deal, could exclude that.

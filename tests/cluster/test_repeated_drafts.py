@@ -106,6 +106,14 @@ class RepeatedDraftTest(DealCase):
         self.assertEqual(self.run_command(*command, nonce=500)["outcome"], "applied")
         self.assertEqual(self.get_balance(84), "999984.00")
 
+    def test_delayed_deal_of_another_program_is_not_repeated(self):
+        [delayed_deal] = sign_transactions(self.cluster, [(89, 900, make_old_exchange(87, 89))])
+        self.run_command(*self.make_exchange(87, "old"))
+        post_transaction(self.cluster, delayed_deal)
+        balance = self.get_balance(87)
+        with expect_known_failure("attempts of different senders share no nonce"):
+            self.assertEqual(balance, "999996.00")
+
     def test_pending_deal_without_a_net_change_is_not_repeated(self):
         path = self.try_signed_draft(("transfer", "--legs", self.write_legs([(53, 52, 1), (52, 54, 1)]),
                                       "--reference", "old"))
