@@ -225,6 +225,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [handover-only-on-removed-members](handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
 - [handovers-not-scrubbed](handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
 - [healthy-after-holder-replacement](healthy-after-holder-replacement.md): `diagnose` said `healthy` after a holder's replacement, although blocks were lost
+- [header-repair-order](header-repair-order.md): Lost headers delayed the repair of intact ones
 - [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
 - [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
@@ -250,6 +251,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [long-stalls](long-stalls.md): Stalls of a minute from raised timeouts
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
+- [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized

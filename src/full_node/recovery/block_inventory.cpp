@@ -1,5 +1,7 @@
 #include "recovery/block_inventory.hpp"
 
+#include "storage/header_damage.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Duration recheck_segment_interval = 250ms;
 struct CheckResult {
   Height last_height = 0;
   HeightSet missing_heights;
+  std::map<Height, uint64_t> unprovable_counts;
 };
 
 /// Checks from `first_height` to the last block of the next segment that has one, or to `height_max`. Blocking.
@@ -22,6 +25,10 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
     if (header && key == BlockKey{key.height, header->ordering_id}) {
       result.missing_heights -= HeightInterval(key.height, key.height + 1);
     }
+  }
+  for (const HeightInterval& interval : result.missing_heights) {
+    if (const uint64_t count = count_unprovable_headers(context.header_store, interval.lower()); count != 0)
+      result.unprovable_counts.emplace(interval.lower(), count);
   }
   return result;
 }
@@ -63,11 +70,14 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
   run_job(
       queue_,
       [this, previous_height, height_max] { return check_next_segment(context_, previous_height + 1, height_max); },
-      [this, on_done = std::move(on_done),
+      [this, previous_height, on_done = std::move(on_done),
        known_heights = missing_heights_ + omitted_heights_](const CheckResult& result) {
         is_in_job_ = false;
         // The blocks of `known_heights` may have been restored since the listing.
         mark_missing(result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1));
+        unprovable_counts_.erase(unprovable_counts_.upper_bound(previous_height),
+                                 unprovable_counts_.upper_bound(result.last_height));
+        unprovable_counts_.insert(result.unprovable_counts.begin(), result.unprovable_counts.end());
         on_done(result.last_height);
         context_.holder.request_update();
       });
@@ -103,6 +113,10 @@ std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
   stored_heights += HeightInterval(pruned_height + 1, std::max({pruned_height, checked_height_, presumed_height_}) + 1);
   stored_heights -= missing_heights_;
   stored_heights -= omitted_heights_ + (optional_heights_ - HeightInterval(0, checked_height_ + 1));
+  // Another holder could never verify these blocks, and would wait for them indefinitely.
+  for (const auto& [height, count] : unprovable_counts_) {
+    if (is_height_damaged(context_.header_store, height)) stored_heights -= HeightInterval(height - count, height);
+  }
   std::vector<HeightRange> ranges;
   for (const HeightInterval& interval : stored_heights) {
     if (ranges.size() == stored_range_count_max) break;

@@ -41,6 +41,8 @@ class BlockInventory {
   const RecoveryContext& context_;
   JobQueue& queue_;
   HeightSet missing_heights_;
+  /// The nonzero results of count_unprovable_headers(), by the height of the damaged header.
+  std::map<Height, uint64_t> unprovable_counts_;
   HeightSet omitted_heights_;
   HeightSet optional_heights_;
   Height checked_height_ = 0;

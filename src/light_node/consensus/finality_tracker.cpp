@@ -17,6 +17,19 @@ constexpr Height sync_interval_heights = 1024;
 /// Producers must then hold those blocks in memory, executed and committed, until they are final again.
 constexpr uint64_t sync_interval_transactions = 250'000;
 
+/// Returns the lowest readable proof that begins a segment after `first_height`. The search ends after
+/// header_skip_lag_min heights, because a node that lags by more requests a recent segment itself.
+Result<FinalityProof> read_skip_proof(const HeaderStore& store, const ConsensusSettings& settings,
+                                      Height first_height) {
+  first_height = std::max(first_height, store.get_pruned_height() + 1);
+  Height height = store.get_segment_start(first_height);
+  while (true) {
+    height += settings.header_segment_height_count;
+    auto proof = store.read_finality_proof(height, finality_response_header_count);
+    if (proof || proof.error().code != "corrupt" || height - first_height > settings.header_skip_lag_min) return proof;
+  }
+}
+
 }  // namespace
 
 FinalityTracker::FinalityTracker(ConsensusContext& context, HeaderStore& store, HeaderTree& headers,
@@ -223,9 +236,12 @@ void FinalityTracker::serve_headers(NodeId peer, const HeaderRequest& request) {
   });
 }
 
-void FinalityTracker::serve_finality(NodeId peer, const FinalityRequest& request) {
-  serve_from_store(peer, [this, first_height = std::max<Height>(request.first_height, 1)]() -> ConsensusMessage {
+void FinalityTracker::serve_finality(NodeId peer, const FinalityRequest& request, bool skips_damage) {
+  const Height first_height = std::max<Height>(request.first_height, 1);
+  serve_from_store(peer, [this, first_height, skips_damage]() -> ConsensusMessage {
     auto proof = store_.read_catch_up_proof(first_height, finality_response_header_count);
+    if (!proof && skips_damage && proof.error().code == "corrupt")
+      proof = read_skip_proof(store_, context_.settings, first_height);
     if (!proof) return HeaderResponse{};
     return std::move(*proof);
   });

@@ -29,7 +29,8 @@ class FinalityTracker {
 
   Status handle_response(NodeId sender, const HeaderResponse& response);
   void serve_headers(NodeId peer, const HeaderRequest& request);
-  void serve_finality(NodeId peer, const FinalityRequest& request);
+  /// If `skips_damage` is true, a request that needs a damaged record gets a proof that begins a later segment.
+  void serve_finality(NodeId peer, const FinalityRequest& request, bool skips_damage);
 
   /// Returns the highest height that is known to be final, whether or not its header is here yet.
   Height get_target_height() const;

@@ -110,7 +110,8 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
             return Status();
           },
           [&](FinalityRequest& request) {
-            if (is_downstream && guard_.try_admit(peer)) finality_.serve_finality(peer, request);
+            if (is_downstream && guard_.try_admit(peer))
+              finality_.serve_finality(peer, request, /*skips_damage=*/header_repairer_.is_stalled());
             return Status();
           }},
       *message);

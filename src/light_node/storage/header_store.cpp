@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/assert.hpp"
+#include "storage/header_damage.hpp"
 #include "storage/header_segment.hpp"
 #include "storage/missing_certificates.hpp"
 #include "storage/pending_records.hpp"
@@ -25,6 +26,13 @@ constexpr size_t uncertified_height_count_max = 1024;
 
 /// A null certificate means that the header record names none.
 using CertificatesByHeight = std::map<Height, const QuorumCertificate*>;
+
+/// Returns the first of `heights` after `previous_height`, in cyclic order.
+std::optional<Height> find_next_height(const std::set<Height>& heights, Height previous_height) {
+  if (heights.empty()) return std::nullopt;
+  const auto next = heights.upper_bound(previous_height);
+  return next != heights.end() ? *next : *heights.begin();
+}
 
 std::string format_pruned_hint(const Membership& membership) {
   std::string addresses;
@@ -151,7 +159,7 @@ class SegmentedHeaderStore final : public HeaderStore {
     auto header = read_entry(height, cursor).map([](const Entry& entry) { return entry.record.header; });
     if (!header && header.error().code == "corrupt") {
       const std::lock_guard lock(damage_mutex_);
-      demanded_height_ = height;
+      if (demanded_heights_.size() < damaged_height_count_max) demanded_heights_.insert(height);
     }
     return header;
   }
@@ -190,13 +198,36 @@ class SegmentedHeaderStore final : public HeaderStore {
 
   std::optional<Height> find_damaged_height(Height previous_height) const override {
     const std::lock_guard lock(damage_mutex_);
-    if (damaged_heights_.empty()) return std::nullopt;
-    // Thousands of headers that no peer has must not delay one that a reader needs.
-    if (demanded_height_ > previous_height && damaged_heights_.contains(previous_height) &&
-        damaged_heights_.contains(previous_height + 1)) {
-      return std::exchange(demanded_height_, 0);
+    return find_next_height(damaged_heights_, previous_height);
+  }
+
+  std::optional<Height> take_demanded_height(Height previous_height) {
+    const std::lock_guard lock(damage_mutex_);
+    taken_height_ = find_next_height(std::exchange(demanded_heights_, {}), previous_height);
+    return taken_height_;
+  }
+
+  uint64_t count_unprovable_headers(Height height) const {
+    Cursor cursor;
+    if (const auto entry = read_entry(height, cursor); entry || entry.error().code != "corrupt") return 0;
+    Height first_height = height;
+    for (; first_height > pruned_height_ + 1; --first_height) {
+      const auto entry = read_entry(first_height - 1, cursor);
+      if (!entry || entry->record.has_certificate()) break;
     }
-    const auto next = damaged_heights_.upper_bound(previous_height);
+    return height - first_height;
+  }
+
+  bool is_height_damaged(Height height) const {
+    const std::lock_guard lock(damage_mutex_);
+    return damaged_heights_.contains(height) || height == taken_height_;
+  }
+
+  std::optional<Height> find_damaged_range_start(Height previous_height) const {
+    const std::lock_guard lock(damage_mutex_);
+    if (damaged_heights_.empty()) return std::nullopt;
+    const auto next = std::find_if(damaged_heights_.upper_bound(previous_height), damaged_heights_.end(),
+                                   [&](Height height) { return !damaged_heights_.contains(height - 1); });
     return next != damaged_heights_.end() ? *next : *damaged_heights_.begin();
   }
 
@@ -461,7 +492,8 @@ class SegmentedHeaderStore final : public HeaderStore {
   void clear_damage(Height first_height, Height last_height) {
     const std::lock_guard lock(damage_mutex_);
     damaged_heights_.erase(damaged_heights_.lower_bound(first_height), damaged_heights_.upper_bound(last_height));
-    if (first_height <= demanded_height_ && demanded_height_ <= last_height) demanded_height_ = 0;
+    demanded_heights_.erase(demanded_heights_.lower_bound(first_height), demanded_heights_.upper_bound(last_height));
+    if (first_height <= taken_height_ && taken_height_ <= last_height) taken_height_.reset();
   }
 
   Result<Entry> load_entry(Height height) const {
@@ -503,8 +535,10 @@ class SegmentedHeaderStore final : public HeaderStore {
   /// Never held during I/O.
   mutable std::mutex damage_mutex_;
   mutable std::set<Height> damaged_heights_;
-  /// The last height that read_header() found damaged, or 0. It is next after a failed repair within a damaged range.
-  mutable Height demanded_height_ = 0;
+  /// The heights that read_header() found damaged since the last take_demanded_height().
+  mutable std::set<Height> demanded_heights_;
+  /// The last result of take_demanded_height(), until it is repaired. A full `damaged_heights_` may lack it.
+  std::optional<Height> taken_height_;
 
   /// No other mutex is acquired while it is held.
   mutable std::mutex uncertified_mutex_;
@@ -526,6 +560,22 @@ Result<std::unique_ptr<HeaderStore>> HeaderStore::open(FileSystem& file_system, 
 
 std::optional<FinalityProof> find_retained_proof(const HeaderStore& store) {
   return dynamic_cast<const SegmentedHeaderStore&>(store).find_retained_proof();
+}
+
+bool is_height_damaged(const HeaderStore& store, Height height) {
+  return dynamic_cast<const SegmentedHeaderStore&>(store).is_height_damaged(height);
+}
+
+std::optional<Height> find_damaged_range_start(const HeaderStore& store, Height previous_height) {
+  return dynamic_cast<const SegmentedHeaderStore&>(store).find_damaged_range_start(previous_height);
+}
+
+std::optional<Height> take_demanded_height(HeaderStore& store, Height previous_height) {
+  return dynamic_cast<SegmentedHeaderStore&>(store).take_demanded_height(previous_height);
+}
+
+uint64_t count_unprovable_headers(const HeaderStore& store, Height height) {
+  return dynamic_cast<const SegmentedHeaderStore&>(store).count_unprovable_headers(height);
 }
 
 std::optional<Height> take_uncertified_height(HeaderStore& store) {

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "storage/header_store.hpp"
+
+namespace proofledger {
+
+/// Returns true if a read found `height` damaged, and it was not repaired since. Never waits for I/O.
+bool is_height_damaged(const HeaderStore& store, Height height);
+
+/// Returns the first height after `previous_height`, in cyclic order, that begins a range of consecutive damaged
+/// heights. Never waits for I/O.
+std::optional<Height> find_damaged_range_start(const HeaderStore& store, Height previous_height);
+
+/// Returns the first height after `previous_height`, in cyclic order, that HeaderStore::read_header() found damaged
+/// since the last call. Never waits for I/O.
+std::optional<Height> take_demanded_height(HeaderStore& store, Height previous_height);
+
+/// Returns the number of intact headers directly below `height` that have no finality proof because the header at
+/// `height` is damaged. Blocking.
+uint64_t count_unprovable_headers(const HeaderStore& store, Height height);
+
+}  // namespace proofledger

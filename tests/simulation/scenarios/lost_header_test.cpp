@@ -1,0 +1,120 @@
+#include "simulation/scenarios/history_checks.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr Height segment_height_count = 256;
+constexpr size_t header_record_size = 256;
+
+ClusterOptions make_lost_header_options() {
+  ClusterOptions options;
+  options.settings.producer.snapshot_interval_transactions = 500;
+  options.settings.consensus.header_segment_height_count = segment_height_count;
+  options.settings.consensus.header_retention_count = 32;
+  return options;
+}
+
+/// Corrupts the records from `first_height` to `last_height` of the first header segment.
+void corrupt_headers(ClusterMember& member, Height first_height, Height last_height) {
+  for (Height height = first_height; height <= last_height; ++height) {
+    member.host.get_file_system().flip_bit("/data/headers/00000000000000000001/00000000000000000001.headers",
+                                           height * header_record_size * 8);
+  }
+}
+
+/// A cluster whose first header segment is in no node's memory, and on no validator's disk.
+class LostHeaderTest : public LoadedClusterTest {
+ protected:
+  LostHeaderTest() : LoadedClusterTest(make_lost_header_options()) {
+    cluster.stop_load();
+    cluster.start_load({.transactions_per_second = 40});
+    cluster.wait_until(
+        "the first segment has no recent header",
+        [&] { return cluster.get_finalized_height() > HeaderStore::recent_header_count + segment_height_count + 16; },
+        240s);
+    cluster.stop_load();
+    cluster.run_for(2s);
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::producer) holders.push_back(&member);
+    }
+  }
+
+  std::unique_ptr<HeaderStore> open_header_store(ClusterMember& member) {
+    return HeaderStore::open(member.host.get_file_system(), "/data/headers", cluster.get_chain(), segment_height_count)
+        .value();
+  }
+
+  void start_holders() {
+    for (ClusterMember* holder : holders) holder->start_if_stopped();
+  }
+
+  void wait_for_headers(const ClusterMember& member, Height first_height, Height last_height) {
+    for (Height height = first_height; height <= last_height; ++height) {
+      cluster.wait_until(
+          "the header is repaired", [&] { return member.get_header_store()->read_header(height).has_value(); }, 30s);
+    }
+  }
+
+  ClusterMember& first_holder = cluster.get_member(make_producer_id(0));
+  const DiskBackup old_backup = first_holder.back_up_disk();
+  std::vector<ClusterMember*> holders;
+};
+
+TEST_F(LostHeaderTest, RestoredHoldersCatchUpPastAHeaderThatNoNodeHas) {
+  for (ClusterMember* holder : holders)
+    holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
+  corrupt_headers(first_holder, 200, 200);
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  for (const ClusterMember* holder : holders) {
+    wait_for_headers(*holder, 201, segment_height_count);
+    EXPECT_EQ(get_error_code(holder->get_header_store()->read_header(200)), "corrupt");
+  }
+}
+
+TEST_F(LostHeaderTest, ErasedHolderCatchesUpPastAHeaderThatNoNodeHas) {
+  for (ClusterMember* holder : holders) {
+    holder->restore_disk(holder->back_up_disk());
+    corrupt_headers(*holder, 200, 200);
+  }
+  first_holder.restore_disk({});
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  wait_for_headers(first_holder, 201, segment_height_count);
+}
+
+TEST_F(LostHeaderTest, ErasedHolderDoesNotWaitForHeadersThatOnlyALostHeaderProves) {
+  // Repaired headers have one certificate for each proof, until the holder fetches more.
+  first_holder.restore_disk(first_holder.back_up_disk());
+  const FinalityProof proof = open_header_store(first_holder)->read_finality_proof(190, 30).value();
+  for (ClusterMember* holder : holders) {
+    holder->restore_disk(holder->back_up_disk());
+    corrupt_headers(*holder, 190, 200);
+    ASSERT_EQ(open_header_store(*holder)->repair_headers(proof), 11);
+    corrupt_headers(*holder, 200, 200);
+  }
+  first_holder.restore_disk({});
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  wait_for_headers(first_holder, 201, segment_height_count);
+  for (Height height = 190; height <= 200; ++height)
+    EXPECT_EQ(get_error_code(first_holder.get_header_store()->read_header(height)), "corrupt") << height;
+}
+
+TEST_F(LostHeaderTest, LostRangeDoesNotDelayTheRepairOfALowerHeader) {
+  for (ClusterMember* holder : holders) {
+    holder->restore_disk(holder->back_up_disk());
+    corrupt_headers(*holder, 60, 250);
+  }
+  start_holders();
+  cluster.run_for(10s);
+  corrupt_headers(first_holder, 20, 30);
+  ASSERT_EQ(get_error_code(first_holder.get_header_store()->read_header(20)), "corrupt");
+  wait_for_headers(first_holder, 20, 30);
+}
+
+}  // namespace
+}  // namespace proofledger
