@@ -65,6 +65,7 @@ class PrunedTimesTest : public RetentionTest {
 };
 
 TEST_F(PrunedTimesTest, RestartAfterPruningAClockStepMovesNoBlock) {
+  ASSERT_TRUE(has_pruned_timestamps()) << "the pruner must write the file, without a fetch from the archives";
   const auto [time_ms, expected_time_ms] = read_recent_times_ms();
   EXPECT_EQ(time_ms, expected_time_ms);
 }
