@@ -229,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
 - [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
+- [holder-lock-on-corrupt-block](holder-lock-on-corrupt-block.md): Holders stayed locked on a corrupt block through every recovery
 - [holder-lock-on-lost-block](holder-lock-on-lost-block.md): Holders stayed locked on a lost block through every recovery
 - [honest-snapshot-source-banned](honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
 - [http-cancelled-nonce-called-applied](http-cancelled-nonce-called-applied.md): The HTTP API called a cancelled nonce `applied`
@@ -259,6 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [member-occupies-protocol-thread](member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [merged-report-finality-gap](merged-report-finality-gap.md): A merged report understated the finality gap
 - [misled-holder-unready](misled-holder-unready.md): A lying leader kept one holder unready
+- [missing-votes-lift-removal-guard](missing-votes-lift-removal-guard.md): Open: views without validators' votes lift the removal guard
 - [more-spellings-of-units-and-senders](more-spellings-of-units-and-senders.md): Split amounts, units and senders in further spellings were paid
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
 - [new-transfer-adopts-another](new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing
@@ -353,6 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [stale-certificate-copy](stale-certificate-copy.md): A stale certificate copy let a recovery lock less than a receipt
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled
+- [stalled-disk-lifted-removal-guard](stalled-disk-lifted-removal-guard.md): A stalled disk lifted the removal guard
 - [start-id-copy-ignored](start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
 - [statement-counterparties](statement-counterparties.md): A JSON statement named one of several counterparties

@@ -8,6 +8,6 @@ also fails while no release quorum runs. The checks of timestamps and of the rul
 
 **Fix.** A failed view counts only if a release quorum is live at its end.
 
-**Not covered.** Holders that send heartbeats but cannot sync still make views fail and count. That was not reproduced.
+**Not covered.** Holders that send heartbeats but cannot sync still made views fail and count, until [a later fix](stalled-disk-lifted-removal-guard.md).
 
 **Test.** `ArchiveRemovalTest.RemovalStaysRefusedThroughViewsWithoutAReleaseQuorum`.

@@ -78,7 +78,7 @@ class FakeProducer final : public Node, private ConsensusHost {
   std::optional<ChainExtension> find_extension(const BlockReference& parent,
                                                const std::optional<BlockKey>& order_tip) override;
   Height get_durable_height() const override { return final_height_; }
-  bool has_stored_block(const BlockKey& /*key*/) const override { return true; }
+  bool has_intact_chain(BlockKey /*tip*/, Height /*base_height*/) const override { return true; }
   Height get_quorum_synced_height() const override { return final_height_; }
   bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& /*order_tip*/) const override {
     return build_extension(parent).has_value();

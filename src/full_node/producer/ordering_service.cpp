@@ -34,9 +34,10 @@ std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Me
   return indexes;
 }
 
-bool has_live_release_quorum(const HolderContext& holder) {
+bool has_live_release_quorum(const HolderContext& holder, std::span<const uint32_t> excluded_indexes) {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < holder.peers.get_count(); ++index) {
+    if (std::ranges::count(excluded_indexes, index) != 0) continue;
     if (holder.chain->is_member(make_producer_id(index)) && holder.peers.is_live(index)) indexes.push_back(index);
   }
   return has_release_quorum(holder.chain->membership, indexes);
@@ -104,8 +105,8 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 
 void OrderingService::start_view(const ActiveView& view) {
   const bool has_view_failed = view_ && !inherited_tips_.empty();
-  // Without a release quorum every view fails, which is no evidence of a lock.
-  if (has_view_failed && has_live_release_quorum(holder_)) ++failed_view_count_;
+  // Without a release quorum that syncs its acknowledgements every view fails, which is no evidence of a lock.
+  if (has_view_failed && has_live_release_quorum(holder_, view.undecided_holder_indexes)) ++failed_view_count_;
   if (!has_view_failed) failed_view_count_ = 0;
   const bool follows_working_view = monitor_ && !has_view_failed;
   view_ = view;

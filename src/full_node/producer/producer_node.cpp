@@ -220,6 +220,15 @@ void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
   request_update();
 }
 
+bool ProducerNode::has_intact_chain(BlockKey tip, Height base_height) const {
+  while (tip.height > base_height) {
+    const Result<OrderedBlockPtr> block = block_store_->read_block(tip);
+    if (!block) return false;
+    tip = (*block)->get_manifest().get_parent_key();
+  }
+  return true;
+}
+
 bool ProducerNode::is_selecting_tail() const {
   return ordering_.get_leader() && ordering_.get_leader()->is_awaiting_reports();
 }

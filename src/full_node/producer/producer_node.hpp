@@ -55,7 +55,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_proposal_verified(const Vote& vote) override { ordering_.get_releases().handle_proposal(vote); }
   void on_proposal_sent(const Vote& vote) override;
   Height get_durable_height() const override { return ordering_.get_tree().get_durable_height(); }
-  bool has_stored_block(const BlockKey& key) const override { return block_store_->has_block(key); }
+  bool has_intact_chain(BlockKey tip, Height base_height) const override;
   Height get_quorum_synced_height() const override { return ordering_.get_releases().get_quorum_synced_height(); }
   bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const override {
     return proving_.has_extension(parent, order_tip);

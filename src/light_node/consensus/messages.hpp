@@ -165,6 +165,8 @@ struct Acknowledgement {
   std::vector<Hash> digests;
   /// As in JoinEndorsement.
   bool is_recovered = false;
+  /// The holder has refused or acknowledged the proposal of this rank, and has no pending write for an earlier one.
+  Rank synced_rank;
 };
 
 /// Every producer sends this to every other producer, periodically and when it changes.

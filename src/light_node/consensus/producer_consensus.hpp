@@ -25,6 +25,8 @@ struct ActiveView {
   uint32_t leader = 0;
   /// Every proposal of the view extends this block.
   BlockReference base;
+  /// The holders that have neither refused nor acknowledged the last proposal that was verified here before this view.
+  std::vector<uint32_t> undecided_holder_indexes;
 };
 
 /// The producer's block pipeline, as consensus sees it. Called on the protocol thread; it may call back.
@@ -70,7 +72,9 @@ class ConsensusHost {
   virtual bool has_extension(const BlockReference& parent, const std::optional<BlockKey>& order_tip) const = 0;
   /// Returns the height up to which this holder has the data of every block that it needs to continue.
   virtual Height get_durable_height() const = 0;
-  virtual bool has_stored_block(const BlockKey& key) const = 0;
+  /// Returns true if this holder can read `tip` and each of its ancestors above `base_height` from its disk.
+  /// Blocking, and called on a job queue.
+  virtual bool has_intact_chain(BlockKey tip, Height base_height) const = 0;
   /// Returns the highest height whose finality certificate a release quorum of the current epoch's holders has synced.
   virtual Height get_quorum_synced_height() const = 0;
 };

@@ -103,7 +103,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     view_floor_ = recovery.view_floor;
     recovery_rank_ = recovery.lock.vote.rank;
     recovery_block_ = recovery.locked_block.key;
-    if (!host_.has_stored_block(acknowledger_.get_locked_block())) acknowledger_.release_lost_block(recovery);
+    release_lock_if_lost(recovery);
     follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }
@@ -127,6 +127,19 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     SyncState state;
     TimePoint time;
   };
+
+  // The chain needs the blocks up to base_height with or without this lock, so their loss does not release it.
+  void release_lock_if_lost(const HaltRecovery& recovery) {
+    const BlockKey locked_block = acknowledger_.get_locked_block();
+    const Height base_height = std::max(recovery_block_.height, follower_.get_headers().get_final_header().height);
+    run_job(
+        context_.runtime.scheduler.create_job_queue("lock-check", 1),
+        [&host = host_, locked_block, base_height] { return host.has_intact_chain(locked_block, base_height); },
+        [this, locked_block, recovery](bool is_intact) {
+          if (is_intact || acknowledger_.get_locked_block() != locked_block) return;
+          acknowledger_.release_lost_block(recovery);
+        });
+  }
 
   void add_stake_status(NodeStatus& status) const {
     const VoteParticipation& participation = follower_.get_aggregator().get_participation();
@@ -227,7 +240,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   Acknowledgement make_acknowledgement() const {
-    return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value()};
+    return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value(), acknowledger_.get_synced_rank()};
   }
 
   void send_acknowledgement() {
@@ -446,7 +459,10 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         ++started_view_count_;
         context_.runtime.logger.info("view {} started: leader producer-{}, base height {}", view, leader,
                                      join.base_tip.height);
-        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip});
+        // A refusal changes the own synced_rank without a call of send_acknowledgement().
+        std::ignore = acknowledgements_.set_acknowledgement(context_.self.index, make_acknowledgement());
+        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip,
+                               acknowledgements_.list_undecided_holders(reported_proposal_rank_)});
       }
     }
     // A certificate from before the active view can be above its base, and yet be abandoned.

@@ -6,15 +6,35 @@
 
 namespace proofledger {
 
+/// Returns directly after the start of the next view, before its first proposal.
+inline void wait_for_next_view(SimulatedCluster& cluster) {
+  const View view = cluster.get_view();
+  for (int step = 0; step < 100'000 && cluster.get_view() <= view; ++step) cluster.run_for(100us);
+  ASSERT_GT(cluster.get_view(), view);
+}
+
+/// Stops the validators until the current view ends, so that only the holders process its proposals.
+inline void fail_view_without_votes(SimulatedCluster& cluster) {
+  const ClusterMember& holder = cluster.get_member(make_producer_id(0));
+  const View view = cluster.get_view();
+  HostList validators;
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::validator) validators.push_back(&member.host);
+  }
+  for (SimulatedHost* host : validators) host->pause();
+  cluster.wait_until("the view ends", [&] { return holder.get_number("view") > view; }, 30s);
+  for (SimulatedHost* host : validators) host->restart();
+}
+
 /// Ends the current view, and each of the next two before it has a quorum certificate.
 inline void fail_views(SimulatedCluster& cluster) {
-  for (int count = 0; count < 3; ++count) {
-    const View view = cluster.get_view();
-    ClusterMember& leader = cluster.get_leader();
-    leader.host.pause();
-    for (int step = 0; step < 100'000 && cluster.get_view() == view; ++step) cluster.run_for(100us);
-    leader.host.resume();
-    ASSERT_GT(cluster.get_view(), view);
+  const ClusterMember& leader = cluster.get_leader();
+  leader.host.pause();
+  wait_for_next_view(cluster);
+  leader.host.resume();
+  for (int count = 0; count < 2; ++count) {
+    fail_view_without_votes(cluster);
+    wait_for_next_view(cluster);
   }
 }
 

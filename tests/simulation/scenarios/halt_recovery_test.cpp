@@ -29,6 +29,21 @@ class HaltRecoveryTest : public LoadedClusterTest {
     wait_for_progress();
   }
 
+  void crash_members(NodeRole role) {
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == role) member.host.crash();
+    }
+  }
+
+  /// Restarts the provers without the validators, so that only the holders see the proposal that commits the tail.
+  void lock_only_holders() {
+    crash_members(NodeRole::validator);
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::prover) member.restart();
+    }
+    cluster.run_for(800ms);
+  }
+
   /// Sends `message` from every producer to every validator that it has a link to.
   void send_from_producers(const HaltMessage& message) {
     for (uint32_t index = 0; index < 4; ++index) {
@@ -104,22 +119,12 @@ TEST_F(HaltRecoveryTest, ChainResumesAfterAThirdOfTheRecordsIsLost) {
 TEST_F(HaltRecoveryTest, HoldersReleaseTheirLockOnALostBlock) {
   cluster.stop_load();
   cluster.finish();
-  const auto crash_members = [&](NodeRole role) {
-    for (const ClusterMember& member : cluster.get_members()) {
-      if (member.get_id().role == role) member.host.crash();
-    }
-  };
   std::vector<DiskBackup> backups(4);
   for (uint32_t index = 0; index < 4; ++index) backups[index] = get_producer(index).back_up_disk();
   crash_members(NodeRole::prover);
   cluster.get_workload().submit_transfer(1, 2, 1);
   cluster.run_for(300ms);
-  // Only the holders see the proposal that commits the block.
-  crash_members(NodeRole::validator);
-  for (ClusterMember& member : cluster.get_members()) {
-    if (member.get_id().role == NodeRole::prover) member.restart();
-  }
-  cluster.run_for(800ms);
+  lock_only_holders();
   for (uint32_t index = 0; index < 4; ++index) {
     DiskBackup disk = get_producer(index).back_up_disk();
     const auto is_block_file = [](const auto& file) { return file.first.native().starts_with("/data/blocks/"); };
@@ -132,6 +137,67 @@ TEST_F(HaltRecoveryTest, HoldersReleaseTheirLockOnALostBlock) {
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
   expect_finality_halt(3s);
   resume_chain(governance.create_draft({.accepted_warnings = {"witnesses_missing"}}));
+}
+
+/// Only the holders are locked on the second of two unfinalized blocks.
+class HolderLockTest : public HaltRecoveryTest {
+ protected:
+  HolderLockTest() {
+    cluster.stop_load();
+    cluster.finish();
+    crash_members(NodeRole::prover);
+    for (const Submission*& submission : submissions) {
+      submission = &cluster.get_workload().submit_transfer(1, 2, 1);
+      cluster.run_for(300ms);
+    }
+    lock_only_holders();
+  }
+
+  /// Flips a bit of the stored signature of `submission` on the first `holder_count` holders, and stops all holders.
+  void corrupt_block(const Submission& submission, uint32_t holder_count) {
+    const Bytes signature = encode(submission.transaction.signature);
+    for (uint32_t index = 0; index < 4; ++index) {
+      DiskBackup disk = get_producer(index).back_up_disk();
+      size_t match_count = 0;
+      for (auto& [path, content] : disk.image.files) {
+        const auto match = std::ranges::search(content, signature);
+        if (path.extension() != ".blocks" || match.empty()) continue;
+        ++match_count;
+        if (index < holder_count) match.front() ^= 1;
+      }
+      ASSERT_EQ(match_count, 1U);
+      get_producer(index).restore_disk(disk);
+    }
+  }
+
+  void recover_without_witnesses() {
+    erase_validators(7);
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+    expect_finality_halt(3s);
+    resume_chain(governance.create_draft({.accepted_warnings = {"witnesses_missing"}}));
+  }
+
+  /// One in each block.
+  std::array<const Submission*, 2> submissions{};
+};
+
+TEST_F(HolderLockTest, RecoveryReleasesALockOnACorruptBlock) {
+  corrupt_block(*submissions[1], 4);
+  recover_without_witnesses();
+}
+
+TEST_F(HolderLockTest, RecoveryReleasesALockOnABlockWithACorruptParent) {
+  corrupt_block(*submissions[0], 4);
+  recover_without_witnesses();
+}
+
+TEST_F(HolderLockTest, LockedBlocksBecomeFinalIfOtherHoldersHaveIntactCopies) {
+  const Height locked_height = get_producer(0).get_number("proven_height");
+  const uint64_t restart_ms = get_producer(0).host.get_runtime().scheduler.get_wall_time_ms();
+  ASSERT_GT(locked_height, cluster.get_finalized_height());
+  corrupt_block(*submissions[0], 2);
+  recover_without_witnesses();
+  EXPECT_LE(cluster.get_checker().get_ledger().get_header(locked_height).timestamp_ms, restart_ms);
 }
 
 TEST_F(HaltRecoveryTest, SurveyFromAClockThatWasAheadBlocksNoLaterDraft) {
