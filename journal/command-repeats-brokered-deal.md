@@ -11,7 +11,10 @@ of the same mistake had not been applied to the commands.
 
 **Test.** `test_only_debited_wallet_does_not_repeat_the_deal_of_a_broker`.
 
-**Cost.** Such a transfer reads its sender's whole statement from two producers, and needs a `--nonce` if that fails.
+**First attempt.** Any `--nonce` accepted an incomplete search, as it does for a deal. But here it is the ordinary idempotency key, so a model tester of the fix
+paid twice during a stall. It now accepts only missing blocks (`test_nonce_of_uncosigned_legs_does_not_accept_unsearched_pending_blocks`).
+
+**Cost.** Such a transfer reads its sender's whole statement from two producers within `--timeout`, and needs a `--nonce` if blocks are missing.
 
 **Open.** The two have different senders and so no common nonce. If the other program's attempt arrives after the search, both execute
 (`test_delayed_deal_of_another_program_is_not_repeated`). Only a rule of the ledger, with state for each deal, could exclude that.

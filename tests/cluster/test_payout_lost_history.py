@@ -48,6 +48,7 @@ class PayoutLostHistoryTest(ClusterTestCase):
         self.assertEqual((report["previously_paid_row_count"], report["paid_row_count"]), (1, 2))
         self.assert_later_wallet_needs_no_option(cluster, file)
         self.assert_deal_is_drafted_once(cluster)
+        self.assert_nonce_accepts_lost_blocks_for_uncosigned_legs(cluster)
         self.assert_sole_issuer_drafts_a_redemption(cluster)
 
     def assert_later_wallet_needs_no_option(self, cluster, file):
@@ -67,6 +68,13 @@ class PayoutLostHistoryTest(ClusterTestCase):
         post_transaction(cluster, *sign_transactions(cluster, [(31, int(nonce), make_old_exchange(30, 31))]))
         output = cluster.run_command(*deal, nonce=nonce, draft=self.get_path("deal-2.json"), expected_exit_code=1)
         self.assert_error(output, "possible_duplicate", "wallet 31")
+
+    def assert_nonce_accepts_lost_blocks_for_uncosigned_legs(self, cluster):
+        path = self.get_path("legs.csv")
+        path.write_text("sender,recipient,amount\n27,28,1\n27,29,2\n")
+        command = "transfer", "--legs", path, "--reference", "legs-1"
+        self.assert_error(cluster.run_command(*command, expected_exit_code=1), "unavailable", "an unused --nonce")
+        self.assertEqual(cluster.run_command(*command, nonce=500)["outcome"], "applied")
 
     def assert_sole_issuer_drafts_a_redemption(self, cluster):
         redeem = "supply", "redeem", "--amount", 1, "--reference", "redemption-1", "--issuer", 24

@@ -38,6 +38,13 @@ class RepeatedDraftTest(DealCase):
         for wallet in wallets:
             run_command("transaction", "sign", path, wallet=wallet, offline=True, cluster=directory)
 
+    def make_pending(self, transaction, key):
+        urls = [node["url"] for node in self.cluster.list_nodes("producer")]
+        wait_until("a producer accepts the deal",
+                   lambda: call_operation(urls[0], "submitTransaction", transaction)[0] < 300)
+        wait_until("every producer has executed the deal", lambda: all(
+            send_http_request(f"{url}/v1/transactions/{key}")[1].get("status") == "pending" for url in urls))
+
     def assert_all_attempts_apply_once(self, wallet, commands):
         """Signs a draft of each command offline, and then races these with all commands, twice."""
         drafts = [path for command in commands if (path := self.try_signed_draft(command, offline=True))]
@@ -106,6 +113,17 @@ class RepeatedDraftTest(DealCase):
         self.assertEqual(self.run_command(*command, nonce=500)["outcome"], "applied")
         self.assertEqual(self.get_balance(84), "999984.00")
 
+    def test_nonce_of_uncosigned_legs_does_not_accept_unsearched_pending_blocks(self):
+        command = "transfer", "--legs", self.write_legs([(90, 91, 3), (90, 92, 1)]), "--reference", "old", "--nonce", 5
+        legs = [{"sender": 90, "recipient": 91, "amount": "300"}, {"sender": 90, "recipient": 92, "amount": "100"}]
+        operation = make_old_exchange(90, 92) | {"legs": legs, "cosignatures": make_cosignatures([90])}
+        [transaction] = sign_transactions(self.cluster, [(92, 900, operation)])
+        with pause_finality(self.cluster):
+            self.make_pending(transaction, "92/900")
+            self.assert_refused("timeout", *command, timeout=2)
+        self.assert_refused("possible_duplicate", *command)
+        self.assertEqual(self.get_balance(90), "999996.00")
+
     def test_delayed_deal_of_another_program_is_not_repeated(self):
         [delayed_deal] = sign_transactions(self.cluster, [(89, 900, make_old_exchange(87, 89))])
         self.run_command(*self.make_exchange(87, "old"))
@@ -123,11 +141,7 @@ class RepeatedDraftTest(DealCase):
         final_nonce = self.run_command(*final_deal, draft=self.create_path("json"))["nonce"]
         post_transaction(self.cluster, *sign_transactions(self.cluster, [(57, 900, make_old_exchange(56, 57))]))
         with pause_finality(self.cluster):
-            urls = [node["url"] for node in self.cluster.list_nodes("producer")]
-            wait_until("a producer accepts the deal",
-                       lambda: call_operation(urls[0], "submitTransaction", transaction)[0] < 300)
-            wait_until("every producer has executed the deal", lambda: all(
-                send_http_request(f"{url}/v1/transactions/53/900")[1].get("status") == "pending" for url in urls))
+            self.make_pending(transaction, "53/900")
             self.try_command("transaction", "submit", path, timeout=2)
             # The confirmation accepts the unsearched pending blocks, and not a deal in a final one.
             self.try_command(*final_deal, nonce=final_nonce, timeout=2)

@@ -138,6 +138,16 @@ Status check_search(const DealSearch& search, std::optional<Nonce> nonce, bool i
                     search.failure->message, advice, nonce ? fmt::format("--nonce {}", *nonce) : "an unused --nonce");
 }
 
+/// Without a cosigner, a nonce is the caller's ordinary idempotency key. So it confirms only a search that can never be
+/// complete.
+Status check_uncosigned_search(const DealSearch& search, std::optional<Nonce> nonce, bool is_confirmed) {
+  if (search.duplicate || !search.failure || parse_last_missing_height(*search.failure))
+    return check_search(search, nonce, is_confirmed);
+  return make_error(search.failure->code,
+                    "{}; this command sent nothing. Repeat it later or with a longer --timeout, and keep any --nonce",
+                    search.failure->message);
+}
+
 Result<Nonce> prove_next_deal_nonce(Wallet& sender, const Operation& deal) {
   return find_next_deal_nonce(deal, [&](Nonce nonce) { return prove_attempt_used(sender, deal, nonce); });
 }
@@ -157,7 +167,7 @@ Result<Nonce> choose_deal_nonce(Client& client, const Transaction& transaction, 
 }
 
 Status check_no_equal_deal(Client& client, const Transaction& transaction, Duration timeout) {
-  return check_search(search_deal(client, transaction, timeout), std::nullopt, /*is_confirmed=*/false);
+  return check_uncosigned_search(search_deal(client, transaction, timeout), std::nullopt, /*is_confirmed=*/false);
 }
 
 Status check_deal(Client& client, const Transaction& transaction, Duration timeout, bool is_confirmed) {
@@ -181,6 +191,7 @@ Status check_deal(Client& client, const Transaction& transaction, Duration timeo
   const DealSearch search = search_deal(client, transaction, timeout);
   // The nonce may have been pending, or outside the token's scope.
   if (search.used_nonces.contains(transaction.nonce)) return {};
+  if (!is_deal(transaction)) return check_uncosigned_search(search, transaction.nonce, is_confirmed);
   return check_search(search, transaction.nonce, is_confirmed);
 }
 
