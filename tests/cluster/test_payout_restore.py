@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, wait_until, write_csv
+from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, run_command, wait_until, write_csv
 from known_failure import expect_known_failure
 from payout_case import ROW_FIRST_NONCE, fetch_executed_nonces, interrupt_command
 
@@ -21,15 +21,31 @@ class PayoutRestoreTest(ClusterTestCase):
     def count_paid_rows(self, cluster):
         return cluster.export_balances()[RECIPIENT] - DEFAULT_BALANCE
 
-    def run_through_restore(self, cluster):
+    def issue_token(self, cluster):
         token_file = self.get_path(f"{self.id()}.token")
         cluster.run_command("token", "issue", accounts="all", submissions_per_second=20, output=token_file)
+        return token_file
+
+    def create_backups(self, cluster):
         cluster.stop()
         backups = {node["name"]: self.get_path(f"{self.id()}-{node['name']}")
                    for node in cluster.list_nodes("producer")}
         for name, path in backups.items():
             cluster.run_command("backup", node=name, output=path)
         cluster.start()
+        return backups
+
+    def restore_cluster(self, cluster, backups):
+        for node in cluster.list_nodes("producer") + cluster.list_nodes("validator"):
+            shutil.rmtree(node["data_directory"])
+        for name, path in backups.items():
+            cluster.run_command("restore", path, node=name)
+        cluster.start(no_wait=True)
+        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5)
+
+    def run_through_restore(self, cluster):
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
         command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
         wait_until("100 rows are paid", lambda: self.count_paid_rows(cluster) >= 100)
         command.process.send_signal(signal.SIGSTOP)
@@ -38,12 +54,7 @@ class PayoutRestoreTest(ClusterTestCase):
             cluster.stop()
         finally:
             command.process.send_signal(signal.SIGCONT)
-        for node in cluster.list_nodes("producer") + cluster.list_nodes("validator"):
-            shutil.rmtree(node["data_directory"])
-        for name, path in backups.items():
-            cluster.run_command("restore", path, node=name)
-        cluster.start(no_wait=True)
-        cluster.run_command("cluster", "recover", accept="witnesses_missing", survey_seconds=5)
+        self.restore_cluster(cluster, backups)
         report = command.wait_for_json(1)
         self.assert_error(report, "chain_mismatch", "restore")
         self.assertEqual(report["outcomes"], {"unknown": ROW_COUNT})
@@ -64,3 +75,54 @@ class PayoutRestoreTest(ClusterTestCase):
         self.run_through_restore(cluster)
         self.start_payout(cluster).wait_for_json(0)
         self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
+
+    def test_lost_row_whose_nonce_is_used_again_fails_the_run(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        interrupt_command(cluster, SENDER, lambda: self.start_payout(cluster))
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
+        command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
+        lost_nonce = min(wait_until("a row has executed", lambda: [
+            nonce for nonce in fetch_executed_nonces(cluster, SENDER) if nonce >= ROW_FIRST_NONCE]))
+        expected_count = len(fetch_executed_nonces(cluster, SENDER)) + 100
+        wait_until("100 more rows are paid", lambda: self.count_paid_rows(cluster) >= expected_count)
+        command.process.send_signal(signal.SIGSTOP)
+        try:
+            cluster.transfer(3, 4, "0.01")
+            lost_height = int(cluster.get_status()["finalized_height"])
+            cluster.stop()
+            self.restore_cluster(cluster, backups)
+            cluster.run_command("wallet", "cancel-nonces", wallet=SENDER, first=lost_nonce, last=lost_nonce)
+            self.assert_error(self.start_payout(cluster).wait_for_json(1), "rows_failed")
+            while int(cluster.get_status()["finalized_height"]) <= lost_height:
+                cluster.transfer(3, 4, "0.01")
+        finally:
+            command.process.send_signal(signal.SIGCONT)
+        self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT - 1)
+
+    def test_run_whose_key_rotation_is_lost_reports_no_paid_row(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
+        key_file = self.get_path("rotated.key")
+        run_command("key", "create", key_file)
+        cluster.run_command("key", "rotate", wallet=SENDER, new_key_file=key_file)
+        command = self.start_payout(cluster, token_file=token_file, key_file=key_file, timeout=TIMEOUT_SECONDS - 10)
+        wait_until("200 rows are paid", lambda: self.count_paid_rows(cluster) >= 200)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        # The transfers raise the restored chain to the height of the lost receipts.
+        wait_until("the run has ended", lambda: cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
+        self.assertEqual(command.wait_for_json(1)["outcomes"], {"unknown": ROW_COUNT})
+        self.assertEqual(self.count_paid_rows(cluster), 0)
+
+    def test_outage_without_a_restore_keeps_the_receipts(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        command = self.start_payout(cluster, token_file=self.issue_token(cluster), timeout=10)
+        wait_until("200 rows are paid", lambda: self.count_paid_rows(cluster) >= 200)
+        cluster.stop()
+        report = command.wait_for_json(1)
+        self.assertGreater(report["paid_row_count"], 0)
+        cluster.start()
+        self.assertLessEqual(report["paid_row_count"], self.count_paid_rows(cluster))

@@ -24,6 +24,14 @@ Result<bool> AnchorSource::verify_anchor(const CacheAnchor& anchor) {
   });
 }
 
+Result<bool> AnchorSource::reverify_anchors(const AnchorSet& anchors) {
+  header_hashes_.clear();
+  for (const CacheAnchor& anchor : anchors) {
+    if (Result<bool> has_block = verify_anchor(anchor); !has_block.value_or(false)) return has_block;
+  }
+  return true;
+}
+
 Result<Hash> AnchorSource::fetch_header_hash(Height height, Nonce nonce) {
   if (height == 0) return hash_header(client_.get_chain().genesis_header);
   if (const auto known = header_hashes_.find(height); known != header_hashes_.end()) return known->second;

@@ -5,6 +5,7 @@
 // The block has a transaction of the wallet, because a receipt costs a hundredth of a query for headers under a quota.
 
 #include <map>
+#include <set>
 
 #include "wallet/wallet.hpp"
 
@@ -16,6 +17,14 @@ struct CacheAnchor {
   /// Of a transaction of the wallet in the block.
   Nonce nonce = 0;
 };
+
+/// Orders anchors by their blocks, and ignores `nonce`.
+struct AnchorBlockOrder {
+  bool operator()(const CacheAnchor& left, const CacheAnchor& right) const {
+    return std::tie(left.height, left.header_hash) < std::tie(right.height, right.header_hash);
+  }
+};
+using AnchorSet = std::set<CacheAnchor, AnchorBlockOrder>;
 
 /// Returns whether the chain has the anchor's block.
 using AnchorVerifier = std::function<Result<bool>(const CacheAnchor&)>;
@@ -30,11 +39,8 @@ class AnchorSource {
   /// Returns an anchor at the highest of the observed transactions and the verified anchors.
   Result<CacheAnchor> create_anchor();
   Result<bool> verify_anchor(const CacheAnchor& anchor);
-  /// Like verify_anchor(), but discards the header hashes that were fetched before.
-  Result<bool> reverify_anchor(const CacheAnchor& anchor) {
-    header_hashes_.clear();
-    return verify_anchor(anchor);
-  }
+  /// Returns whether verify_anchor() holds for all `anchors`. Discards the header hashes that were fetched before.
+  Result<bool> reverify_anchors(const AnchorSet& anchors);
   AnchorVerifier get_verifier() { return std::bind_front(&AnchorSource::verify_anchor, this); }
 
  private:

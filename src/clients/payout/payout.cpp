@@ -261,8 +261,9 @@ class PayoutRun {
       chunk.push_back({.transfer = encode_skip_entry({sequence_digest, range})});
     }
     entries.append_chunk(chunk);
+    AnchorSet receipt_anchors;
     return send_rows(
-               wallet_, entries, log_.next_entry_nonce, [] { return true; }, [](uint64_t) {})
+               wallet_, entries, log_.next_entry_nonce, [] { return true; }, [](uint64_t) {}, receipt_anchors)
         .map([](bool) { return Progress::repeat; });
   }
 
@@ -283,30 +284,39 @@ class PayoutRun {
   /// Sends the rows without a result. `new_nonces` are those that were unused before.
   Result<Progress> send_batch(const PayoutBatch& batch, const NonceSet& new_nonces, const EntryWaiter& wait_for_entry) {
     matched_payments_.reset();
-    CacheAnchor entry_anchor;
+    AnchorSet receipt_anchors;
     const auto anchor_entry = [&]() -> Result<bool> {
       Result<bool> has_entry = wait_for_entry();
       if (!has_entry || !*has_entry) return has_entry;
+      if (new_nonces.size() != batch.row_count) {
+        // The anchor also covers the rows that earlier runs of `batch` have sent.
+        file_.rows.visit_rows(
+            [&](const PayoutRow& row) { anchors_.observe_transaction(row.result.nonce, row.result.height); });
+      }
       return anchors_.create_anchor().map([&](const CacheAnchor& anchor) {
-        entry_anchor = anchor;
+        receipt_anchors.insert(anchor);
         return true;
       });
     };
-    Result<bool> is_sent = send_rows(wallet_, file_.rows, batch.first_row_nonce, anchor_entry, options_.on_progress);
+    Result<bool> is_sent =
+        send_rows(wallet_, file_.rows, batch.first_row_nonce, anchor_entry, options_.on_progress, receipt_anchors);
     // Under a quota, rows time out while others become final. Only a timeout without progress ends the run.
     for (uint64_t open_count = new_nonces.size(); !is_sent && is_sent.error().code == "timeout";) {
       const uint64_t previous_count = std::exchange(open_count, 0);
       file_.rows.visit_rows(
           [&](const PayoutRow& row) { open_count += row.result.status == RowStatus::unknown ? 1 : 0; });
       if (open_count == 0 || open_count == previous_count) break;
-      PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, entry_anchor));
+      PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
       is_sent = send_rows(
           wallet_, file_.rows, batch.first_row_nonce,
-          [&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); }, options_.on_progress);
+          [&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); }, options_.on_progress,
+          receipt_anchors);
     }
+    // A restore can also cause the error, such as wrong_key. The first anchor is that of the entry.
+    if (!is_sent && receipt_anchors.size() > 1) PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
     PROOFLEDGER_RETURN_IF_ERROR(is_sent);
     if (!*is_sent) return Progress::repeat;
-    PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, entry_anchor));
+    PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
     history_.record_rows(file_.rows, new_nonces);
 
     // After a cancellation, a concurrent run may have paid the rows with a later batch.
@@ -323,9 +333,9 @@ class PayoutRun {
     return needs_step ? Progress::repeat : Progress::done;
   }
 
-  /// Returns whether the chain has the block of `entry_anchor`, which covers the entry of `batch` and all earlier
-  /// payments, and has used every nonce of `batch` for which a row has a receipt.
-  Result<bool> verify_results(const PayoutBatch& batch, const CacheAnchor& entry_anchor) {
+  /// Returns whether the chain has the blocks of `receipt_anchors`, which cover the entry and rows of `batch` and all
+  /// earlier payments, and has used every nonce of `batch` for which a row has a receipt.
+  Result<bool> verify_results(const PayoutBatch& batch, const AnchorSet& receipt_anchors) {
     const Result<NonceSet> entry_nonces = wallet_.prove_used_nonces({batch.entry_nonce, batch.entry_nonce});
     PROOFLEDGER_RETURN_IF_ERROR(entry_nonces);
     if (entry_nonces->empty()) return false;
@@ -338,14 +348,15 @@ class PayoutRun {
       });
     }
     if (has_lost_row) return false;
-    return anchors_.reverify_anchor(entry_anchor);
+    return anchors_.reverify_anchors(receipt_anchors);
   }
 
-  /// A receipt stays valid after a restore has replaced its block. Unless verify_results() holds, fails and sets every
-  /// row to `unknown`.
-  Status confirm_results(const PayoutBatch& batch, const CacheAnchor& entry_anchor) {
-    const Result<bool> is_confirmed = verify_results(batch, entry_anchor);
+  /// A receipt stays valid after a restore has replaced its block. Fails unless verify_results() holds. Sets every
+  /// row to `unknown` if the chain differs, or if its proofs stay below the receipts' height, which is a "timeout".
+  Status confirm_results(const PayoutBatch& batch, const AnchorSet& receipt_anchors) {
+    const Result<bool> is_confirmed = verify_results(batch, receipt_anchors);
     if (is_confirmed.value_or(false)) return {};
+    if (!is_confirmed && is_confirmed.error().code != "timeout") return tl::unexpected(is_confirmed.error());
     for (size_t index = 0; index < file_.rows.get_chunk_count(); ++index) {
       RowChunk chunk = file_.rows.read_chunk(index);
       for (PayoutRow& row : chunk) row.result = {.status = RowStatus::unknown, .nonce = row.result.nonce};
