@@ -126,3 +126,25 @@ class PayoutRestoreTest(ClusterTestCase):
         self.assertGreater(report["paid_row_count"], 0)
         cluster.start()
         self.assertLessEqual(report["paid_row_count"], self.count_paid_rows(cluster))
+
+    def test_skip_paid_cancels_the_rows_of_a_run_without_an_entry(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
+        command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
+        wait_until("100 rows are paid", lambda: self.count_paid_rows(cluster) >= 100)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        wait_until("rows are paid without an entry", lambda: self.count_paid_rows(cluster) > 0)
+        command.process.send_signal(signal.SIGSTOP)
+        try:
+            # At most 49 nonces of the lost batch stay unused, so the new batch cannot overlap them.
+            last_nonce = ROW_FIRST_NONCE + ROW_COUNT - 1
+            for first, last in ((ROW_FIRST_NONCE, last_nonce - 50), (last_nonce, last_nonce)):
+                cluster.run_command("wallet", "cancel-nonces", wallet=SENDER, first=first, last=last)
+            self.start_payout(cluster, skip_paid=True, allow_repeats=True).wait_for_json(0)
+        finally:
+            command.process.send_signal(signal.SIGCONT)
+        wait_until("the run has ended", lambda: cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
+        self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)

@@ -178,7 +178,36 @@ class PayoutRun {
       may_retry_failures_ = true;
       return wallet_.cancel_nonces(payout.back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
     }
+    if (const NonceSet nonces = compute_lost_batch_nonces(*skipped_payments); !nonces.empty()) {
+      const Result<bool> needs_step = cancel_unassigned_nonces(nonces);
+      PROOFLEDGER_RETURN_IF_ERROR(needs_step);
+      if (*needs_step) return Progress::repeat;
+    }
     return append_batch(list_skipped_ranges(*skipped_payments));
+  }
+
+  /// A payment at a row nonce that no entry assigns may belong to a batch whose entry a restore has lost, and whose run
+  /// still sends rows. Returns the unassigned nonces that such a batch of this file can have, for all `payments`.
+  NonceSet compute_lost_batch_nonces(const PaymentSet& payments) const {
+    const NonceSet unassigned_nonces =
+        NonceSet(make_nonce_interval(payout_row_nonces)) - collect_row_nonces(log_.batches);
+    NonceSet nonces;
+    for (const NonceRange& range : list_nonce_ranges(payments.collect_nonces() & unassigned_nonces))
+      nonces += NonceInterval(range.first + 1 - file_.row_count, range.last + file_.row_count);
+    return nonces & unassigned_nonces;
+  }
+
+  /// Returns whether the step's state is stale: some of `nonces` were unused, or the log has a new entry.
+  Result<bool> cancel_unassigned_nonces(const NonceSet& nonces) {
+    const Result<NonceSet> used_nonces = wallet_.prove_used_nonces({first(nonces), last(nonces)});
+    PROOFLEDGER_RETURN_IF_ERROR(used_nonces);
+    if (contains(*used_nonces, nonces)) return false;
+    // The entry of a concurrent run may have assigned `nonces` since the step read the log.
+    const Nonce next_entry_nonce = log_.next_entry_nonce;
+    PROOFLEDGER_RETURN_IF_ERROR(read_log());
+    if (log_.next_entry_nonce != next_entry_nonce) return true;
+    for (const NonceRange& range : list_nonce_ranges(nonces)) PROOFLEDGER_RETURN_IF_ERROR(wallet_.cancel_nonces(range));
+    return true;
   }
 
   uint64_t count_unpaid_nonces(const PayoutBatch& batch) const {
