@@ -114,6 +114,24 @@ class PayoutIdentityTest(PayoutTestCase):
         with expect_known_failure("the marker of a paid reference is not removed"):
             self.assertEqual(received_amount, 100)
 
+    def test_two_revisions_of_one_reference_to_other_recipients_are_refused(self):
+        rows = [(1, 100, "INV-1"), (4, 200, "PO-7 v1"), (5, 300, "Salary")]
+        self.run_payout(self.write_rows(rows))
+        for first, second in (("Corrected INV-1", "Corrected INV-1A"), ("PO-7 v2", "PO-7 v3")):
+            file = self.write_rows([(2, 110, first), (3, 110, second)])
+            self.assert_error(self.run_payout(file, 1), "payout_similar")
+        shared_rows = [(2, 120, "Salary v2"), (3, 120, "Salary v2")]
+        self.run_payout(self.write_rows(shared_rows))
+        self.assert_paid_exactly(rows + shared_rows)
+
+    def test_revision_with_other_punctuation_or_an_inner_number_is_refused(self):
+        for recipient, paid, revised in ((1, "A-1 Rev. 1", "A-1 Rev 2"), (2, "A-2 v1 corrected", "A-2 v2 corrected")):
+            self.run_payout(self.write_rows([(recipient, 100, paid)]))
+            self.start_payout(self.write_rows([(recipient, 110, revised)])).process.communicate()
+            received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
+            with expect_known_failure("the paid reference is not among the candidates"):
+                self.assertEqual(received_amount, 100)
+
     def test_revision_of_a_late_amendment_is_refused(self):
         january, february, late_rows = [(1, 1, "A")], [(2, 2, "B")], [(3, 100, "INV-7")]
         self.run_payout(self.write_rows(january), name="jan")

@@ -460,8 +460,46 @@ TEST(PayoutFile, RefusesAShortRowOnlyIfItHasASecondReading) {
   }
 }
 
+TEST(PayoutFile, ATrailingDelimiterDoesNotHideAShortRow) {
+  expect_refusals("csv_invalid",
+                  {"id;recipient;amount;reference;\n8;20;1002;", "id;recipient;amount;reference;;\n8;20;1002;;",
+                   "|id|recipient|amount|reference|\n|8|20|1002|"});
+  expect_refusals("ok", {"id;recipient;amount;reference;\n1;8;20;;", "id;recipient;amount;reference;\n1;8;20;1002",
+                         "recipient;amount;reference;\n8;20;"});
+}
+
+TEST(PayoutFile, RefusesASplitAmountWithTextAfterItsTerminator) {
+  for (const char* amount : {"1,250/- only", "1,250/= only", "1,250.- Fr."})
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,reference\n7,{}", amount).c_str()});
+  expect_refusals("ok", {"recipient,amount,reference\n7,500,123/A", "recipient,amount,reference\n7,1.00,250/- only"});
+}
+
+TEST(PayoutFile, IntegerAmountsAcceptsAnOrdinalOrAMaskedNumber) {
+  expect_refusals("ok", {"recipient,amount,pos\n7,800,1.", "recipient,amount,phone\n7,800,071*******"},
+                  {.has_integer_amounts = true});
+  expect_refusals("amount_invalid", {"recipient,amount,reference\n7,1,250/="}, {.has_integer_amounts = true});
+}
+
+TEST(PayoutFile, AcceptsAnOrdinaryRowThatResemblesAMalformedOne) {
+  for (const char* text : {"recipient,amount,note\n7,800,160 hours\n8,400,80 hours", "recipient,amount,pos\n7,800,1.",
+                           "date;recipient;amount;reference\n20270109;8;20,50"}) {
+    const bool is_accepted = read_text(text).has_value();
+    expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
+  }
+}
+
+TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
+  const bool is_accepted =
+      read_text(
+          "recipient,amount,reference,name\n7,600.00,INV-2,Bo\n7,100.00,Rent,Total Produce\n7,700.00,,Total Produce")
+          .has_value();
+  expect_known_failure("a repeated label does not mark a total", [&] { EXPECT_FALSE(is_accepted); });
+}
+
 TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
-  for (const char* text : {"recipient,amount,note\n7,1,250 per month", "recipient;amount;reference\n8;1002"}) {
+  for (const char* text : {"recipient,amount,note\n7,1,250 per month", "recipient,amount,note\n7,1,250/month",
+                           "recipient,amount,note\n7,1,250+VAT", "recipient,amount,note\n7,1,250 (net)",
+                           "recipient,amount,note\n7,1,250\u00A0net", "recipient;amount;reference\n8;1002"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
   }

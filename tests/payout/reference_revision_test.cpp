@@ -27,6 +27,30 @@ TEST(ReferenceRevision, RemovesAMarkerOfSeveralTokensOrAtTheStart) {
     EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
 }
 
+TEST(ReferenceRevision, ListsNoSpuriousCandidate) {
+  for (const char* reference :
+       {"INV-1b", "INV-1-R", "INV-1 (corrected)", "INV-1 Corr.", "INV-1 Rev A", "INV-1, corrected", "INV-1 revision",
+        "INV-1 [corrected]", "INV-1 – corrected", "Corrected: INV-1"})
+    EXPECT_THAT(list_earlier_references(reference), ElementsAre("INV-1")) << reference;
+  EXPECT_THAT(list_earlier_references("給与 corrected"), ElementsAre("給与"));
+  EXPECT_THAT(list_earlier_references("INV-1 v1"), ElementsAre("INV-1", "INV-1 V0", "INV-1 v0"));
+  EXPECT_THAT(list_earlier_references("INV-1_rev1"), ElementsAre("INV-1", "INV-1_REV0", "INV-1_Rev0", "INV-1_rev0"));
+  EXPECT_THAT(list_earlier_references("INV-1-R01"),
+              ElementsAre("INV-1", "INV-1-R0", "INV-1-R00", "INV-1-r0", "INV-1-r00"));
+  EXPECT_THAT(list_earlier_references("INV-1 rev 2"), ElementsAre("INV-1", "INV-1 REV 0", "INV-1 REV 1", "INV-1 Rev 0",
+                                                                  "INV-1 Rev 1", "INV-1 rev 0", "INV-1 rev 1"));
+  EXPECT_THAT(list_earlier_references("INV-1 Rev.2"), ElementsAre("INV-1", "INV-1 REV.0", "INV-1 REV.1", "INV-1 Rev.0",
+                                                                  "INV-1 Rev.1", "INV-1 rev.0", "INV-1 rev.1"));
+  EXPECT_THAT(list_earlier_references("Salary January v2"),
+              ElementsAre("Salary January", "Salary January V0", "Salary January V1", "Salary January v0",
+                          "Salary January v1"));
+}
+
+TEST(ReferenceRevision, ListsBothCasesOfARevisionLetter) {
+  EXPECT_THAT(list_earlier_references("INV-1 Rev B"), Contains("INV-1 rev a"));
+  EXPECT_THAT(list_earlier_references("INV-1 rev b"), Contains("INV-1 Rev A"));
+}
+
 TEST(ReferenceRevision, DecrementsOnlyARevisionNumber) {
   EXPECT_THAT(list_earlier_references("INV-1 v2"),
               ElementsAre("INV-1", "INV-1 V0", "INV-1 V1", "INV-1 v0", "INV-1 v1"));

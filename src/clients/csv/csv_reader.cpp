@@ -144,6 +144,12 @@ class TableReader {
   Status handle_record(CsvFields& fields, size_t line_number) {
     if (header_size_ != 0) {
       PROOFLEDGER_RETURN_IF_ERROR(check_field_count(fields));
+      if (fields.size() < header_size_) {
+        // The delimiters that end the header may end the row too, and then stand for no named field.
+        for (size_t index = named_field_count_; index < header_size_ && !fields.empty() && fields.back().empty();
+             ++index)
+          fields.pop_back();
+      }
       if (fields.size() < named_field_count_) PROOFLEDGER_RETURN_IF_ERROR(handler_.check_short_row(fields));
       fields.resize(named_field_count_);
       return handler_.handle_row(fields, line_number);

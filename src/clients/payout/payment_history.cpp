@@ -21,15 +21,17 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
        chunk_index < rows.get_chunk_count() && (!search.payments.is_empty() || !search.cosigned_legs.empty());) {
     std::vector<Transfer> transfers;
     std::vector<uint64_t> line_numbers;
+    std::vector<RowTable::SourceRow> source_rows;
     for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
       for (const PayoutRow& row : rows.read_chunk(chunk_index)) {
         if (!search.selects_row(row)) continue;
         search.project_row(row, transfers);
         line_numbers.resize(transfers.size(), row.line_number);
+        source_rows.resize(transfers.size(), {row.line_number, row.transfer.reference});
       }
     }
     if (transfers.empty()) break;
-    RowTable table(std::move(transfers), search.rule);
+    RowTable table(std::move(transfers), search.rule, source_rows);
     PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search));
     std::optional<uint64_t> previous_line_number;
     for (const auto& [row_index, paid] : std::move(table).take_matches()) {

@@ -49,8 +49,10 @@ bool resembles_currency_column(const std::string& name) {
                              [&](const char* part) { return normalized_name.find(part) != std::string::npos; });
 }
 
-/// Returns true if `suffix` has only the punctuation that may end an amount, as in 250.- and 250/=.
+/// Returns true if `suffix` has only the punctuation that may end an amount, as in 250.- and 250/=, or starts with
+/// "/-", "/=" or ".-".
 bool is_amount_terminator(std::string_view suffix) {
+  if (suffix.starts_with("/-") || suffix.starts_with("/=") || suffix.starts_with(".-")) return true;
   return boost::locale::conv::utf_to_utf<char32_t>(std::string(suffix))
              .find_first_not_of(U" \u00A0\u202F.:/=*-\u2010\u2011\u2012\u2013\u2014\u2015\u2212") ==
          std::u32string::npos;
@@ -265,9 +267,13 @@ class PayoutTable : public CsvTableHandler {
     // Whatever follows 1,250.00 is a unit, as are a terminator and the "Ft" and "Fr." of forints and francs.
     const bool has_group_and_decimals = leading_digit_count == 3 && next_field.substr(3, 1) == "." &&
                                         number_end > amount.size() + 1 + leading_digit_count;
-    const bool has_unit = !is_integer && (has_group_and_decimals || is_unit_name(suffix) ||
-                                          is_currency_abbreviation(suffix) || is_amount_terminator(suffix) ||
-                                          std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0);
+    // With --integer-amounts, "1." is an ordinal and "071***" a masked number.
+    const bool has_terminator =
+        is_amount_terminator(suffix) &&
+        (!mapping_.has_integer_amounts || suffix.find_first_not_of(".*") != std::string_view::npos);
+    const bool has_unit =
+        !is_integer && (has_group_and_decimals || is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
+                        has_terminator || std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0);
     const bool has_word = !has_unit && is_single_word(std::string_view(next_field).substr(leading_digit_count));
     if (!is_valid_amount(std::string_view(joined).substr(0, has_unit || has_word ? number_end : joined.size()))) {
       split_amount_.is_refuted |=

@@ -83,7 +83,7 @@ std::string_view remove_leading_marker(std::string_view text) {
   return is_counter ? std::string_view() : text;
 }
 
-/// Returns the numbers or letters before `counter`. Both "9" and "09" precede "10".
+/// Returns the numbers, or the letters in both cases, before `counter`. Both "9" and "09" precede "10".
 std::set<std::string> list_lower_counters(std::string_view counter) {
   const bool is_number = digits.find(counter.front()) != std::string_view::npos;
   const int value = is_number ? std::stoi(std::string(counter)) : (counter.front() | 0x20) - 'a';
@@ -92,6 +92,7 @@ std::set<std::string> list_lower_counters(std::string_view counter) {
     const std::string lower_counter =
         is_number ? std::to_string(value - distance) : std::string(1, static_cast<char>(counter.front() - distance));
     counters.insert(lower_counter);
+    if (!is_number) counters.emplace(1, static_cast<char>(lower_counter.front() ^ 0x20));
     if (lower_counter.size() < counter.size()) counters.insert('0' + lower_counter);
   }
   return counters;

@@ -20,7 +20,14 @@ class RowTable {
  public:
   using Match = std::pair<uint32_t, PaidTransfer>;
 
-  RowTable(std::vector<Transfer> rows, MatchRule rule);
+  struct SourceRow {
+    uint64_t line_number = 0;
+    ClientReference reference;
+  };
+
+  /// `source_rows`, unless empty, has for each of `rows` the file's row that it derives from. These then decide whether
+  /// a row shares its reference.
+  RowTable(std::vector<Transfer> rows, MatchRule rule, std::span<const SourceRow> source_rows = {});
 
   /// Has no false negatives. Other threads may call it during match_transfer().
   bool may_match_any_row(const Fingerprint& fingerprint) const;
