@@ -423,13 +423,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
+- [payout-lost-batch-paid-twice](payout-lost-batch-paid-twice.md): After a restore, `--skip-paid` and the first run paid the same rows
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
+- [payout-lost-receipts-reported](payout-lost-receipts-reported.md): A payout still reported receipts of lost blocks
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
 - [payout-next-period-adopts-interrupted](payout-next-period-adopts-interrupted.md): The next period's file finished an interrupted payout
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
+- [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout
 - [payout-own-query-debt](payout-own-query-debt.md): Under a query quota, a large payout failed on every run
 - [payout-paying-to-column](payout-paying-to-column.md): A column `Paying to` was taken for the sender's
 - [payout-pending-leg-without-net-change](payout-pending-leg-without-net-change.md): A continued payout missed a pending leg that a credit offset
@@ -451,10 +454,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-subtotal-with-recipient](payout-subtotal-with-recipient.md): Subtotals with a recipient were paid, and `TotalEnergies` was refused
 - [payout-subtotals](payout-subtotals.md): Subtotal rows were paid, and three smaller misreadings
 - [payout-superseded-amendment](payout-superseded-amendment.md): A superseded `--amend` run paid a withdrawn row
+- [payout-text-after-amount-terminator](payout-text-after-amount-terminator.md): `1,250/- only` paid 1, and `--integer-amounts` refused an ordinal
 - [payout-title-misread](payout-title-misread.md): A title selected the wrong currency or scale
 - [payout-token-quota](payout-token-quota.md): Under a quota, a payout failed on every repetition
 - [payout-total-above-labelled-rows](payout-total-above-labelled-rows.md): A labelled payment hid the totals row above it
+- [payout-total-with-repeated-label](payout-total-with-repeated-label.md): A total with the previous row's label is paid
+- [payout-trailing-delimiter-hides-short-row](payout-trailing-delimiter-hides-short-row.md): A trailing delimiter hid a short row
 - [payout-two-edited-fields](payout-two-edited-fields.md): An unnamed file with two edited fields in every row is paid again
+- [payout-two-revisions-of-one-reference](payout-two-revisions-of-one-reference.md): Two revisions of one reference hid each other
 - [payout-unknown-unit-abbreviation](payout-unknown-unit-abbreviation.md): `Amount (RM)` was paid in dollars
 - [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
