@@ -11,6 +11,7 @@ It is not sent again automatically: the caller may have paid it otherwise since.
 
 **Limit.** A batch that times out before it has read the restored chain returns the receipts that it has, as an earlier `pay` did.
 That includes a [client which refuses the lower chain](sdk-client-refuses-restored-chain.md).
+Its expected failure is "if the batch times out first" in `restore-before-anchor.test.ts`.
 
 **Test.** `cluster-restore.test.ts`: "reports the lost rows of a running batch".
 

@@ -15,6 +15,7 @@ twice in six ways. Version 0.2.1 replaces those rules with these.
 6. A receipt without the key's hash is the key's only if the store recorded that transaction's hash before it was sent.
 7. A record that depends on earlier ones counts only if its [marker](sdk-commit-after-restore.md) exists.
 8. A request is [sent](sdk-payment-in-flight-during-restore.md) only to a chain that has the anchor which covers its claim and its fences.
+   They are anchored at [the headers that proved them](sdk-restore-before-anchor.md).
 
 Of two stores with one key, the one with the higher window therefore has the other's reservation, finds its payment, or has cancelled it.
 

@@ -62,10 +62,25 @@ export async function verifyAnchor(
   for (;;) {
     checkGeneration(view);
     if (view.anchor !== undefined && view.anchor.height >= BigInt(header.height)) return true;
-    // Whoever appended a successor of `anchor` has checked it too.
-    if (view.anchor !== anchor) uncheckedIndex = view.anchor?.uncheckedIndex ?? 0;
+    // A successor of `anchor` can be of a lost block, so it needs its own check.
+    if (view.anchor !== anchor) return verifyAnchor(session, view, view.anchor, header);
     await appendAnchor(view, { ...describeHeader(header), generation: view.generation ?? 0, uncheckedIndex });
   }
+}
+
+/**
+ * Returns once the loss of the block of `proof` implies that of the view's anchor, or throws `StaleViewError`. Anchoring
+ * at a later response would not ensure that, because a restore can precede it.
+ */
+export async function anchorProof(
+  session: Session,
+  view: StoreView,
+  proof: { finality: { headers: readonly Header[] } },
+): Promise<void> {
+  const header = proof.finality.headers[0] as Header;
+  const { height, headerHash } = describeHeader(header);
+  await verifyAnchor(session, view, view.anchor, header);
+  if (view.anchor?.headerHash !== headerHash && (await session.isHeaderReplaced(height, headerHash))) discardView(view);
 }
 
 /**
@@ -81,8 +96,7 @@ export async function confirmAnchor(session: Session, view: StoreView, accountId
   // This waits for a recovery to end. Until then, producers can deny having any header.
   const header = (await session.fetchAccount(accountId)).proof.finality.headers[0] as Header;
   if (hashHeader(header) !== anchor.headerHash && (await session.isHeaderReplaced(anchor.height, anchor.headerHash))) {
-    view.isStale = true;
-    throw new StaleViewError();
+    discardView(view);
   }
   view.anchorCheckTimeMs = startTimeMs;
 }
@@ -149,7 +163,10 @@ function parseAnchor(index: number, value: string): Anchor {
 }
 
 function checkGeneration(view: StoreView): void {
-  if ((view.anchor?.generation ?? 0) === view.generation) return;
+  if ((view.anchor?.generation ?? 0) !== view.generation) discardView(view);
+}
+
+function discardView(view: StoreView): never {
   view.isStale = true;
   throw new StaleViewError();
 }

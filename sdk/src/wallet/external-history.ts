@@ -63,7 +63,7 @@ export class ExternalHistory {
   /** Returns the used nonces from `firstNonce` on, once each is a claim, is skipped, is the store's own or is indexed. */
   async synchronizeStore(view: StoreView, options: SynchronizationOptions = {}): Promise<UsedRange[]> {
     const { session, firstNonce, skippedNonces } = this.dependencies;
-    const account = await this.fetchAnchoredAccount(view, options);
+    const account = await this.#fetchAnchoredAccount(view, options);
     const legacyNonceEnd = await loadLegacyNonceEnd(view);
     const usedRanges = await fetchUsedRanges(session, account, firstNonce);
     const ranges = subtractRanges(usedRanges, mergeRanges([claimNonces, ...skippedNonces]));
@@ -83,7 +83,7 @@ export class ExternalHistory {
   }
 
   /** Returns the account at a header of the store's chain, at or above all that the store had recorded. */
-  async fetchAnchoredAccount(view: StoreView, options: SynchronizationOptions = {}): Promise<FinalAccount> {
+  async #fetchAnchoredAccount(view: StoreView, options: SynchronizationOptions = {}): Promise<FinalAccount> {
     const { session, accountId } = this.dependencies;
     const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
     const anchor = await loadAnchor(view);

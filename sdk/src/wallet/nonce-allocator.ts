@@ -67,7 +67,6 @@ export class NonceAllocator {
     const fencedWindowEnd = fenceRecord === undefined ? 0n : counterValue;
     let results = await this.#readResults(view, intents, usedRanges);
 
-    const previousWindow = view.ownedWindow;
     const unassigned = attempts.filter((attempt, index) =>
       needsAssignment(attempt, results[index] as ReservationResult),
     );
@@ -92,11 +91,7 @@ export class NonceAllocator {
     );
     const endWindow = nonces.reduce(getMaximum, 0n) / windowSize;
     const firstWindow = getMaximum(fencedWindowEnd, this.dependencies.firstNonce / windowSize);
-    if (endWindow <= firstWindow) {
-      // The anchor must cover a new claim, so that its loss is detected. The import after a fence ensures that too.
-      if (view.ownedWindow !== previousWindow) await this.externalHistory.fetchAnchoredAccount(view);
-      return results;
-    }
+    if (endWindow <= firstWindow) return results;
     await this.windowOwner.fenceWindows(view, firstWindow, endWindow);
     await this.externalHistory.synchronizeStore(view);
     await insertDependentRecords(view, [[`fenced/${endWindow}`]]);

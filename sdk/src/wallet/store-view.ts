@@ -32,6 +32,8 @@ export class StoreView implements PaymentStore {
   anchor: Anchor | undefined;
   /** The `Date.now()` at the start of the last check that found the anchor on the chain. */
   anchorCheckTimeMs = 0;
+  /** How often outcomes were returned that the anchor may not cover. Their loss need not make this view stale. */
+  recordingFailureCount = 0;
   /** How often the store has discarded its records of the ledger. It is set by `loadAnchor`, and never changes. */
   generation: number | undefined;
   isStale = false;

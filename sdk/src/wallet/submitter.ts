@@ -136,8 +136,11 @@ export class Submitter {
     return signature !== expected && (await this.#addSignature(transaction)).signature === expected;
   }
 
-  /** Cancels what `selectGaps` returns for the unused nonces of `range`, until it returns none for a verified account. */
-  async cancelUnusedNonces(range: UsedRange, selectGaps: (gaps: UsedRange[]) => Promise<UsedRange[]>): Promise<void> {
+  /** Cancels what `selectGaps` returns for the unused nonces of `range`, until it returns none for the returned account. */
+  async cancelUnusedNonces(
+    range: UsedRange,
+    selectGaps: (gaps: UsedRange[]) => Promise<UsedRange[]>,
+  ): Promise<FinalAccount> {
     const { session } = this;
     const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
     for (;;) {
@@ -145,7 +148,7 @@ export class Submitter {
       const account = await this.getAccount();
       const usedRanges = await fetchUsedRanges(session, account, range.first, range.last + 1n);
       const gaps = await selectGaps(subtractRanges([range], usedRanges));
-      if (gaps.length === 0) return;
+      if (gaps.length === 0) return account;
       retryState.checkDeadline();
       const isTreeLarge =
         account.usedNonces.length > smallTreeRangeCountMax || retryState.isRefusalConfirmed("nonce_ranges_full");

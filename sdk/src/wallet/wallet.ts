@@ -5,11 +5,11 @@ import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { type AccountState, type Session, type TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";
-import type { BatchProgress } from "../transport/deadline.js";
+import { type BatchProgress, Deadline } from "../transport/deadline.js";
 import { limitTime, type RetryState } from "../transport/retry.js";
 import { type FinalOutcome, getDecimalCount } from "../verification/proofs.js";
 import { Batcher } from "./batcher.js";
-import { verifyAnchor } from "./chain-anchor.js";
+import { anchorProof } from "./chain-anchor.js";
 import {
   type AtomicTransferRequest,
   createAtomicTransfer,
@@ -166,8 +166,11 @@ export class Wallet {
     const intents = await this.#validateBatch(requests);
     const results = new Array<FinalOutcome | UnresolvedRow>(intents.length);
     const firstView = getView(this.#dependencies.store, this.#dependencies.walletId);
+    const { recordingFailureCount } = firstView;
     const rows = intents.entries();
     const progress: BatchProgress = { lastOutcomeTimeMs: 0 };
+    const { timeoutMs } = this.#session.timeouts;
+    const deadline = new Deadline(timeoutMs, progress);
     let failure: Error | undefined;
     const executeRows = async () => {
       for (const [index, intent] of rows) {
@@ -184,18 +187,29 @@ export class Wallet {
     await Promise.all(Array.from({ length: Math.min(intents.length, activeRowCountMax) }, executeRows));
     // The detection of a restore of the cluster makes the view stale.
     if (firstView.isStale) await this.#replaceLostOutcomes(intents, results);
+    else if (firstView.recordingFailureCount > recordingFailureCount && !deadline.isExpired())
+      await this.#replaceLostOutcomes(intents, results, deadline);
     return results;
   }
 
   /** Makes each row unresolved whose block the producers report as replaced. Without an answer, its receipt counts. */
-  async #replaceLostOutcomes(intents: Intent[], results: (FinalOutcome | UnresolvedRow)[]): Promise<void> {
+  async #replaceLostOutcomes(
+    intents: Intent[],
+    results: (FinalOutcome | UnresolvedRow)[],
+    deadline?: Deadline,
+  ): Promise<void> {
     const isReplacedByHash = new Map<string, boolean | undefined>();
     for (const [index, row] of results.entries()) {
       if (row.status !== "final") continue;
       const hash = hashHeader(row.receipt.proof.finality.headers[0] as Header);
       try {
-        if (!isReplacedByHash.has(hash))
-          isReplacedByHash.set(hash, await this.#session.isHeaderReplaced(BigInt(row.height), hash));
+        if (!isReplacedByHash.has(hash)) {
+          let query = this.#session.isHeaderReplaced(BigInt(row.height), hash);
+          // An outage must not extend the batch beyond `deadline`. One answer shows that there is none.
+          if (deadline !== undefined && isReplacedByHash.size === 0)
+            query = deadline.limitPromise(query, () => new Error("isHeaderReplaced timed out"));
+          isReplacedByHash.set(hash, await query);
+        }
       } catch {
         // Each further query could take another `timeoutMs`.
         return;
@@ -475,7 +489,7 @@ async function recordProgress(session: Session, items: OwnOutcome[]): Promise<Ow
     const { receipt, height } = outcomes.reduce((left, right) => (left.height > right.height ? left : right));
     if (height > (view.anchor?.height ?? -1)) {
       // The cluster may have been restored since the batch verified the anchor.
-      await verifyAnchor(session, view, view.anchor, receipt.proof.finality.headers[0] as Header);
+      await anchorProof(session, view, receipt.proof);
     }
     for (const { transaction } of outcomes) {
       view.progress.addRange({ first: BigInt(transaction.nonce), last: BigInt(transaction.nonce) });
@@ -484,9 +498,13 @@ async function recordProgress(session: Session, items: OwnOutcome[]): Promise<Ow
   };
   // The outcomes are verified, so a failure must not hide them. It costs only another query for their receipts.
   const recordings = [...new Set(items.map(({ view }) => view))].map((view) =>
-    limitTime(recordOutcomes(view), session.timeouts.attemptTimeoutMs, () => new Error("recordOutcomes timed out")),
+    limitTime(
+      recordOutcomes(view),
+      session.timeouts.attemptTimeoutMs,
+      () => new Error("recordOutcomes timed out"),
+    ).catch(() => view.recordingFailureCount++),
   );
-  await Promise.allSettled(recordings);
+  await Promise.all(recordings);
   return items;
 }
 

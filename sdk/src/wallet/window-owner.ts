@@ -9,8 +9,11 @@ import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError } from "../errors.js";
-import { getLastNonce, type Transaction } from "../format/ledger.js";
+import { getLastNonce } from "../format/ledger.js";
+import type { Session } from "../session.js";
 import type { RetryState } from "../transport/retry.js";
+import type { FinalOutcome } from "../verification/proofs.js";
+import { anchorProof } from "./chain-anchor.js";
 import type { WalletDependencies } from "./external-history.js";
 import {
   fetchUsedRanges,
@@ -42,6 +45,7 @@ const backoffMaxMs = 4000;
 interface Claim {
   id: bigint;
   window: bigint;
+  receipt: FinalOutcome["receipt"];
 }
 
 export class WindowOwner {
@@ -56,6 +60,7 @@ export class WindowOwner {
     usedRanges: UsedRange[],
     retryState: RetryState,
   ): Promise<UsedRange> {
+    const { session } = this.dependencies;
     try {
       for (let claim: Claim | undefined; ;) {
         const { ownedWindow = -1n } = view;
@@ -70,10 +75,10 @@ export class WindowOwner {
         const isLastClaimKnown = endWindow - 1n <= getMaximum(ownedWindow, claim?.window ?? -1n);
         if (view.firstClaimSequence !== undefined && !isLastClaimKnown) {
           claim = await this.#fetchClaim(endWindow - 1n);
-          if (claim !== undefined && (await adoptClaim(view, claim)) === "adopted") continue;
+          if (claim !== undefined && (await adoptClaim(session, view, claim)) === "adopted") continue;
         }
         claim = await this.#submitClaim(view, endWindow, window, retryState);
-        const result = await adoptClaim(view, claim);
+        const result = await adoptClaim(session, view, claim);
         if (result === "foreign") {
           // The winner gets time to pay before it is fenced.
           await sleep(Math.min(backoffMinMs * 2 ** this.#lostClaimCount++, backoffMaxMs) * (1 + Math.random()));
@@ -87,7 +92,10 @@ export class WindowOwner {
 
   /** Returns once each nonce of the claimed windows from `firstWindow` to below `endWindow` is used or assigned. */
   async fenceWindows(view: StoreView, firstWindow: bigint, endWindow: bigint): Promise<void> {
-    const usedRanges = await this.#fetchUsedRanges(firstWindow * windowSize);
+    const { session, submitter, accountId } = this.dependencies;
+    const account = await session.fetchAccount(accountId);
+    await anchorProof(session, view, account.proof);
+    const usedRanges = await fetchUsedRanges(session, account, firstWindow * windowSize);
     for (let window = firstWindow; window < endWindow;) {
       const [gap] = subtractRanges([getWindowRange(window, endWindow)], usedRanges);
       if (gap === undefined) return;
@@ -97,9 +105,10 @@ export class WindowOwner {
       const range = claim === undefined ? getWindowRange(window, endWindow) : getWindowRange(claim.window);
       if (claim === undefined || (claim.id >= claimIdMin && claim.window < endWindow)) {
         const lastWindow = getWindowRange(range.last / windowSize);
-        await this.dependencies.submitter.cancelUnusedNonces(range, async (gaps) =>
+        const { proof } = await submitter.cancelUnusedNonces(range, async (gaps) =>
           subtractRanges(gaps, await listAssignedRanges(view, lastWindow, gaps)),
         );
+        await anchorProof(session, view, proof);
       }
       window = range.last / windowSize + 1n;
     }
@@ -140,14 +149,14 @@ export class WindowOwner {
       const [record] = await insertRecords(view, [[`claim/${content.expiryHeight}`, view.id]]);
       view.firstClaimSequence ??= record?.nonce;
     }
-    return decodeClaim((await this.dependencies.submitter.consumeNonce(first, content, retryState)).transaction);
+    return decodeClaim(await this.dependencies.submitter.consumeNonce(first, content, retryState));
   }
 
   /** Returns the claim that owns or skips `window`, or undefined if its receipt is too old or lost. */
   async #fetchClaim(window: bigint): Promise<Claim | undefined> {
     const { session, accountId } = this.dependencies;
     const outcome = await session.fetchOptionalOutcome(accountId, firstClaimNonce + window);
-    return outcome && decodeClaim(outcome.transaction);
+    return outcome && decodeClaim(outcome);
   }
 }
 
@@ -172,17 +181,26 @@ export function findAllocationStart(usedRanges: readonly UsedRange[], nonceMin: 
  * A view detects the loss of its own assignments, but that of another worker's only through `instanceId`. It would assign
  * their nonces again while their transactions are in flight, so without `sharesWindows` it takes only its own claims.
  */
-async function adoptClaim(view: StoreView, { id, window }: Claim): Promise<"adopted" | "ignored" | "foreign"> {
+async function adoptClaim(
+  session: Session,
+  view: StoreView,
+  { id, window, receipt }: Claim,
+): Promise<"adopted" | "ignored" | "foreign"> {
   if (id < claimIdMin) return "ignored";
   const [record] = await findRecords(view, [`claim/${id}`]);
   if (record === undefined) return "foreign";
   if (view.firstClaimSequence === undefined || record.nonce < view.firstClaimSequence) return "ignored";
   if (!view.sharesWindows && record.operation !== view.id) return "ignored";
+  await anchorProof(session, view, receipt.proof);
   await insertLegacyClaim(view, window);
   view.ownedWindow = getMaximum(view.ownedWindow ?? window, window);
   return "adopted";
 }
 
-function decodeClaim(transaction: Transaction): Claim {
-  return { id: BigInt(transaction.expiry_height), window: BigInt(getLastNonce(transaction)) - firstClaimNonce };
+function decodeClaim({ transaction, receipt }: FinalOutcome): Claim {
+  return {
+    id: BigInt(transaction.expiry_height),
+    window: BigInt(getLastNonce(transaction)) - firstClaimNonce,
+    receipt,
+  };
 }

@@ -1,6 +1,4 @@
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
-import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -62,7 +60,6 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   }
   const createOtherWallet = (account: number) => cluster.createWallet(account);
   const fetchHeight = async () => (await cluster.createClient().getAccount(0)).height;
-  const getBackupPath = (name: string) => join(cluster.rootDirectory, `backup-${name}`);
 
   /** Each transaction takes a block. */
   async function advanceChain(height: number) {
@@ -101,24 +98,10 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await waitUntil(async () => (await cluster.createClient().getAccount(account)).nextNonce === 64n);
   }
 
-  async function restoreCluster() {
-    await cluster.runCommand("cluster", "down");
-    for (const { data_directory } of [...cluster.listNodes("producer"), ...cluster.listNodes("validator")])
-      rmSync(data_directory, { recursive: true });
-    for (const { name } of cluster.listNodes("producer"))
-      await cluster.runCommand("restore", getBackupPath(name), "--node", name);
-    await cluster.runCommand("cluster", "up", "--no-wait");
-    await cluster.runCommand("cluster", "recover", "--accept", "witnesses_missing");
-  }
-
   before(async () => {
     await cluster.start();
     for (const account of [14, 15]) await (await createWallet(account)).pay(createRequest("january", "rent"));
-    await cluster.waitForProducers();
-    await cluster.runCommand("cluster", "down");
-    for (const { name } of cluster.listNodes("producer"))
-      await cluster.runCommand("backup", "--node", name, "--output", getBackupPath(name));
-    await cluster.runCommand("cluster", "up");
+    await cluster.createBackups();
 
     // The claim of account 20 is the first lost transaction, so the backups have the header that its store saw before.
     await startBlockedBatch(20);
@@ -149,7 +132,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     lostCursor = ((await runningStream.next()).value as StreamedOutcome).cursor;
     runningClient = cluster.createClient({ timeoutMs: 20_000 });
     lostHeight = (await runningClient.getAccount(0)).height;
-    await restoreCluster();
+    await cluster.restoreBackups();
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("below the cursor") }]);
   });
   after(() => cluster.stop());

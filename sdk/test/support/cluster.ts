@@ -72,6 +72,30 @@ export class Cluster {
     return JSON.parse(stdout) as Record<string, unknown>;
   }
 
+  /** Stops the cluster, backs up each producer, and starts it again. */
+  async createBackups(): Promise<void> {
+    await this.waitForProducers();
+    await this.runCommand("cluster", "down");
+    for (const { name } of this.listNodes("producer"))
+      await this.runCommand("backup", "--node", name, "--output", this.#getBackupPath(name));
+    await this.runCommand("cluster", "up");
+  }
+
+  /** Loses each block since `createBackups`. */
+  async restoreBackups(): Promise<void> {
+    await this.runCommand("cluster", "down");
+    for (const { data_directory } of [...this.listNodes("producer"), ...this.listNodes("validator")])
+      rmSync(data_directory, { recursive: true });
+    for (const { name } of this.listNodes("producer"))
+      await this.runCommand("restore", this.#getBackupPath(name), "--node", name);
+    await this.runCommand("cluster", "up", "--no-wait");
+    await this.runCommand("cluster", "recover", "--accept", "witnesses_missing");
+  }
+
+  #getBackupPath(name: string): string {
+    return join(this.rootDirectory, `backup-${name}`);
+  }
+
   async issueToken(accounts: string, ...options: string[]): Promise<string> {
     const name = `accounts-${accounts}.token`;
     await this.runCommand("token", "issue", "--accounts", accounts, "--output", join(this.directory, name), ...options);
