@@ -323,7 +323,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [restore-refused-store-volumes](restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
 - [restore-staging-ended-start](restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
 - [retry-after-upgrade-refused](retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
-- [retry-shared-by-equal-transfers](retry-shared-by-equal-transfers.md): The retries of two equal transfers report one payment twice
+- [retry-shared-by-equal-transfers](retry-shared-by-equal-transfers.md): The retries of two equal transfers reported one payment twice
 - [retry-with-printed-nonce](retry-with-printed-nonce.md): A retry with the printed nonce paid twice
 - [review-accepts-foreign-key](review-accepts-foreign-key.md): `transaction review` counted any key as a wallet's
 - [review-missed-halting-changes](review-missed-halting-changes.md): The review did not warn of four changes that halt the chain

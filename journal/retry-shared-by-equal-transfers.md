@@ -1,4 +1,4 @@
-# The retries of two equal transfers report one payment twice
+# The retries of two equal transfers reported one payment twice
 
 **Found by.** A model tester of the clients.
 
@@ -8,10 +8,19 @@ paused. Both print the same retry options, and both retries report `applied`, bu
 **Cause.** Both commands choose the lowest unused nonce. With a caller's reference, only their signatures differ, and the retry
 options say nothing of those.
 
-**Test.** `test_retries_of_two_equal_transfers_report_one_payment_once`, an expected failure.
+**Fix.** A command that chooses its nonce and has a `--reference` also prints `--attempt` with the first 8 bytes of its signature.
+A retry signs with that id as the salt, so a later retry recognizes it by signing the final transaction again. Any other equal
+transaction gives `possible_duplicate`. That is no `nonce_conflict`, because it may be the caller's own retry without the id.
+`supply issue` and freezing share the fix. Deals and commands with a given nonce print no id, since equal ones are one operation.
 
-**Open.** One fix was tried. A command that chooses its nonce and has a `--reference` also prints `--attempt` with the first 8 bytes
-of its signature. A retry signs with that id as the salt, so a later retry recognizes it by signing the final transaction again. Any
-other equal transaction gives `possible_duplicate`. It passed this test without the marker, the client's unit tests, the history check
-and 90 of 91 cluster test files. It is not merged, because `test_tail_finalizes_without_its_clients` failed in that run, on overloaded
-cores: 8,613 transfers were proven again, with a limit of 7,500. No link between that failure and the fix is known.
+**Safety.** The scalar of R remains `SHA-512(salt, secret prefix, message)`, with a salt of fixed size. Like that of RFC 8032, it is
+secret and differs between messages for any public or repeated salt. It equals one of `sign()` only if the salt is the secret prefix.
+
+**Rejected.** An id that salts the first signature too cannot be checked after a key rotation. A signature prefix alone cannot tell
+whose retry executed if both first attempts were lost.
+
+**Test.** `test_concurrent_retries.py`, whose transfer and issue cases fail without the fix; `PaymentTest.RetryAdoptsOnly*`;
+`Ed25519Test.SaltedSignaturesAreReproducibleAndShareNoCommitment`.
+
+**Cost.** If an earlier retry executed without the id, or with a key that has since been replaced, a retry with the id gets
+`possible_duplicate`, which names the outcome. Two retries can have equal bytes, and the second then prints no notice of a repeat.

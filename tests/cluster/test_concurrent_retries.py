@@ -8,7 +8,6 @@ import subprocess
 
 from currency_case import CurrencyCase
 from harness import BIN_DIRECTORY, SMALL_CLUSTER
-from known_failure import expect_known_failure
 from payout_case import pause_finality
 
 
@@ -46,12 +45,31 @@ class ConcurrentRetryTest(CurrencyCase):
                 return wallet, arguments, (first, second)
         raise AssertionError("no pair of commands chose the same nonce")
 
-    def test_retries_of_two_equal_transfers_report_one_payment_once(self):
-        wallet, arguments, retries = self.create_nonce_collision(
-            lambda sender: ["transfer", "--from", sender, "--to", 3, "--amount", 100])
+    def assert_one_retry_applies(self, make_arguments, expected_balance):
+        wallet, arguments, retries = self.create_nonce_collision(make_arguments)
         outputs = [self.cluster.start_command(*arguments, *options).wait_for_result() for options in retries]
-        self.assertEqual(self.get_balance(wallet), "999900.00")
-        applied_count = sum(output["ok"] for output in outputs)
-        self.assertGreater(applied_count, 0)
-        with expect_known_failure("the printed retry options do not identify the command"):
-            self.assertEqual(applied_count, 1)
+        self.assertEqual(self.get_balance(wallet), expected_balance)
+        self.assertEqual(sum(output["ok"] for output in outputs), 1)
+        refused, applied = sorted(outputs, key=lambda output: output["ok"])
+        self.assert_error(refused, "possible_duplicate", f"applied at height {applied['height']}")
+
+    def test_retries_of_two_equal_transfers_report_one_payment_once(self):
+        self.assert_one_retry_applies(lambda sender: ["transfer", "--from", sender, "--to", 3, "--amount", 100],
+                                      "999900.00")
+
+    def test_retries_of_two_equal_issues_report_one_issue_once(self):
+        self.assert_one_retry_applies(lambda wallet: ["supply", "issue", "--wallet", wallet, "--amount", 100],
+                                      "1000100.00")
+
+    def test_commands_with_one_given_nonce_are_one_payment(self):
+        arguments = ["transfer", "--from", 4, "--to", 3, "--amount", 100]
+        for options in self.collect_retry_options([*arguments, "--nonce", 7, "--reference", "top-up"]):
+            self.assertNotIn("--attempt", options)
+            self.run_command(*arguments, nonce=7, reference="top-up")
+        self.assertEqual(self.get_balance(4), "999900.00")
+
+    def test_invalid_attempt_option_is_refused(self):
+        for options in ({"attempt": "ab" * 8}, {"attempt": "ab", "nonce": 0}, {"attempt": "", "nonce": 0},
+                        {"attempt": "ab" * 8, "nonce": 0, "draft": self.get_path("draft.json")}):
+            output = self.cluster.transfer(5, 3, "1", expected_exit_code=2, **options)
+            self.assert_error(output, "usage_invalid", "--attempt")

@@ -6,9 +6,12 @@
 #include <gtest/gtest.h>
 #include <sodium.h>
 
+#include <set>
 #include "base/codec.hpp"
+
 #include "base/hex.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_salted.hpp"
 
 namespace proofledger {
 namespace {
@@ -205,6 +208,24 @@ TEST(Ed25519Test, KeyValidityFollowsTheSmallOrderComponentOfAnyKey) {
     EXPECT_EQ(is_valid_public_key(key), index == 0) << format_hex(key);
     EXPECT_EQ(is_valid_member_key(key), index % 4 == 0) << format_hex(key);
   }
+}
+
+TEST(Ed25519Test, SaltedSignaturesAreReproducibleAndShareNoCommitment) {
+  std::set<std::string> commitments;
+  for (const uint8_t seed_byte : {uint8_t{1}, uint8_t{2}}) {
+    const SigningKey key(KeySeed{{seed_byte}});
+    // The second message is the zero salt followed by the first.
+    for (const Bytes& message : {Bytes(32), Bytes(64)}) {
+      commitments.insert(format_hex(key.sign(message)).substr(0, 64));
+      for (const SignatureSalt& salt : {SignatureSalt(), SignatureSalt{{1}}}) {
+        const Signature signature = sign_with_salt(key, message, salt);
+        EXPECT_TRUE(verify_signature(key.get_public_key(), message, signature));
+        EXPECT_EQ(signature, sign_with_salt(key, message, salt));
+        commitments.insert(format_hex(signature).substr(0, 64));
+      }
+    }
+  }
+  EXPECT_EQ(commitments.size(), 12);
 }
 
 TEST(Ed25519Test, RandomizedSignaturesAreValidAndDistinct) {

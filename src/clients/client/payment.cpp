@@ -48,16 +48,21 @@ Result<SubmissionResult> resolve_chosen_nonce(const Transaction& transaction, Su
                     result.get_height());
 }
 
+Result<SubmissionResult> submit_signed_transaction(Client& client, const Transaction& transaction,
+                                                   const std::function<void(const Transaction&)>& on_signed) {
+  if (on_signed) on_signed(transaction);
+  Result<SubmissionResult> result = client.submit_and_wait(transaction);
+  if (result) result->is_repeat = result->status == SubmissionStatus::finalized && result->transaction != transaction;
+  return result;
+}
+
 }  // namespace
 
 // Verification accepts only canonical signatures, so nobody without the key can turn this one into another.
 Result<SubmissionResult> sign_and_submit(Client& client, const SigningKey& key, Transaction transaction,
                                          const std::function<void(const Transaction&)>& on_signed) {
   sign_transaction_randomized(transaction, client.get_chain().chain_id, key);
-  if (on_signed) on_signed(transaction);
-  Result<SubmissionResult> result = client.submit_and_wait(transaction);
-  if (result) result->is_repeat = result->status == SubmissionStatus::finalized && result->transaction != transaction;
-  return result;
+  return submit_signed_transaction(client, transaction, on_signed);
 }
 
 Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender, bool requires_own_effect,
@@ -87,23 +92,42 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
       format_hex(find_reference(earlier).value()));
 }
 
+Result<SubmissionResult> check_attempt_id(const std::optional<AttemptId>& attempt_id, SubmissionResult result) {
+  if (!attempt_id || !result.is_repeat || get_attempt_id(result.transaction) == *attempt_id) return result;
+  return make_error("possible_duplicate",
+                    "an equal transaction that is not attempt {} used nonce {} of wallet {}, and has the outcome {} at "
+                    "height {}; this one had no effect. That is another payment only if this attempt id is the last "
+                    "that the first command printed, and every retry had that id and the same key",
+                    format_hex(*attempt_id), result.transaction.nonce, result.transaction.sender,
+                    get_outcome_name(result.get_record().outcome), result.get_height());
+}
+
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
   Transaction transaction{.sender = request.sender, .operation = request.operation};
+  const Hash& chain_id = client.get_chain().chain_id;
   const auto send = [&](Nonce nonce, NonceOrigin origin) {
     return client.choose_expiry_height(request.validity)
         .and_then([&](Height expiry_height) -> Result<SubmissionResult> {
           transaction.nonce = nonce;
           transaction.expiry_height = encode_nonce_origin(expiry_height, origin);
           if (request.add_cosignatures) PROOFLEDGER_RETURN_IF_ERROR(request.add_cosignatures(transaction));
-          return sign_and_submit(client, key, transaction, [&](const Transaction& signed_transaction) {
-            transaction = signed_transaction;
-            if (request.on_signed) request.on_signed(transaction);
-          });
+          if (request.nonce && request.attempt_id) {
+            transaction = sign_retry(transaction, chain_id, key, *request.attempt_id);
+          } else {
+            sign_transaction_randomized(transaction, chain_id, key);
+          }
+          return submit_signed_transaction(client, transaction, request.on_signed);
         });
   };
   if (request.nonce) {
     return send(*request.nonce, NonceOrigin::caller)
-        .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)));
+        .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)))
+        .and_then([&](SubmissionResult result) -> Result<SubmissionResult> {
+          const bool is_own_retry = request.attempt_id && result.transaction == sign_retry(result.transaction, chain_id,
+                                                                                           key, *request.attempt_id);
+          if (is_own_retry) return result;
+          return check_attempt_id(request.attempt_id, std::move(result));
+        });
   }
   if (request.generates_reference) transaction.operation = replace_reference(request.operation, generate_reference());
   return retry_conflicts(
@@ -122,7 +146,8 @@ Result<SubmissionResult> send_payment(Client& client, const SigningKey& key, con
                               .nonce = payment.nonce,
                               .generates_reference = !payment.reference,
                               .validity = payment.validity,
-                              .on_signed = payment.on_signed});
+                              .on_signed = payment.on_signed,
+                              .attempt_id = payment.attempt_id});
 }
 
 }  // namespace proofledger

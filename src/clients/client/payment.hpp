@@ -17,6 +17,9 @@ struct Payment {
   Duration validity = 10min;
   /// Called before each transaction is sent, so that the caller can record the nonce for a retry.
   std::function<void(const Transaction&)> on_signed;
+  /// With `nonce`: get_attempt_id() of the transaction for which a call without a nonce chose it. A retry with it never
+  /// returns the outcome of another call's equal payment. Two such retries can be one transaction, without is_repeat.
+  std::optional<AttemptId> attempt_id;
 };
 
 /// Signs `transaction` with a randomized signature, submits it, and waits for its result, in which it sets is_repeat.
@@ -32,6 +35,9 @@ Result<SubmissionResult> send_with_unused_nonce(Client& client, AccountId sender
 /// "reference_required" if `transaction` lacks only the reference that the other's caller gave.
 Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, SubmissionResult result);
 
+/// Fails with "possible_duplicate" if `attempt_id` is set, and `result` is a repeat of a transaction with another id.
+Result<SubmissionResult> check_attempt_id(const std::optional<AttemptId>& attempt_id, SubmissionResult result);
+
 /// Like Payment, for any operation.
 struct OperationRequest {
   AccountId sender = 0;
@@ -45,6 +51,7 @@ struct OperationRequest {
   std::function<void(const Transaction&)> on_signed;
   /// Without `nonce`, replaces the choice of the lowest unused one. It is called again after each conflict.
   std::function<Result<Nonce>()> choose_nonce;
+  std::optional<AttemptId> attempt_id;
 };
 
 /// The form of send_payment() for any operation.

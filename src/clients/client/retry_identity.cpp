@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/salted_signature.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
@@ -65,6 +66,19 @@ bool is_retry_of(const Transaction& retry, const Transaction& original) {
   return is_same_operation(retry.operation, original.operation) ||
          (!has_caller_reference(original.operation) &&
           is_same_operation(retry.operation, replace_reference(original.operation, {})));
+}
+
+AttemptId get_attempt_id(const Transaction& first_attempt) {
+  AttemptId attempt_id;
+  std::copy_n(first_attempt.signature.bytes.begin(), attempt_id.bytes.size(), attempt_id.bytes.begin());
+  return attempt_id;
+}
+
+Transaction sign_retry(Transaction retry, const Hash& chain_id, const SigningKey& key, const AttemptId& attempt_id) {
+  SignatureSalt salt;
+  std::ranges::copy(attempt_id.bytes, salt.bytes.begin());
+  sign_transaction_with_salt(retry, chain_id, key, salt);
+  return retry;
 }
 
 }  // namespace proofledger

@@ -27,4 +27,11 @@ Height encode_nonce_origin(Height expiry_height, NonceOrigin origin);
 /// reference.
 bool is_retry_of(const Transaction& retry, const Transaction& original);
 
+/// Identifies a payment among equal ones with the same nonce: the first bytes of its first attempt's signature.
+using AttemptId = FixedBytes<8, struct AttemptIdTag>;
+
+AttemptId get_attempt_id(const Transaction& first_attempt);
+/// Returns `retry` with a signature whose salt is `attempt_id`.
+Transaction sign_retry(Transaction retry, const Hash& chain_id, const SigningKey& key, const AttemptId& attempt_id);
+
 }  // namespace proofledger

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/assert.hpp"
+#include "crypto/ed25519_salted.hpp"
 #include "crypto/simd/backend.hpp"
 
 namespace proofledger {
@@ -53,24 +54,29 @@ Signature SigningKey::sign(ByteSpan message) const {
   return signature;
 }
 
-// RFC 8032, section 5.1.6, with r = SHA-512(32 random bytes, prefix, message). If the prefix came first, sign() of the
-// random bytes and the message would use the same r, so a predictable generator could reveal the secret scalar.
 Signature SigningKey::sign_randomized(ByteSpan message) const {
+  SignatureSalt salt;
+  randombytes_buf(salt.bytes.data(), salt.bytes.size());
+  return sign_with_salt(*this, message, salt);
+}
+
+// RFC 8032, section 5.1.6, with r = SHA-512(salt, prefix, message). If the prefix came first, sign() of the salt and
+// the message would use the same r, so a known salt could reveal the secret scalar.
+Signature sign_with_salt(const SigningKey& key, ByteSpan message, const SignatureSalt& salt) {
+  const KeySeed& seed = key.get_seed();
   struct {
     /// The secret scalar, then the prefix.
     WideScalar expanded_seed;
-    std::array<uint8_t, 32> random_bytes;
     Scalar nonce;
   } secrets{};
-  crypto_hash_sha512(reinterpret_cast<uint8_t*>(&secrets.expanded_seed), seed_.bytes.data(), seed_.bytes.size());
+  crypto_hash_sha512(reinterpret_cast<uint8_t*>(&secrets.expanded_seed), seed.bytes.data(), seed.bytes.size());
   clamp_scalar(secrets.expanded_seed[0]);
-  randombytes_buf(secrets.random_bytes.data(), secrets.random_bytes.size());
-  secrets.nonce = hash_to_scalar({secrets.random_bytes, secrets.expanded_seed[1].bytes, message});
+  secrets.nonce = hash_to_scalar({salt.bytes, secrets.expanded_seed[1].bytes, message});
 
   simd::SignatureParts parts;
   const int status = crypto_scalarmult_ed25519_base_noclamp(parts.commitment.bytes.data(), secrets.nonce.bytes.data());
   PROOFLEDGER_ASSERT(status == 0, "the scalar of R is 0");
-  const Scalar challenge = hash_to_scalar({parts.commitment.bytes, public_key_.bytes, message});
+  const Scalar challenge = hash_to_scalar({parts.commitment.bytes, key.get_public_key().bytes, message});
   parts.response = multiply_and_add_scalars(challenge, secrets.expanded_seed[0], secrets.nonce);
   sodium_memzero(&secrets, sizeof(secrets));
   return std::bit_cast<Signature>(parts);

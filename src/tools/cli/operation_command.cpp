@@ -60,7 +60,8 @@ Result<SubmissionResult> sign_and_send(const OperationOptions& options, const Wa
                                        OperationRequest request) {
   const auto find_original = [&](const Error& refusal) {
     Wallet sender = connection.make_wallet(request.sender);
-    return find_earlier_result(sender, {request.sender, request.nonce.value(), 0, request.operation}, refusal);
+    return find_earlier_result(sender, {request.sender, request.nonce.value(), 0, request.operation}, refusal)
+        .and_then(std::bind_front(check_attempt_id, request.attempt_id));
   };
   std::vector<AccountId> signers = list_cosigners(request.sender, request.operation);
   signers.insert(signers.begin(), request.sender);
@@ -133,6 +134,15 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
       .add_option("--nonce", options.nonce, "Idempotency key: a repeat returns the original outcome (default: unused)")
       ->transform(make_decimal_range(0, nonce_max))
       ->type_name("N");
+  const auto parse_attempt_id = [&options](const std::string& text) {
+    const Result<AttemptId> attempt_id = parse_fixed_hex<AttemptId>(text);
+    if (!attempt_id) throw CLI::ValidationError("--attempt", attempt_id.error().message);
+    options.attempt_id = *attempt_id;
+  };
+  command
+      .add_option_function<std::string>("--attempt", parse_attempt_id, "For a retry: the id that the command printed")
+      ->needs("--nonce")
+      ->type_name("HEX");
   command
       .add_option("--reference", options.reference,
                   "Shown on the statements: text, a UUID or 32 hexadecimal digits. It is an idempotency key only for a "
@@ -140,7 +150,7 @@ void add_operation_options(CLI::App& command, OperationOptions& options) {
       ->type_name("TEXT");
   command.add_option("--receipt", options.receipt_file, "Write the receipt to this file")->type_name("FILE");
   command.add_option("--draft", options.draft_file, "Send nothing, and write a file for \"transaction sign\"")
-      ->excludes("--receipt")
+      ->excludes("--receipt", "--attempt")
       ->type_name("FILE");
   command.add_option("--valid-for", options.validity_seconds, "Least time until the draft expires (default: 3600)")
       ->transform(make_decimal_range(1, 604'800))
@@ -159,6 +169,13 @@ Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_coun
   return amount;
 }
 
+void record_attempt(const OperationOptions& options, SubmissionRequest& submission, const Transaction& transaction) {
+  // A given nonce, a generated reference and a deal's reference each identify the operation already.
+  const bool needs_new_id = !options.nonce && options.reference && !can_repeat_deal(transaction);
+  submission.attempt_id = needs_new_id ? get_attempt_id(transaction) : options.attempt_id;
+  print_retry_options(submission, transaction);
+}
+
 Result<CommandOutput> run_operation(const OperationOptions& options, const WalletConnection& connection,
                                     AccountId sender, const Operation& operation, const std::string& sender_option) {
   const bool is_draft = !options.draft_file.empty();
@@ -167,11 +184,14 @@ Result<CommandOutput> run_operation(const OperationOptions& options, const Walle
   const Transaction transaction{.sender = sender, .nonce = options.nonce.value_or(0), .operation = operation};
   const Status identity = check_operation_identity(options, transaction, sender_option.empty());
   if (!identity && (is_draft || !options.nonce)) return tl::unexpected(identity.error());
+  SubmissionRequest submission{
+      .nonce = options.nonce, .receipt_file = options.receipt_file, .sender_option = sender_option};
   OperationRequest request{.sender = sender,
                            .operation = operation,
                            .nonce = options.nonce,
                            .generates_reference = !options.reference,
-                           .on_signed = std::bind_front(print_retry_options, sender_option)};
+                           .on_signed = std::bind_front(record_attempt, std::cref(options), std::ref(submission)),
+                           .attempt_id = options.attempt_id};
   if (options.nonce && can_repeat_deal(transaction)) {
     PROOFLEDGER_RETURN_IF_ERROR(check_deal(*connection.client, transaction, connection.timeout, /*is_confirmed=*/true));
   } else if (is_deal(transaction)) {
@@ -183,9 +203,7 @@ Result<CommandOutput> run_operation(const OperationOptions& options, const Walle
   const Result<SubmissionResult> result = identity ? sign_and_send(options, connection, request)
                                                    : find_repeated_result(connection, transaction, identity.error());
   PROOFLEDGER_RETURN_IF_ERROR(result);
-  return report_submission(
-      {.nonce = options.nonce, .receipt_file = options.receipt_file, .sender_option = sender_option},
-      *connection.client, *result);
+  return report_submission(submission, *connection.client, *result);
 }
 
 }  // namespace proofledger

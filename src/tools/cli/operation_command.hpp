@@ -2,6 +2,7 @@
 
 // What the commands share that send one operation, which several wallets may have to sign.
 
+#include "cli/submission_report.hpp"
 #include "cli/wallet_session.hpp"
 
 namespace proofledger {
@@ -11,19 +12,23 @@ struct OperationOptions {
   WalletOptions wallet;
   std::vector<std::filesystem::path> key_files;
   std::optional<Nonce> nonce;
+  std::optional<AttemptId> attempt_id;
   std::optional<std::string> reference;
   std::filesystem::path receipt_file;
   std::filesystem::path draft_file;
   uint32_t validity_seconds = 3600;
 };
 
-/// Adds --key-file, --wallet-seed-file, --nonce, --reference, --receipt, --draft and --valid-for.
+/// Adds --key-file, --wallet-seed-file, --nonce, --attempt, --reference, --receipt, --draft and --valid-for.
 void add_operation_options(CLI::App& command, OperationOptions& options);
 
 /// Returns zeros without --reference.
 Result<ClientReference> parse_reference_option(const OperationOptions& options);
 /// Parses --amount, which must be positive.
 Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_count);
+
+/// Prints the retry options of the signed `transaction`, and stores their attempt id in `submission`.
+void record_attempt(const OperationOptions& options, SubmissionRequest& submission, const Transaction& transaction);
 
 /// Signs `operation` for `sender` and each cosigner, sends it and reports its outcome. With --draft, only writes it.
 /// If the command chose `sender` itself, `sender_option` is the option with which a retry names it.

@@ -11,11 +11,13 @@ namespace proofledger {
 namespace {
 
 /// Returns the options that make a repeated command the same payment as `transaction`.
-std::string format_retry_options(const std::string& sender_option, const Transaction& transaction) {
+std::string format_retry_options(const SubmissionRequest& request, const Transaction& transaction) {
   const ClientReference reference = find_reference(transaction.operation).value_or(ClientReference());
-  return fmt::format("--nonce {}{}{}", transaction.nonce,
-                     reference == ClientReference{} ? "" : " --reference " + format_hex(reference),
-                     sender_option.empty() ? "" : fmt::format(" {} {}", sender_option, transaction.sender));
+  return fmt::format(
+      "--nonce {}{}{}{}", transaction.nonce,
+      reference == ClientReference{} ? "" : " --reference " + format_hex(reference),
+      request.sender_option.empty() ? "" : fmt::format(" {} {}", request.sender_option, transaction.sender),
+      request.attempt_id ? " --attempt " + format_hex(*request.attempt_id) : "");
 }
 
 CommandOutput report_final_result(const SubmissionRequest& request, const Client& client,
@@ -28,7 +30,7 @@ CommandOutput report_final_result(const SubmissionRequest& request, const Client
         !status) {
       const std::string message =
           fmt::format("the outcome is final, but {}; repeat with {} to fetch the receipt again", status.error().message,
-                      format_retry_options(request.sender_option, result.transaction));
+                      format_retry_options(request, result.transaction));
       return make_failure(std::move(summary), {status.error().code, message});
     }
   }
@@ -63,13 +65,13 @@ CommandOutput report_missing_receipt(const SubmissionRequest& request, const Sub
   return make_failure(std::move(summary),
                       {is_rejected ? ErrorCode::from_name(get_refusal_name(*result.refusal)) : ErrorCode("timeout"),
                        fmt::format("{}{}; to retry without paying twice, repeat the command with {}", cause, refusal,
-                                   format_retry_options(request.sender_option, result.transaction))});
+                                   format_retry_options(request, result.transaction))});
 }
 
 }  // namespace
 
-void print_retry_options(const std::string& sender_option, const Transaction& transaction) {
-  print_progress("sending with " + format_retry_options(sender_option, transaction));
+void print_retry_options(const SubmissionRequest& request, const Transaction& transaction) {
+  print_progress("sending with " + format_retry_options(request, transaction));
 }
 
 CommandOutput report_submission(const SubmissionRequest& request, const Client& client,

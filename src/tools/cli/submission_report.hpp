@@ -6,11 +6,9 @@
 
 #include "cli/command.hpp"
 #include "client/client.hpp"
+#include "client/retry_identity.hpp"
 
 namespace proofledger {
-
-/// Prints the options that make a repeated command the same transaction, on standard error.
-void print_retry_options(const std::string& sender_option, const Transaction& transaction);
 
 struct SubmissionRequest {
   /// Set if the result can be a conflict.
@@ -21,7 +19,12 @@ struct SubmissionRequest {
   std::string failure_message = "the transaction had no effect";
   /// See run_operation().
   std::string sender_option;
+  /// The value of --attempt in the retry options.
+  std::optional<AttemptId> attempt_id;
 };
+
+/// Prints the options that make a repeated command the same transaction, on standard error.
+void print_retry_options(const SubmissionRequest& request, const Transaction& transaction);
 
 CommandOutput report_submission(const SubmissionRequest& request, const Client& client, const SubmissionResult& result);
 

@@ -60,12 +60,14 @@ Result<CommandOutput> run_plain_transfer(const OperationOptions& options, Paymen
   payment.amount = *amount;
   payment.nonce = options.nonce;
   if (options.reference) payment.reference = *reference;
-  payment.on_signed = std::bind_front(print_retry_options, "");
-  const Result<SubmissionResult> result = send_payment(*connection->client, SigningKey(*key_seed), payment);
-  PROOFLEDGER_RETURN_IF_ERROR(result);
+  payment.attempt_id = options.attempt_id;
   const std::string failure_message = fmt::format("the transfer of {} from wallet {} to wallet {} paid nothing",
                                                   amount_text, payment.sender, payment.recipient);
-  return report_submission({options.nonce, options.receipt_file, failure_message}, *connection->client, *result);
+  SubmissionRequest submission{options.nonce, options.receipt_file, failure_message};
+  payment.on_signed = std::bind_front(record_attempt, std::cref(options), std::ref(submission));
+  const Result<SubmissionResult> result = send_payment(*connection->client, SigningKey(*key_seed), payment);
+  PROOFLEDGER_RETURN_IF_ERROR(result);
+  return report_submission(submission, *connection->client, *result);
 }
 
 Result<CommandOutput> run_transfer(const TransferOptions& options) {

@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "crypto/ed25519_bulk.hpp"
+#include "crypto/ed25519_salted.hpp"
 #include "simulator/signature_cost.hpp"
 
 namespace proofledger {
@@ -30,6 +31,10 @@ Signature SigningKey::sign(ByteSpan message) const {
 // This scheme has only one valid signature for a message.
 Signature SigningKey::sign_randomized(ByteSpan message) const {
   return sign(message);
+}
+
+Signature sign_with_salt(const SigningKey& key, ByteSpan message, const SignatureSalt&) {
+  return key.sign(message);
 }
 
 bool is_valid_public_key(const PublicKey& public_key) {
