@@ -27,6 +27,11 @@ TEST(ReferenceRevision, RemovesAMarkerOfSeveralTokensOrAtTheStart) {
     EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
 }
 
+TEST(ReferenceRevision, RemovesBracketsAfterALeadingMarker) {
+  for (const char* reference : {"Corrected (INV-1)", "Corrected (INV-1", "Corrected [INV-1]"})
+    EXPECT_TRUE(list_earlier_references(reference).contains("INV-1")) << reference;
+}
+
 TEST(ReferenceRevision, ListsNoSpuriousCandidate) {
   for (const char* reference :
        {"INV-1b", "INV-1-R", "INV-1 (corrected)", "INV-1 Corr.", "INV-1 Rev A", "INV-1, corrected", "INV-1 revision",

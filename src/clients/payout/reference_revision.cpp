@@ -112,7 +112,12 @@ void collect_earlier_references(std::string_view text, unsigned marker_count, st
     references.emplace(original);
     if (marker_count > 1) collect_earlier_references(original, marker_count - 1, references);
   };
-  add_original(remove_leading_marker(text));
+  std::string_view unmarked_text = remove_leading_marker(text);
+  add_original(unmarked_text);
+  if (unmarked_text.starts_with('(') || unmarked_text.starts_with('[')) {
+    take_suffix(unmarked_text, ")]");
+    add_original(unmarked_text.substr(1));
+  }
   const auto [original, counter] = parse_trailing_marker(text);
   if (original.empty()) return;
   add_original(original);
