@@ -474,6 +474,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-batch-reports-lost-rows](sdk-batch-reports-lost-rows.md): A batch that ran through a restore of the cluster reported lost rows as paid
 - [sdk-restore-before-anchor](sdk-restore-before-anchor.md): A restore right after a claim or a fence made the SDK pay twice
 - [sdk-unanchored-rows](sdk-unanchored-rows.md): A batch reported lost rows that no anchor covered
+- [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
+- [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
 - [sdk-client-refuses-restored-chain](sdk-client-refuses-restored-chain.md): A running SDK client times out after a restore of the cluster
 - [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice

@@ -14,3 +14,6 @@ executed heights, so one of them cannot block it.
 **Test.** `deals.test.ts`: "a pending deal is refused".
 
 **Cost.** Each batch of deals takes two more account proofs and, on a busy chain, a round of finality.
+
+**Side effect.** A model tester of the SDK found that the wait holds a first attempt unsent behind an unrelated pending block. A second attempt
+50 ms after finality resumed repeated the deal in 3 of 10 runs, and in none without the wait. Such concurrent attempts remain a known issue.

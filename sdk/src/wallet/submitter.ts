@@ -249,11 +249,20 @@ export class Submitter {
     for (const view of new Set(submissions.flatMap(({ view }) => view ?? []))) {
       await confirmAnchor(this.session, view, this.accountId);
     }
-    // A call that has timed out must send nothing more. The other calls of the batch retry.
-    if (submissions.some(({ retryState }) => retryState?.deadline.isExpired())) {
-      const result = new Error("a call of the batch timed out before its submission");
-      return new Array<Attempt>(submissions.length).fill({ producer: this.session.pool.getProducer(), result });
-    }
+    // A call that has timed out must send nothing more.
+    const active = submissions.filter(({ retryState }) => retryState?.deadline.isExpired() !== true);
+    const attempts = active.length === 0 ? [] : await this.#sendBatch(active, limit);
+    const attemptsBySubmission = new Map(active.map((submission, index) => [submission, attempts[index]]));
+    return submissions.map(
+      (submission) =>
+        attemptsBySubmission.get(submission) ?? {
+          producer: this.session.pool.getProducer(),
+          result: new Error("the call timed out before its submission"),
+        },
+    );
+  }
+
+  async #sendBatch(submissions: Submission[], limit: SubmissionLimit): Promise<Attempt[]> {
     const transactions = submissions.map(({ transaction }) => transaction);
     const { producer, results } = await this.#hedger.sendBatch((target) =>
       limit
