@@ -212,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [false-key-rotation](false-key-rotation.md): One producer faked a key rotation
 - [fatal-error-with-unread-log](fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
 - [faulty-leader-reuses-attestations](faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
+- [first-fetch-hangs-test](first-fetch-hangs-test.md): A test of the explorer hung during a restart
 - [flood-evicts-authenticated-clients](flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [foreign-currency-paid](foreign-currency-paid.md): A file in another currency was paid in the sender's
 - [foreign-snapshots](foreign-snapshots.md): Snapshots of another chain displaced a producer's own
@@ -224,8 +225,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [halted-survivor-recovery-fork](halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [handover-only-on-removed-members](handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
 - [handovers-not-scrubbed](handovers-not-scrubbed.md): A deleted or corrupt file of hand-overs went unnoticed
-- [healthy-after-holder-replacement](healthy-after-holder-replacement.md): `diagnose` said `healthy` after a holder's replacement, although blocks were lost
 - [header-repair-order](header-repair-order.md): Lost headers delayed the repair of intact ones
+- [healthy-after-holder-replacement](healthy-after-holder-replacement.md): `diagnose` said `healthy` after a holder's replacement, although blocks were lost
 - [healthy-after-loss-of-stake](healthy-after-loss-of-stake.md): `diagnose` said `healthy` after a loss of stake
 - [healthy-with-unready-holder](healthy-with-unready-holder.md): `diagnose` said `healthy` with an unready holder
 - [hidden-copies-block-removal](hidden-copies-block-removal.md): No bug: a holder that hides its copies blocks a removal
@@ -472,10 +473,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-anchor-raised-unchecked](sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
 - [sdk-batch-on-slow-uplink](sdk-batch-on-slow-uplink.md): A large batch made no progress on a slow uplink
 - [sdk-batch-reports-lost-rows](sdk-batch-reports-lost-rows.md): A batch that ran through a restore of the cluster reported lost rows as paid
-- [sdk-restore-before-anchor](sdk-restore-before-anchor.md): A restore right after a claim or a fence made the SDK pay twice
-- [sdk-unanchored-rows](sdk-unanchored-rows.md): A batch reported lost rows that no anchor covered
-- [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
-- [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
 - [sdk-client-refuses-restored-chain](sdk-client-refuses-restored-chain.md): A running SDK client times out after a restore of the cluster
 - [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
@@ -483,7 +480,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-damaged-store-pays-twice](sdk-damaged-store-pays-twice.md): A `FileStore` that was copied under load paid final keys again
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-deal-search-gaps](sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
+- [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
+- [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
 - [sdk-fence-exhausts-quota](sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
@@ -509,6 +508,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-replaced-data-file-crashes-worker](sdk-replaced-data-file-crashes-worker.md): Replacing a store's `data.mdb` crashed its running worker
 - [sdk-request-read-late](sdk-request-read-late.md): A reused request object was read after the call had returned
 - [sdk-response-exhausts-heap](sdk-response-exhausts-heap.md): One response exhausted the client's heap
+- [sdk-restore-before-anchor](sdk-restore-before-anchor.md): A restore right after a claim or a fence made the SDK pay twice
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
@@ -528,6 +528,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-surrogate-keys-share-reference](sdk-surrogate-keys-share-reference.md): Keys that differ in an unpaired surrogate shared a receipt
 - [sdk-terminated-thread-blocks-store](sdk-terminated-thread-blocks-store.md): A terminated worker thread blocks every process of a `FileStore`
 - [sdk-timestamp-nonces](sdk-timestamp-nonces.md): The SDK could not pay beside a sender that uses timestamps as nonces
+- [sdk-unanchored-rows](sdk-unanchored-rows.md): A batch reported lost rows that no anchor covered
 - [sdk-upgrade-needs-every-producer](sdk-upgrade-needs-every-producer.md): A store's upgrade waits for a stopped producer
 - [sdk-upgrade-queries-pruned-fence](sdk-upgrade-queries-pruned-fence.md): A pruned fence delays a store's upgrade
 - [sdk-upgrade-response-hangs](sdk-upgrade-response-hangs.md): One HTTP 101 response blocked a wallet

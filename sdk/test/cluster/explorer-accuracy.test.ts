@@ -147,6 +147,8 @@ void describe("the explorer's answers", () => {
 
   test("a restarted producer reports no false cause", async () => {
     const { name, url } = cluster.listNodes("producer")[3] ?? assert.fail();
+    // In Node.js 20, the first fetch of a process never settles if the server closes its connection at once.
+    await fetchStatusNumber(url, "finalized_height");
     const diagnoses: string[] = [];
     const findFalseCause = () => diagnoses.find((text) => /_down|stake_low|no_quorum/.test(text));
     // The false causes last only until the producer's links are up, so one restart may not show them.
