@@ -358,5 +358,33 @@ TEST(TimestampIndexTest, UnreadableFileIsRebuiltFromTheHeaders) {
   EXPECT_EQ(index.read_times(1, std::nullopt).value()->get_time_ms(header), header.timestamp_ms);
 }
 
+TEST(TimestampIndexTest, ServesNoPrefixThatOmitsALostHeader) {
+  constexpr uint64_t segment_height_count = 4;
+  const TestChain chain;
+  SimulatedFileSystem disk;
+  const auto store = HeaderStore::open(disk, "data/headers", chain.get_context(), segment_height_count).value();
+  const auto blocks = BlockStore::open(disk, "data/blocks", chain.get_context().chain_id).value();
+  BlockHeader header = store->get_last_header();
+  // Each timestamp is a jump, so each height begins a run.
+  const auto make_next_header = [&] {
+    header.parent_hash = hash_header(header);
+    ++header.height;
+    header.timestamp_ms += 1000 * day;
+    return header;
+  };
+  store->append(chain.make_finality_proof({make_next_header(), make_next_header()}));
+  const FinalityProof lost_proof = chain.make_finality_proof({make_next_header(), make_next_header()});
+  store->append(chain.make_finality_proof({make_next_header(), make_next_header()}));
+  const IndexGap gap{.first_height = 3, .last_height = 4};
+  TimestampIndex index(disk, "data/timestamps", chain.get_context(), *store, *blocks);
+  ASSERT_TRUE(index.scan_through(6, gap));
+
+  EXPECT_EQ(get_error_code(index.read_prefix(5, gap)), "unavailable");
+  EXPECT_EQ(index.read_prefix(2, gap).value().timestamps.runs.size(), 2);
+
+  ASSERT_EQ(store->repair_headers(lost_proof), 2);
+  EXPECT_EQ(index.read_prefix(5, {}).value().timestamps.runs.size(), 5);
+}
+
 }  // namespace
 }  // namespace proofledger

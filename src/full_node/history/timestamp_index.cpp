@@ -142,6 +142,11 @@ Result<PrunedTimestamps> TimestampIndex::read_prefix(Height last_height, const I
   PROOFLEDGER_RETURN_IF_ERROR(scan_through(last_height, gap));
   const std::lock_guard lock(mutex_);
   PROOFLEDGER_RETURN_IF_ERROR(check_indexed(last_height));
+  // The receiver stores the prefix permanently, so a skipped header would misdate its blocks even after a repair.
+  if (complete_prefix_ && complete_prefix_->last_height < last_height) {
+    return make_error("unavailable", "the timestamps up to height {} need the lost header at height {}", last_height,
+                      complete_prefix_->last_height + 1);
+  }
   const auto end = std::ranges::upper_bound(timestamps_.runs, last_height, {}, &TimestampRun::first_height);
   TimestampRuns prefix{last_height, {timestamps_.runs.begin(), end}};
   if (!prefix.runs.empty()) prefix.runs.back().last_ms = std::min(header->timestamp_ms, ledger_time_max_ms);
