@@ -254,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
+- [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
@@ -284,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [permanent-refusal-of-salting](permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [power-loss-tore-old-header](power-loss-tore-old-header.md): A power loss destroyed an old, durable header
 - [producer-endpoints-overwritten](producer-endpoints-overwritten.md): `cluster remove` overwrote `producer_endpoints`
+- [producer-kept-incomplete-timestamps](producer-kept-incomplete-timestamps.md): A producer kept timestamps that omitted lost headers
 - [promoted-archive-ready-too-early](promoted-archive-ready-too-early.md): A producer that became an archive was ready without its pruned blocks
 - [prover-ignores-stop-signal](prover-ignores-stop-signal.md): A prover ignored stop signals until its segment was proven
 - [prover-partition](prover-partition.md): A prover that only one follower reached got no work
