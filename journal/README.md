@@ -253,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [long-stalls](long-stalls.md): Stalls of a minute from raised timeouts
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
+- [lost-header-above-snapshot](lost-header-above-snapshot.md): Open: a corrupt header at or above the newest snapshot halts a restored cluster
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
 - [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements

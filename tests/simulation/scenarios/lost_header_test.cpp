@@ -1,4 +1,5 @@
 #include "simulation/scenarios/history_checks.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -22,10 +23,10 @@ void corrupt_headers(ClusterMember& member, Height first_height, Height last_hei
   }
 }
 
-/// A cluster whose first header segment is in no node's memory, and on no validator's disk.
+/// A cluster whose first header segment is in no node's memory, and by default on no validator's disk.
 class LostHeaderTest : public LoadedClusterTest {
  protected:
-  LostHeaderTest() : LoadedClusterTest(make_lost_header_options()) {
+  explicit LostHeaderTest(const ClusterOptions& options = make_lost_header_options()) : LoadedClusterTest(options) {
     cluster.stop_load();
     cluster.start_load({.transactions_per_second = 40});
     cluster.wait_until(
@@ -114,6 +115,58 @@ TEST_F(LostHeaderTest, LostRangeDoesNotDelayTheRepairOfALowerHeader) {
   corrupt_headers(first_holder, 20, 30);
   ASSERT_EQ(get_error_code(first_holder.get_header_store()->read_header(20)), "corrupt");
   wait_for_headers(first_holder, 20, 30);
+}
+
+/// One holder has every final block and one corrupt header, which only the validators have. The other holders are
+/// restored from `old_backup`.
+class ValidatorOnlyHeaderTest : public LostHeaderTest {
+ protected:
+  static constexpr Height corrupt_height = 200;
+
+  explicit ValidatorOnlyHeaderTest(uint64_t snapshot_interval_transactions = 500)
+      : LostHeaderTest(make_options(snapshot_interval_transactions)) {
+    for (ClusterMember* holder : holders)
+      holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
+    corrupt_headers(first_holder, corrupt_height, corrupt_height);
+  }
+
+  static ClusterOptions make_options(uint64_t snapshot_interval_transactions) {
+    ClusterOptions options = make_lost_header_options();
+    options.settings.producer.snapshot_interval_transactions = snapshot_interval_transactions;
+    options.settings.consensus.header_retention_count = 0;
+    return options;
+  }
+
+  /// Stops `first_holder`, and repairs its headers from `first_height` to `corrupt_height` with a validator's proof.
+  void copy_validator_headers(Height first_height) {
+    const HeaderStore& store = *cluster.get_member(make_validator_id(0)).get_header_store();
+    first_holder.restore_disk(first_holder.back_up_disk());
+    ASSERT_EQ(open_header_store(first_holder)->repair_headers(store.read_finality_proof(first_height, 30).value()),
+              corrupt_height - first_height + 1);
+  }
+};
+
+class HeaderAboveSnapshotTest : public ValidatorOnlyHeaderTest {
+ protected:
+  HeaderAboveSnapshotTest() : ValidatorOnlyHeaderTest(1'000'000) {}
+};
+
+TEST_F(HeaderAboveSnapshotTest, CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster) {
+  const Height final_height = cluster.get_finalized_height();
+  start_holders();
+  cluster.run_for(60s);
+  ASSERT_LT(first_holder.get_status().numbers.at("snapshot_height"), corrupt_height);
+  const bool is_ready = first_holder.get_status().is_ready;
+  const Height last_unavailable_height = first_holder.get_number("last_unavailable_height");
+  ASSERT_EQ(count_stored_blocks(cluster, first_holder, final_height), final_height);
+  expect_known_failure("replay stops at the corrupt header", [&] { EXPECT_TRUE(is_ready); });
+  expect_known_failure("stored blocks above the corrupt header are reported as unavailable",
+                       [&] { EXPECT_LE(last_unavailable_height, corrupt_height); });
+
+  copy_validator_headers(corrupt_height);
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
 }
 
 }  // namespace
