@@ -14,6 +14,10 @@ of the same mistake had not been applied to the commands.
 **First attempt.** Any `--nonce` accepted an incomplete search, as it does for a deal. But here it is the ordinary idempotency key, so a model tester of the fix
 paid twice during a stall. It now accepts only missing blocks (`test_nonce_of_uncosigned_legs_does_not_accept_unsearched_pending_blocks`).
 
+**Second attempt.** A model tester of the retries paid twice again. The error of a lost block replaced that of the stall or of the remaining scan, and blocks of an
+unreachable archive counted as missing. Now the other error wins, and only lost blocks are accepted (`assert_nonce_accepts_lost_blocks_for_uncosigned_legs`,
+`test_deal_search_archives.py`).
+
 **Cost.** Such a transfer reads its sender's whole statement from two producers within `--timeout`, and needs a `--nonce` if blocks are missing.
 
 **Open.** The two have different senders and so no common nonce. If the other program's attempt arrives after the search, both execute

@@ -24,3 +24,7 @@ whose retry executed if both first attempts were lost.
 
 **Cost.** If an earlier retry executed without the id, or with a key that has since been replaced, a retry with the id gets
 `possible_duplicate`, which names the outcome. Two retries can have equal bytes, and the second then prints no notice of a repeat.
+
+**After the fix.** A model tester of the retries found that `transfer --legs` without a cosigner printed no attempt id, because it was taken for a deal
+(`test_uncosigned_legs_print_an_attempt_id`). The tester also showed the cost of a rotated key with `supply issue`. No fix was tried for that; the error now names it
+(`test_retry_recognizes_an_earlier_retry_after_a_key_rotation`, an expected failure).

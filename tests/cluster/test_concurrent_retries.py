@@ -8,6 +8,7 @@ import subprocess
 
 from currency_case import CurrencyCase
 from harness import BIN_DIRECTORY, SMALL_CLUSTER
+from known_failure import expect_known_failure
 from payout_case import pause_finality
 
 
@@ -60,6 +61,28 @@ class ConcurrentRetryTest(CurrencyCase):
     def test_retries_of_two_equal_issues_report_one_issue_once(self):
         self.assert_one_retry_applies(lambda wallet: ["supply", "issue", "--wallet", wallet, "--amount", 100],
                                       "1000100.00")
+
+    def test_uncosigned_legs_print_an_attempt_id(self):
+        process = subprocess.run([BIN_DIRECTORY / "proofledger", "transfer", "--legs", self.write_legs([(6, 3, 1)]),
+                                  "--reference", "top-up", "--cluster", self.cluster.directory],
+                                 capture_output=True, text=True, check=True)
+        options = process.stderr.partition("sending with ")[2].splitlines()[0].split()
+        self.assertEqual(options[-2], "--attempt")
+        retry = "transfer", "--legs", self.write_legs([(6, 3, 1)]), *options[:-1]
+        self.assertEqual(self.run_command(*retry, options[-1])["outcome"], "applied")
+        self.assert_error(self.run_command(*retry, "ab" * 8, expected_exit_code=1), "possible_duplicate")
+
+    def test_retry_recognizes_an_earlier_retry_after_a_key_rotation(self):
+        self.run_command("registry", "apply", add_issuer="USD:8")
+        retry = ("supply", "issue", "--issuer", 8, "--wallet", 9, "--amount", 1, "--reference", "top-up",
+                 "--nonce", 50, "--attempt", "ab" * 8)
+        self.run_command(*retry)
+        self.run_command("registry", "apply", remove_issuer="USD:8")
+        self.run_command("key", "rotate", wallet=8, new_key_file=self.get_path("8.key"))
+        output = self.cluster.start_command(*retry).wait_for_result()
+        self.assertEqual(self.get_balance(9), "1000001.00")
+        with expect_known_failure("only the key of a retry can recognize its attempt id"):
+            self.assertNotEqual(output.get("error", {}).get("code"), "possible_duplicate")
 
     def test_commands_with_one_given_nonce_are_one_payment(self):
         arguments = ["transfer", "--from", 4, "--to", 3, "--amount", 100]

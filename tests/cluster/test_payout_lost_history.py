@@ -8,6 +8,7 @@ from api_client import sign_transactions
 from deal_case import make_old_exchange, post_transaction
 from harness import ClusterTestCase, flip_bit, run_command, wait_until, write_csv
 from known_failure import expect_known_failure
+from payout_case import pause_finality
 
 
 class PayoutLostHistoryTest(ClusterTestCase):
@@ -75,6 +76,18 @@ class PayoutLostHistoryTest(ClusterTestCase):
         command = "transfer", "--legs", path, "--reference", "legs-1"
         self.assert_error(cluster.run_command(*command, expected_exit_code=1), "unavailable", "an unused --nonce")
         self.assertEqual(cluster.run_command(*command, nonce=500)["outcome"], "applied")
+
+        def has_pending_block(node):
+            status = cluster.fetch_node_status(node["name"])
+            return status["unproven_transfers"] > 0
+
+        with pause_finality(cluster):
+            payment = cluster.start_command("transfer", "--from", 28, "--to", 29, "--amount", 1)
+            wait_until("a block is pending", lambda: all(map(has_pending_block, cluster.list_nodes("producer"))))
+            cluster.run_command(*command, nonce=501, timeout=3, expected_exit_code=1)
+        payment.wait_for_result()
+        # The command sent nothing, so its nonce is unused.
+        cluster.transfer(27, 28, 1, nonce=501)
 
     def assert_sole_issuer_drafts_a_redemption(self, cluster):
         redeem = "supply", "redeem", "--amount", 1, "--reference", "redemption-1", "--issuer", 24

@@ -97,7 +97,7 @@ Result<SubmissionResult> check_attempt_id(const std::optional<AttemptId>& attemp
   return make_error("possible_duplicate",
                     "an equal transaction that is not attempt {} used nonce {} of wallet {}, and has the outcome {} at "
                     "height {}; this one had no effect. That is another payment only if this attempt id is the last "
-                    "that the first command printed, and every retry had that id and the same key",
+                    "that the first command printed, every retry had that id, and the key has not been rotated since",
                     format_hex(*attempt_id), result.transaction.nonce, result.transaction.sender,
                     get_outcome_name(result.get_record().outcome), result.get_height());
 }

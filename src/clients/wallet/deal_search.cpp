@@ -55,7 +55,9 @@ bool search_issuer_receipts(Client& client, const Operation& deal, Height height
 
 DealSearch search_statement(Wallet& party, const Transaction& transaction, Duration timeout) {
   DealSearch search;
+  // The first failure stays, because a caller may accept missing blocks, but no other gap.
   const auto set_failure = [&](const Error& error) {
+    if (search.failure) return;
     search.failure = {error.code,
                       fmt::format("cannot search the statement of wallet {} for this operation and reference: {}",
                                   party.get_id(), error.message)};
@@ -101,13 +103,13 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   if (status) return search;
   const Height height = party.get_observed_height();
   const std::optional<Height> missing_height = parse_last_missing_height(status.error());
+  const Status later_status = missing_height && *missing_height < height ? scan_from(*missing_height + 1) : status;
   // No block before its opening has a deal of the party.
-  if (missing_height && *missing_height < height && scan_from(*missing_height + 1) && opening_witnesses.size() >= 2)
-    return search;
+  if (later_status && opening_witnesses.size() >= 2) return search;
   if (missing_height && find_kind<Redeem>(transaction.operation) != nullptr &&
       search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
     return search;
-  set_failure(status.error());
+  set_failure(later_status ? status.error() : later_status.error());
   return search;
 }
 
@@ -139,9 +141,10 @@ Status check_search(const DealSearch& search, std::optional<Nonce> nonce, bool i
 }
 
 /// Without a cosigner, a nonce is the caller's ordinary idempotency key. So it confirms only a search that can never be
-/// complete.
+/// complete. An archive still has pruned blocks.
 Status check_uncosigned_search(const DealSearch& search, std::optional<Nonce> nonce, bool is_confirmed) {
-  if (search.duplicate || !search.failure || parse_last_missing_height(*search.failure))
+  if (search.duplicate || !search.failure ||
+      (search.failure->code == "unavailable" && parse_last_missing_height(*search.failure)))
     return check_search(search, nonce, is_confirmed);
   return make_error(search.failure->code,
                     "{}; this command sent nothing. Repeat it later or with a longer --timeout, and keep any --nonce",

@@ -171,7 +171,7 @@ Result<Amount> parse_amount_option(const std::string& text, uint8_t decimal_coun
 
 void record_attempt(const OperationOptions& options, SubmissionRequest& submission, const Transaction& transaction) {
   // A given nonce, a generated reference and a deal's reference each identify the operation already.
-  const bool needs_new_id = !options.nonce && options.reference && !can_repeat_deal(transaction);
+  const bool needs_new_id = !options.nonce && options.reference && !is_deal(transaction);
   submission.attempt_id = needs_new_id ? get_attempt_id(transaction) : options.attempt_id;
   print_retry_options(submission, transaction);
 }
