@@ -428,13 +428,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
 - [payout-lost-batch-paid-twice](payout-lost-batch-paid-twice.md): After a restore, `--skip-paid` and the first run paid the same rows
+- [payout-lost-batch-shorter-file](payout-lost-batch-shorter-file.md): After a restore, `--skip-paid` with a shorter file cancels too few nonces
+- [payout-lost-batch-without-payment](payout-lost-batch-without-payment.md): After a restore, two runs pay the same rows if the second counts no payment
 - [payout-lost-block](payout-lost-block.md): One lost block stops the payouts of every wallet
 - [payout-lost-receipts-reported](payout-lost-receipts-reported.md): A payout still reported receipts of lost blocks
+- [payout-lost-wallet-reported-paid](payout-lost-wallet-reported-paid.md): A payout reports paid rows after a restore has lost its wallet
+- [payout-more-malformed-rows](payout-more-malformed-rows.md): A row's trailing delimiter and two amount terminators hide malformed rows
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
 - [payout-next-period-adopts-interrupted](payout-next-period-adopts-interrupted.md): The next period's file finished an interrupted payout
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
+- [payout-ordinary-rows-refused](payout-ordinary-rows-refused.md): The stricter checks of rows and references refuse ordinary files
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout
 - [payout-own-query-debt](payout-own-query-debt.md): Under a query quota, a large payout failed on every run
@@ -443,10 +448,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
+- [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
 - [payout-sender-and-account-columns](payout-sender-and-account-columns.md): Columns of the payer and of the account were ignored
 - [payout-shifted-fields](payout-shifted-fields.md): `1,250/=` paid 1, and a short row paid its reference
+- [payout-skip-paid-cancels-other-payout](payout-skip-paid-cancels-other-payout.md): After a restore, `--skip-paid` cancels the rows of a concurrent payout
 - [payout-skip-paid-counts-earlier-period](payout-skip-paid-counts-earlier-period.md): `--skip-paid` counted last month's salaries
 - [payout-skip-paid-counts-earlier-retry](payout-skip-paid-counts-earlier-retry.md): `--skip-paid` counted January's retry for February
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
@@ -469,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-unknown-unit-abbreviation](payout-unknown-unit-abbreviation.md): `Amount (RM)` was paid in dollars
 - [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
+- [payout-verification-under-quota](payout-verification-under-quota.md): A payout under two quotas ends long after its last row
 
 ### SDK
 

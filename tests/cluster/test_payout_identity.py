@@ -132,6 +132,21 @@ class PayoutIdentityTest(PayoutTestCase):
             with expect_known_failure("the paid reference is not among the candidates"):
                 self.assertEqual(received_amount, 100)
 
+    def test_revision_with_spaces_or_punctuation_at_its_brackets_is_refused(self):
+        for recipient, paid, revised in ((1, "INV-1", "Corrected ( INV-1 )"), (2, "INV-2", "Corrected (INV-2).")):
+            self.run_payout(self.write_rows([(recipient, 100, paid)]))
+            self.start_payout(self.write_rows([(recipient, 110, revised)])).process.communicate()
+            received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
+            with expect_known_failure("the paid reference is not among the candidates"):
+                self.assertEqual(received_amount, 100)
+
+    def test_two_serial_numbers_after_the_letter_r_are_no_revisions(self):
+        self.run_payout(self.write_rows([(1, 100, "Room R12")]))
+        self.start_payout(self.write_rows([(2, 110, "Room R13"), (3, 110, "Room R14")])).process.communicate()
+        received_amount = self.cluster.export_balances()[2] - self.initial_balances[2]
+        with expect_known_failure("a serial number has the form of a revision number"):
+            self.assertEqual(received_amount, 110)
+
     def test_revision_of_a_late_amendment_is_refused(self):
         january, february, late_rows = [(1, 1, "A")], [(2, 2, "B")], [(3, 100, "INV-7")]
         self.run_payout(self.write_rows(january), name="jan")

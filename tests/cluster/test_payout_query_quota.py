@@ -1,6 +1,8 @@
 """Bulk queries of `payout` whose cost exceeds what a token's query quota grants within --timeout."""
 
-from payout_case import PayoutTestCase, make_rows
+from harness import poll_until, wait_until
+from known_failure import expect_known_failure
+from payout_case import PayoutTestCase, kill_command, make_rows
 
 
 class QueryQuotaTest(PayoutTestCase):
@@ -22,3 +24,17 @@ class QueryQuotaTest(PayoutTestCase):
         # A look-up of 1,024 nonces leaves a debt of 20 s at a producer.
         report = self.run_payout(file, token_file=self.issue_token(self.sender, 50), timeout=10)
         self.assertTrue(report["is_already_paid"])
+
+    def test_run_under_both_quotas_ends_after_its_last_row(self):
+        token_file = self.get_path(f"{self.sender}.token")
+        self.cluster.run_command("token", "issue", accounts=self.sender, submissions_per_second=10,
+                                 queries_per_second=1, output=token_file)
+        rows = [(1, 1, f"INV-{index}") for index in range(1200)]
+        command = self.start_payout(self.write_rows(rows), token_file=token_file)
+        self.addCleanup(kill_command, command)
+        expected_balance = self.initial_balances[1] + len(rows)
+        wait_until("all rows are paid", lambda: self.cluster.export_balances()[1] == expected_balance, 0.5)
+        poll_until(lambda: command.process.poll() is not None, 5)
+        self.assertIn(command.process.returncode, (None, 0))
+        with expect_known_failure("the run sends one query for each block of its receipts"):
+            self.assertEqual(command.process.returncode, 0)

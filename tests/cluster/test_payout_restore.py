@@ -1,11 +1,14 @@
 """A payout that keeps running while the cluster is restored from backups that lack some of its rows."""
 
+import contextlib
+import functools
 import shutil
 import signal
 
-from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, run_command, wait_until, write_csv
+from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, poll_until, run_command, wait_until, write_csv
 from known_failure import expect_known_failure
-from payout_case import ROW_FIRST_NONCE, fetch_executed_nonces, interrupt_command
+from payout_case import (LOG_FIRST_NONCE, ROW_FIRST_NONCE, block_after_comparison, fetch_executed_nonces,
+                         interrupt_command, kill_command, pause_finality)
 
 ROW_COUNT = 1500
 SENDER = 1
@@ -13,10 +16,10 @@ RECIPIENT = 2
 
 
 class PayoutRestoreTest(ClusterTestCase):
-    def start_payout(self, cluster, **options):
+    def start_payout(self, cluster, row_indexes=range(ROW_COUNT), sender=SENDER, **options):
         file = write_csv(self.get_path("payout.csv"), ["recipient", "amount", "reference"],
-                         [(RECIPIENT, "0.01", f"INV-{index}") for index in range(ROW_COUNT)])
-        return cluster.start_command("payout", file, "--from", SENDER, name="january", **options)
+                         [(RECIPIENT, "0.01", f"INV-{index}") for index in row_indexes])
+        return cluster.start_command("payout", file, "--from", sender, name="january", **options)
 
     def count_paid_rows(self, cluster):
         return cluster.export_balances()[RECIPIENT] - DEFAULT_BALANCE
@@ -138,13 +141,123 @@ class PayoutRestoreTest(ClusterTestCase):
         wait_until("rows are paid without an entry", lambda: self.count_paid_rows(cluster) > 0)
         command.process.send_signal(signal.SIGSTOP)
         try:
-            # At most 49 nonces of the lost batch stay unused, so the new batch cannot overlap them.
-            last_nonce = ROW_FIRST_NONCE + ROW_COUNT - 1
-            for first, last in ((ROW_FIRST_NONCE, last_nonce - 50), (last_nonce, last_nonce)):
-                cluster.run_command("wallet", "cancel-nonces", wallet=SENDER, first=first, last=last)
+            self.cancel_most_row_nonces(cluster)
             self.start_payout(cluster, skip_paid=True, allow_repeats=True).wait_for_json(0)
         finally:
             command.process.send_signal(signal.SIGCONT)
         wait_until("the run has ended", lambda: cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
         self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
         self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
+
+    def start_other_payout(self, cluster, row_count):
+        file = write_csv(self.get_path("suppliers.csv"), ["recipient", "amount", "reference"],
+                         [(5, "0.02", f"P-{index}") for index in range(row_count)])
+        return cluster.start_command("payout", file, "--from", SENDER, name="suppliers", timeout=TIMEOUT_SECONDS - 10)
+
+    def suspend_through_restore(self, cluster, send_lost_transactions=lambda: None):
+        """Returns a run under SIGSTOP. The restore has lost its entry and the effects of `send_lost_transactions`."""
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
+        send_lost_transactions()
+        command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
+        self.addCleanup(command.process.kill)
+        wait_until("a row is paid", lambda: self.count_paid_rows(cluster) > 0)
+        command.process.send_signal(signal.SIGSTOP)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        return command
+
+    def execute_rows_without_entry(self, cluster, command):
+        """Resumes `command` until a row executes, and returns that row's index."""
+        command.process.send_signal(signal.SIGCONT)
+        nonces = wait_until("a row has executed", lambda: [
+            nonce for nonce in fetch_executed_nonces(cluster, SENDER) if nonce >= ROW_FIRST_NONCE])
+        command.process.send_signal(signal.SIGSTOP)
+        return min(nonces) - ROW_FIRST_NONCE
+
+    def cancel_most_row_nonces(self, cluster):
+        """Leaves at most 49 nonces of the last 50 rows unused, so that a new batch cannot overlap them."""
+        last_nonce = ROW_FIRST_NONCE + ROW_COUNT - 1
+        for first, last in ((ROW_FIRST_NONCE, last_nonce - 50), (last_nonce, last_nonce)):
+            cluster.run_command("wallet", "cancel-nonces", wallet=SENDER, first=first, last=last)
+
+    def count_payments_after_resume(self, cluster, command):
+        """Resumes `command` until it pays a row or ends, and returns the number of rows that it has paid since."""
+        initial_count = self.count_paid_rows(cluster)
+        command.process.send_signal(signal.SIGCONT)
+        wait_until("the run has paid a row or ended", lambda: cluster.transfer(3, 4, "0.01") and (
+            command.process.poll() is not None or self.count_paid_rows(cluster) > initial_count))
+        kill_command(command)
+        return self.count_paid_rows(cluster) - initial_count
+
+    def test_repetition_after_the_loss_of_an_earlier_payout_pays_no_row_twice(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        command = self.suspend_through_restore(
+            cluster, lambda: self.start_other_payout(cluster, ROW_COUNT).wait_for_json(0))
+        self.start_payout(cluster).wait_for_json(0)
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
+        duplicate_count = self.count_payments_after_resume(cluster, command)
+        with expect_known_failure("the repetition takes other nonces than the lost batch"):
+            self.assertEqual(duplicate_count, 0)
+
+    def test_repetition_after_the_loss_of_the_funding_pays_no_row_twice(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        cluster.transfer(SENDER, 6, str(DEFAULT_BALANCE // 100))
+        command = self.suspend_through_restore(cluster, lambda: cluster.transfer(6, SENDER, "100"))
+        self.execute_rows_without_entry(cluster, command)
+        self.cancel_most_row_nonces(cluster)
+        cluster.transfer(7, SENDER, "100")
+        self.start_payout(cluster, skip_paid=True).wait_for_json(0)
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
+        duplicate_count = self.count_payments_after_resume(cluster, command)
+        with expect_known_failure("--skip-paid cancels no nonce of a lost batch whose rows have failed"):
+            self.assertEqual(duplicate_count, 0)
+
+    def test_skip_paid_with_a_shorter_file_pays_no_row_twice(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        command = self.suspend_through_restore(cluster)
+        paid_index = self.execute_rows_without_entry(cluster, command)
+        self.cancel_most_row_nonces(cluster)
+        row_indexes = sorted({paid_index, *range(ROW_COUNT - 50, ROW_COUNT)})
+        self.start_payout(cluster, row_indexes, skip_paid=True, allow_repeats=True).wait_for_json(0)
+        duplicate_count = self.count_payments_after_resume(cluster, command)
+        with expect_known_failure("--skip-paid cancels only the nonces within its own file's row count"):
+            self.assertEqual(duplicate_count, 0)
+
+    def test_skip_paid_cancels_no_row_of_a_concurrent_payout(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        first_run = self.suspend_through_restore(cluster)
+        self.execute_rows_without_entry(cluster, first_run)
+        kill_command(first_run)
+        cluster.transfer(3, 4, "0.01")
+        with contextlib.ExitStack() as stack:
+            with block_after_comparison(cluster, SENDER, functools.partial(
+                    self.start_payout, cluster, skip_paid=True, allow_repeats=True,
+                    timeout=TIMEOUT_SECONDS - 10)) as repetition:
+                self.addCleanup(kill_command, repetition)
+                stack.enter_context(pause_finality(cluster))
+                other_run = self.start_other_payout(cluster, 1)
+                wait_until("the entry is pending", lambda: LOG_FIRST_NONCE in fetch_executed_nonces(cluster, SENDER))
+            # Only a cancellation uses the nonce after the lost batch.
+            poll_until(lambda: ROW_FIRST_NONCE + ROW_COUNT in fetch_executed_nonces(cluster, SENDER), 60)
+        outcomes = other_run.wait_for_result()["outcomes"]
+        with expect_known_failure("--skip-paid cancels the nonces that a pending entry assigns"):
+            self.assertEqual(outcomes, {"applied": 1})
+
+    def test_run_whose_wallet_is_lost_reports_no_paid_row(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        token_file = self.issue_token(cluster)
+        backups = self.create_backups(cluster)
+        key_file = self.get_path("owner.key")
+        run_command("key", "create", key_file)
+        sender = cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file)["wallet"]
+        cluster.transfer(5, sender, "100")
+        command = self.start_payout(cluster, sender=sender, token_file=token_file, key_file=key_file,
+                                    timeout=TIMEOUT_SECONDS - 10)
+        wait_until("200 rows are paid", lambda: self.count_paid_rows(cluster) >= 200)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        paid_row_count = command.wait_for_json(1)["paid_row_count"]
+        self.assertEqual(self.count_paid_rows(cluster), 0)
+        with expect_known_failure("the error unknown_account keeps the receipts of lost blocks"):
+            self.assertEqual(paid_row_count, 0)

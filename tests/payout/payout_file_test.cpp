@@ -488,6 +488,25 @@ TEST(PayoutFile, AcceptsAnOrdinaryRowThatResemblesAMalformedOne) {
   }
 }
 
+TEST(PayoutFile, RefusesAShortRowIfOnlyTheRowsEndInADelimiter) {
+  const bool is_accepted = read_text("id;recipient;amount;reference\n1;7;10;1001;\n8;20;1002;").has_value();
+  expect_known_failure("the trailing delimiter counts as an empty reference", [&] { EXPECT_FALSE(is_accepted); });
+}
+
+TEST(PayoutFile, RefusesASplitAmountWithTextAfterAnyTerminator) {
+  for (const char* amount : {"1,250.\u2013 Fr.", "1,250 /- only"}) {
+    const bool is_accepted = read_text(fmt::format("recipient,amount,reference\n7,{}", amount)).has_value();
+    expect_known_failure("text hides the terminator", [&] { EXPECT_FALSE(is_accepted) << amount; });
+  }
+}
+
+TEST(PayoutFile, AcceptsANumberedNoteOrAnEmptyLastField) {
+  for (const char* text : {"recipient,amount,reference\n7,800,1.- Sueldo", "id;recipient;amount;reference;\n1;8;20;"}) {
+    const bool is_accepted = read_text(text, {{'U', 'S', 'D'}, 2}, {.has_integer_amounts = true}).has_value();
+    expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
+  }
+}
+
 TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
   const bool is_accepted =
       read_text(

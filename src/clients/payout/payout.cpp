@@ -392,10 +392,12 @@ class PayoutRun {
       file_.rows.write_chunk(index, chunk);
     }
     PROOFLEDGER_RETURN_IF_ERROR(is_confirmed);
-    return make_error("chain_mismatch",
-                      "the chain has lost the payout's entry at nonce {} or some of its rows during this run, as after "
-                      "a restore of the cluster. If the next run fails with payout_similar, add --skip-paid",
-                      batch.entry_nonce);
+    return make_error(
+        "chain_mismatch",
+        "the chain has lost the payout's entry at nonce {} or some of its rows during this run, as after "
+        "a restore of the cluster. If another run of the payout has started since, rows may be paid twice: "
+        "stop it, and check the wallet's statement. If the next run fails with payout_similar, add --skip-paid",
+        batch.entry_nonce);
   }
 
   /// Sets match_ and the rows' results to what `payments` have paid.

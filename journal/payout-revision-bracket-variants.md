@@ -1,0 +1,11 @@
+# Spaces or punctuation at brackets hide a revised reference
+
+**Found by.** A model tester of the payouts.
+
+**Symptom.** `Corrected ( INV-1 )` and `Corrected (INV-1).` with another amount were paid after `INV-1`.
+
+**Cause.** The candidates for the original lose their brackets only if these end the reference, and keep the spaces inside them.
+
+**Open.** No fix was attempted.
+
+**Test.** Expected to fail: `test_revision_with_spaces_or_punctuation_at_its_brackets_is_refused`.

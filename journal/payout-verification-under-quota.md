@@ -1,0 +1,11 @@
+# A payout under two quotas ends long after its last row
+
+**Found by.** A model tester of the payouts.
+
+**Symptom.** Under a submission and a query quota, 1,200 rows took 97 s instead of 35 s. An outage or the token's expiry in that interval failed a fully paid run.
+
+**Cause.** A regression of the [check of every receipt's block](payout-lost-receipts-reported.md): `reverify_anchors()` sends one sequential query for each block, and the submission quota spreads the rows over many blocks.
+
+**Open.** No fix was attempted. The check stays, because without it a run reports lost rows as paid.
+
+**Test.** Expected to fail: `test_run_under_both_quotas_ends_after_its_last_row`.
