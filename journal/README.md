@@ -256,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [lost-header-above-snapshot](lost-header-above-snapshot.md): Open: a corrupt header at or above the newest snapshot halts a restored cluster
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
 - [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
+- [lost-header-lifts-removal-guard](lost-header-lifts-removal-guard.md): A damaged header allowed the removal of the only holder of final blocks
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized

@@ -41,6 +41,9 @@ struct HistoryClaim {
   std::vector<HeightRange> stored_ranges;
   /// The sender deletes the old blocks that are assigned to other holders.
   bool is_sharding = false;
+  /// Encloses the blocks on the sender's disk that `stored_ranges` omits because of a damaged header. They count as no
+  /// copy, but a removal of the sender could lose them.
+  HeightRange unprovable_range;
 };
 
 /// The heartbeat that every holder sends to every other.

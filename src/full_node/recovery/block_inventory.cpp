@@ -11,6 +11,8 @@ constexpr Duration recheck_segment_interval = 250ms;
 struct CheckResult {
   Height last_height = 0;
   HeightSet missing_heights;
+  /// The heights that have a block, but no readable header.
+  HeightSet unverified_heights;
   std::map<Height, uint64_t> unprovable_counts;
 };
 
@@ -22,6 +24,7 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
   for (const BlockKey& key : keys) {
     if (key.height > result.last_height) break;
     const auto header = context.header_store.read_header(key.height);
+    if (!header) result.unverified_heights += HeightInterval(key.height, key.height + 1);
     if (header && key == BlockKey{key.height, header->ordering_id}) {
       result.missing_heights -= HeightInterval(key.height, key.height + 1);
     }
@@ -75,6 +78,8 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
         is_in_job_ = false;
         // The blocks of `known_heights` may have been restored since the listing.
         mark_missing(result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1));
+        unverified_heights_ -= result.missing_heights;
+        unverified_heights_ += result.unverified_heights;
         unprovable_counts_.erase(unprovable_counts_.upper_bound(previous_height),
                                  unprovable_counts_.upper_bound(result.last_height));
         unprovable_counts_.insert(result.unprovable_counts.begin(), result.unprovable_counts.end());
@@ -89,6 +94,9 @@ void BlockInventory::handle_finalized(Height height) {
 
 void BlockInventory::mark_missing(Height height) {
   if (height <= get_pruned_height() || height > context_.pipeline.get_finalized_height()) return;
+  // A reader may find the damage before the next check does.
+  if (is_stored(height) && is_height_damaged(context_.header_store, height))
+    unverified_heights_ += HeightInterval(height, height + 1);
   mark_missing(HeightSet(HeightInterval(height, height + 1)));
 }
 
@@ -100,6 +108,7 @@ void BlockInventory::mark_missing(const HeightSet& heights) {
 void BlockInventory::mark_stored(Height height) {
   missing_heights_ -= HeightInterval(height, height + 1);
   omitted_heights_ -= HeightInterval(height, height + 1);
+  unverified_heights_ -= HeightInterval(height, height + 1);
 }
 
 void BlockInventory::set_optional_heights(HeightSet heights) {
@@ -114,15 +123,29 @@ std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
   stored_heights -= missing_heights_;
   stored_heights -= omitted_heights_ + (optional_heights_ - HeightInterval(0, checked_height_ + 1));
   // Another holder could never verify these blocks, and would wait for them indefinitely.
-  for (const auto& [height, count] : unprovable_counts_) {
-    if (is_height_damaged(context_.header_store, height)) stored_heights -= HeightInterval(height - count, height);
-  }
+  stored_heights -= list_unprovable_heights();
   std::vector<HeightRange> ranges;
   for (const HeightInterval& interval : stored_heights) {
     if (ranges.size() == stored_range_count_max) break;
     ranges.push_back({interval.lower(), interval.upper()});
   }
   return ranges;
+}
+
+HeightSet BlockInventory::list_unprovable_heights() const {
+  HeightSet heights;
+  for (const auto& [height, count] : unprovable_counts_) {
+    if (is_height_damaged(context_.header_store, height)) heights += HeightInterval(height - count, height);
+  }
+  return heights;
+}
+
+HeightRange BlockInventory::get_unprovable_range() const {
+  HeightSet heights = list_unprovable_heights() - missing_heights_ - omitted_heights_;
+  heights += unverified_heights_ & (missing_heights_ + omitted_heights_);
+  heights -= HeightInterval(0, get_pruned_height() + 1);
+  if (heights.empty()) return {};
+  return {boost::icl::first(heights), boost::icl::last(heights) + 1};
 }
 
 }  // namespace proofledger

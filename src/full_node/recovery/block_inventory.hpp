@@ -32,9 +32,13 @@ class BlockInventory {
   const HeightSet& get_optional_heights() const { return optional_heights_; }
   /// Returns the lowest stored_range_count_max ranges of stored final heights.
   std::vector<HeightRange> list_stored_ranges() const;
+  /// Returns HistoryClaim::unprovable_range.
+  HeightRange get_unprovable_range() const;
 
  private:
   Height get_pruned_height() const;
+  /// Returns the heights whose intact headers have no finality proof, because a later header is damaged.
+  HeightSet list_unprovable_heights() const;
   /// Checks some heights from `previous_height` + 1, at most up to `height_max`, and passes the last one to `on_done`.
   void check_heights(Height previous_height, Height height_max, std::function<void(Height)> on_done);
 
@@ -43,6 +47,8 @@ class BlockInventory {
   HeightSet missing_heights_;
   /// The nonzero results of count_unprovable_headers(), by the height of the damaged header.
   std::map<Height, uint64_t> unprovable_counts_;
+  /// The heights that have a block on disk, but were marked missing because their header was unreadable.
+  HeightSet unverified_heights_;
   HeightSet omitted_heights_;
   HeightSet optional_heights_;
   Height checked_height_ = 0;

@@ -85,6 +85,7 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     const auto update = std::ranges::find(delta.producers, index, &ProducerUpdate::index);
     const ProducerMember next = update == delta.producers.end() ? holder : update->member.value_or(ProducerMember());
     if (next.identity_key != holder.identity_key) {
+      if (const auto [begin, end] = status.history.unprovable_range; begin < end) heights += HeightInterval(begin, end);
       // A holder that is silent, or has not listed its disk yet, may have any block.
       const HeightSet stored_heights =
           status.history.state < HistoryState::restoring ? final_heights : heights & final_heights;

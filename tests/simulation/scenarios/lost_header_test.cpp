@@ -134,17 +134,48 @@ class ValidatorOnlyHeaderTest : public LostHeaderTest {
     ClusterOptions options = make_lost_header_options();
     options.settings.producer.snapshot_interval_transactions = snapshot_interval_transactions;
     options.settings.consensus.header_retention_count = 0;
+    options.chain.governance_key_count = 1;
     return options;
   }
 
-  /// Stops `first_holder`, and repairs its headers from `first_height` to `corrupt_height` with a validator's proof.
-  void copy_validator_headers(Height first_height) {
-    const HeaderStore& store = *cluster.get_member(make_validator_id(0)).get_header_store();
+  void submit_replacement(uint32_t index) {
+    cluster.change_membership({.producers = {{index, cluster.get_plan().create_producer(index)}}});
+    // The checker accepts an unreadable header only on a disk that was erased, restored or corrupted.
+    ClusterMember& replacement = cluster.get_member(make_producer_id(index));
+    replacement.restore_disk({});
+    replacement.start_if_stopped();
+  }
+
+  /// Stops `first_holder`, and repairs its header at `corrupt_height` with a validator's proof.
+  void copy_validator_header() {
+    const FinalityProof proof = get_validator(0).get_header_store()->read_finality_proof(corrupt_height, 30).value();
     first_holder.restore_disk(first_holder.back_up_disk());
-    ASSERT_EQ(open_header_store(first_holder)->repair_headers(store.read_finality_proof(first_height, 30).value()),
-              corrupt_height - first_height + 1);
+    ASSERT_EQ(open_header_store(first_holder)->repair_headers(proof), 1);
   }
 };
+
+TEST_F(ValidatorOnlyHeaderTest, OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved) {
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  const BlockKey key{corrupt_height, cluster.get_checker().get_ledger().get_header(corrupt_height).ordering_id};
+  for (ClusterMember* holder : holders) ASSERT_EQ(holder->has_durable_block(key), holder == &first_holder);
+
+  // A holder that lacks the block can still be replaced.
+  submit_replacement(3);
+  cluster.wait_for_last_epoch(60s);
+
+  submit_replacement(0);
+  cluster.run_for(15s);
+  wait_for_progress();
+  ASSERT_EQ(cluster.get_final_epoch(), 1);
+
+  copy_validator_header();
+  first_holder.start_if_stopped();
+  cluster.wait_until("the removal is final", [&] { return cluster.get_final_epoch() == 2; }, 60s);
+  for (const uint32_t index : {1, 2, 3})
+    EXPECT_TRUE(cluster.get_member(make_producer_id(index)).has_durable_block(key));
+}
 
 class HeaderAboveSnapshotTest : public ValidatorOnlyHeaderTest {
  protected:
@@ -163,7 +194,7 @@ TEST_F(HeaderAboveSnapshotTest, CorruptHeaderAboveTheNewestSnapshotDoesNotHaltAR
   expect_known_failure("stored blocks above the corrupt header are reported as unavailable",
                        [&] { EXPECT_LE(last_unavailable_height, corrupt_height); });
 
-  copy_validator_headers(corrupt_height);
+  copy_validator_header();
   start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
