@@ -17,3 +17,4 @@ the next header.
 
 **Test.** `CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster` has one expected failure for the halt and one for the wrong
 report. It also checks that a validator's copy of the header resumes the chain.
+It empties the survivor's index, because a run whose index covered the later blocks halted without the wrong report.

@@ -184,6 +184,10 @@ class HeaderAboveSnapshotTest : public ValidatorOnlyHeaderTest {
 
 TEST_F(HeaderAboveSnapshotTest, CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster) {
   const Height final_height = cluster.get_finalized_height();
+  // A holder also claims the blocks that it had indexed at its start, so the wrong report needs an index that lags.
+  DiskBackup backup = first_holder.back_up_disk();
+  backup.indexed_height = 0;
+  first_holder.restore_disk(backup);
   start_holders();
   cluster.run_for(60s);
   ASSERT_LT(first_holder.get_status().numbers.at("snapshot_height"), corrupt_height);
