@@ -12,7 +12,8 @@ Since f972227c, the [fix of the catch-up](lost-header-blocks-catch-up.md), it al
 removed holder. Nobody waits for those blocks, so readiness is unchanged, and a holder that lacks them can still be replaced.
 
 **Test.** `OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved` fails without the fix. It also checks that the removal succeeds after the
-header's repair, with three copies left.
+header's repair, with three copies left. In the tester's scenario, all holders become ready, and `cluster remove` fails after 60 s with the
+refusal `not_ready`. Receipts of those blocks still fail until the header is copied from a validator.
 
 **Cost.** One more range in each heartbeat. If no node has the header, the removal of any holder that stores its block needs
 `allows_copy_loss`. `diagnose` still counts those blocks as unavailable.
