@@ -493,6 +493,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-deal-search-gaps](sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
 - [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
+- [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
+- [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
+- [sdk-batch-returns-late](sdk-batch-returns-late.md): A batch returns minutes after its last row if one of two URLs is silent
+- [sdk-restart-with-silent-url](sdk-restart-with-silent-url.md): A restarted wallet's first payment is slow if one of two URLs is silent
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process

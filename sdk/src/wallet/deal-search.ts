@@ -9,6 +9,8 @@ import type { StoreView } from "./store-view.js";
 
 interface StatementIndex {
   accountId: number;
+  view: StoreView;
+  /** Never above `view.anchor`, because the view does not detect the loss of a higher block. */
   cursor?: string;
   /** By `getOperationKey`, the applied operations that a request of this wallet must not repeat. */
   deals: Map<string, NonceKey>;
@@ -85,20 +87,21 @@ export class DealSearch {
 
   #getIndex(view: StoreView, accountId: number): StatementIndex {
     const indexes = this.#indexes.get(view) ?? new Map<number, StatementIndex>();
-    const index = indexes.get(accountId) ?? { accountId, deals: new Map() };
+    const index = indexes.get(accountId) ?? { accountId, view, deals: new Map() };
     this.#indexes.set(view, indexes.set(accountId, index));
     return index;
   }
 
   /** Returns false if the token does not cover the account. */
   async #updateIndex(index: StatementIndex): Promise<boolean> {
+    const anchorHeight = index.view.anchor?.height ?? 0n;
     const options = { account: index.accountId, cursor: index.cursor, follow: false, verify: false };
     try {
-      for await (const { sender, nonce, operation, outcome, cursor } of streamOutcomes(this.session, options)) {
+      for await (const { sender, nonce, operation, outcome, height, cursor } of streamOutcomes(this.session, options)) {
         // An operation that this wallet sends twice without a cosigner is no deal.
         const isDeal = "cosignatures" in operation && (sender !== this.accountId || operation.cosignatures.length > 0);
         if (isDeal && outcome === "applied") index.deals.set(getOperationKey(operation), { sender, nonce });
-        index.cursor = cursor;
+        if (height <= anchorHeight) index.cursor = cursor;
       }
       return true;
     } catch (error) {

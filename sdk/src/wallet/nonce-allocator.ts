@@ -1,3 +1,4 @@
+import { hashHeader, type Header } from "../format/chain.js";
 import type { RetryState } from "../transport/retry.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import type { ExternalHistory, WalletDependencies } from "./external-history.js";
@@ -55,6 +56,7 @@ export class NonceAllocator {
   ): Promise<ReservationResult[]> {
     const intents = attempts.map(({ intent }) => intent);
     const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
+    await this.#discardLostConflicts(attempts);
     await indexOutcomes(
       view,
       attempts.flatMap(({ conflict }) => conflict?.outcome ?? []),
@@ -97,6 +99,19 @@ export class NonceAllocator {
     await insertDependentRecords(view, [[`fenced/${endWindow}`]]);
     await fenceCounter.raiseValue(counterValue, endWindow);
     return this.#readResults(view, intents, usedRanges);
+  }
+
+  /** A nonce can execute again if a restore of the cluster lost its conflict. The import's anchor covers the others. */
+  async #discardLostConflicts(attempts: ReservationAttempt[]): Promise<void> {
+    const isReplacedByHash = new Map<string, boolean | undefined>();
+    for (const attempt of attempts) {
+      if (attempt.conflict === undefined) continue;
+      const header = attempt.conflict.outcome.receipt.proof.finality.headers[0] as Header;
+      const hash = hashHeader(header);
+      if (!isReplacedByHash.has(hash))
+        isReplacedByHash.set(hash, await this.dependencies.session.isHeaderReplaced(BigInt(header.height), hash));
+      if (isReplacedByHash.get(hash) === true) delete attempt.conflict;
+    }
   }
 
   /** A worker that was the last to assign a nonce continues in its window until another one waits. */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Transaction } from "../../src/index.js";
+import { type LedgerError, readDevelopmentKey, type Transaction } from "../../src/index.js";
 import { firstClaimNonce } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
@@ -80,6 +80,77 @@ async function startPartialBatch(cluster: Cluster, account: number, { stallsAnch
   return { sendRows, finishBatch };
 }
 
+/** Refuses each transfer until `isAllowed`, and each request after a conflict receipt until `isReconnected`. */
+async function startDisconnectingWorker(context: TestContext, cluster: Cluster, account: number, store: MemoryStore) {
+  const link = { isRequested: false, isAllowed: false, isAnswered: false, isReconnected: false };
+  const url = await startMockProducer(context, async ({ transactions, forward }) => {
+    const hasTransfer = transactions.some(({ operation }) => operation.kind === "transfer");
+    link.isRequested ||= hasTransfer;
+    if (!link.isReconnected && (link.isAnswered || (hasTransfer && !link.isAllowed)))
+      throw new Error("the link is disconnected");
+    const response = await forward<{ results?: { status: string }[] }>(cluster.listUrls()[0]);
+    link.isAnswered ||= hasTransfer && response.results?.[0]?.status === "conflict";
+    return response;
+  });
+  const client = cluster.createClient({ urls: [url], timeoutMs, attemptTimeoutMs: 30_000 });
+  const wallet = await cluster.createWallet(account, client, { store });
+  const payment = wallet.pay(createRequest("invoice"));
+  await waitUntil(() => link.isRequested);
+  return { link, payment, wallet };
+}
+
+/** Refuses each statement query until `isAllowed`, and each other request after one until `isReconnected`. */
+async function startDisconnectingDeal(context: TestContext, cluster: Cluster, parties: [number, number]) {
+  const link = { isRequested: false, isAllowed: false, isAnswered: false, isReconnected: false };
+  let hasStatement = false;
+  const url = await startMockProducer(context, ({ path, forward }) => {
+    const isStatement = path.startsWith("/v1/outcomes");
+    link.isRequested ||= isStatement;
+    hasStatement ||= isStatement && link.isAllowed;
+    link.isAnswered ||= hasStatement && !isStatement;
+    if (!link.isReconnected && (isStatement ? !link.isAllowed : hasStatement))
+      throw new Error("the link is disconnected");
+    return forward(cluster.listUrls()[0]);
+  });
+  const client = cluster.createClient({ urls: [url], timeoutMs, attemptTimeoutMs: 30_000 });
+  const wallet = await cluster.createWallet(parties[0], client);
+  const cosigners = await Promise.all(
+    parties.map(async (account) => ({ account, signer: await readDevelopmentKey(cluster.walletSeedPath, account) })),
+  );
+  const legs = parties.map((sender) => ({ sender, recipient: 1, amount: "0.01", currency: "USD" }));
+  const sendDeal = (reference: string, senderWallet = wallet) =>
+    senderWallet.payAtomically({ idempotencyKey: reference, reference, legs, cosigners }).then(
+      ({ outcome }) => outcome,
+      (error: unknown) => (error as LedgerError).code,
+    );
+  const firstResult = sendDeal("first quote");
+  await waitUntil(() => link.isRequested);
+  return { link, firstResult, sendDeal };
+}
+
+/** Pays nonce 0, and returns once a proxy has the submission of nonce 1, which it delays until `finishPayment`. */
+async function startDelayedPayment(context: TestContext, cluster: Cluster, account: number) {
+  let [isRequested, isBlocked] = [false, true];
+  const url = await startMockProducer(context, async ({ transactions, forward }) => {
+    if (transactions.some(({ nonce }) => BigInt(nonce) === 1n)) {
+      isRequested = true;
+      await waitWhile(() => isBlocked);
+    }
+    return forward(cluster.listUrls()[0]);
+  });
+  // This is the highest `attemptTimeoutMs`. A second attempt detects the restore before the receipt does.
+  const client = cluster.createClient({ urls: [url], timeoutMs, attemptTimeoutMs: 30_000 });
+  const wallet = await cluster.createWallet(account, client, { store: new MemoryStore() });
+  await wallet.pay(createRequest("lost"));
+  const payment = wallet.pay(createRequest("delayed"));
+  await waitUntil(() => isRequested);
+  function finishPayment() {
+    isBlocked = false;
+    return payment;
+  }
+  return { wallet, finishPayment };
+}
+
 void test("a restore of the cluster between a receipt and the wallet's next read", async (context) => {
   const cluster = new Cluster();
   context.after(() => cluster.stop());
@@ -98,17 +169,34 @@ void test("a restore of the cluster between a receipt and the wallet's next read
   const lostFence = await startDisconnectingBatch(context, cluster, 11, 0n);
   const unanchoredBatch = await startPartialBatch(cluster, 12, { stallsAnchors: true });
   const expiredBatch = await startPartialBatch(cluster, 13, { stallsAnchors: false });
+  const store = new MemoryStore();
+  const lostConflict = await startDisconnectingWorker(context, cluster, 14, store);
+  const secondWorker = await startDisconnectingWorker(context, cluster, 14, new MemoryStore(store.tables));
+  const lostCursor = await startDisconnectingDeal(context, cluster, [15, 16]);
   await cluster.createBackups();
 
-  for (const { link } of [lostClaim, lostFence]) link.isAllowed = true;
-  await waitUntil(() => lostClaim.link.isAnswered && lostFence.link.isAnswered);
+  // The fence of this second store cancels the nonce of `lostConflict`. Its payments advance the cursor of `lostCursor`.
+  const fencingWallet = await cluster.createWallet(14);
+  for (const request of createPayments(8, 15)) await fencingWallet.pay(request);
+  const delayedPayment = await startDelayedPayment(context, cluster, 17);
+  const links = [lostClaim, lostFence, lostConflict, lostCursor].map(({ link }) => link);
+  for (const link of links) link.isAllowed = true;
+  await waitUntil(() => links.every(({ isAnswered }) => isAnswered));
   await Promise.all([unanchoredBatch.sendRows(), expiredBatch.sendRows()]);
   await cluster.waitForProducers();
   const lostHeight = (await cluster.createClient().getAccount(0)).height;
   await cluster.restoreBackups();
+  assert.equal(await lostCursor.sendDeal("second quote", await cluster.createWallet(16)), "applied");
   const fillerWallet = await cluster.createWallet(2);
   let fillerCount = 0;
   await waitUntil(async () => (await fillerWallet.pay(createRequest(`filler-${fillerCount++}`))).height > lostHeight);
+
+  await context.test("pays once if a receipt is the first response of the restored chain", async () => {
+    const { transaction } = await (await cluster.createWallet(17)).pay(createRequest("invoice"));
+    assert.equal((await delayedPayment.finishPayment()).outcome, "applied");
+    assert.equal((await delayedPayment.wallet.pay(createRequest("invoice"))).transaction.nonce, transaction.nonce);
+    await assertPaidTotal(delayedPayment.wallet, 2n);
+  });
 
   await context.test("pays once after the loss of a claim", async () => {
     const { transaction } = await (await cluster.createWallet(10)).pay(createRequest("invoice"));
@@ -123,6 +211,20 @@ void test("a restore of the cluster between a receipt and the wallet's next read
     isSignerBlocked = false;
     assert.equal(BigInt((await fencedPayment).transaction.nonce), nonces[1]);
     await assertPaidTotal(lostFence.wallet, 2n);
+  });
+
+  await context.test("pays once after the loss of a conflict receipt", async () => {
+    secondWorker.link.isReconnected = true;
+    const { transaction } = await secondWorker.payment;
+    lostConflict.link.isReconnected = true;
+    assert.equal((await lostConflict.payment).transaction.nonce, transaction.nonce);
+    await assertPaidTotal(lostConflict.wallet, 1n);
+  });
+
+  await context.test("refuses a deal that was applied below a lost statement cursor", async () => {
+    lostCursor.link.isReconnected = true;
+    assert.equal(await lostCursor.firstResult, "applied");
+    assert.equal(await lostCursor.sendDeal("second quote"), "possible_duplicate");
   });
 
   await context.test("reports lost rows that no anchor covers as unresolved", async () => {

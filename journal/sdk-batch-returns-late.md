@@ -1,0 +1,13 @@
+# A batch returns minutes after its last row if one of two URLs is silent
+
+**Found by.** A model tester of the SDK.
+
+**Symptom.** With one of two producers paused, a `payBatch` of 28 blocks returned 120 s after its last row had arrived.
+Before the [check of unanchored rows](sdk-unanchored-rows.md), it took 8 s.
+
+**Cause.** The anchor update waits for the silent URL and times out. The batch then checks its blocks sequentially, each for
+`attemptTimeoutMs`, and only the first check has a deadline.
+
+**Open.** No fix has been tried. The check stays, since it keeps lost rows from being reported as paid. Concurrent queries may shorten it.
+
+**Test.** The expected failure "a batch returns without a timeout for each of its blocks" in `silent-producer.test.ts`.

@@ -1,0 +1,17 @@
+# The deal search skipped a deal below a cursor that a restore had lost
+
+**Found by.** A model tester of the SDK.
+
+**Symptom.** A wallet searched its statement and lost its connection, and a restore lost the last entries. The other party applied a deal
+on the restored chain, and the wallet applied it again.
+
+**Cause.** The search's cursor was above the anchor. The restored chain had the anchor, so the wallet kept the cursor.
+
+**Fix.** The cursor advances only up to the anchor's height. Its loss therefore implies that of the anchor, which discards it.
+
+**Limit.** A deal that the search has read, and that such a restore loses, is still refused as `possible_duplicate` until the wallet restarts.
+This was found by reading, and has no test.
+
+**Test.** `restore-before-anchor.test.ts`: "refuses a deal that was applied below a lost statement cursor".
+
+**Cost.** The next search reads the entries above the anchor again.
