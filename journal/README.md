@@ -255,8 +255,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
 - [lost-header-above-snapshot](lost-header-above-snapshot.md): Open: a corrupt header at or above the newest snapshot halts a restored cluster
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
-- [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
 - [lost-header-lifts-removal-guard](lost-header-lifts-removal-guard.md): A damaged header allowed the removal of the only holder of final blocks
+- [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
@@ -485,6 +485,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-anchor-raised-unchecked](sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
 - [sdk-batch-on-slow-uplink](sdk-batch-on-slow-uplink.md): A large batch made no progress on a slow uplink
 - [sdk-batch-reports-lost-rows](sdk-batch-reports-lost-rows.md): A batch that ran through a restore of the cluster reported lost rows as paid
+- [sdk-batch-returns-late](sdk-batch-returns-late.md): A batch returns minutes after its last row if one of two URLs is silent
 - [sdk-client-refuses-restored-chain](sdk-client-refuses-restored-chain.md): A running SDK client times out after a restore of the cluster
 - [sdk-commit-after-restore](sdk-commit-after-restore.md): A commit that reached a restored store hid a payment
 - [sdk-connection-reset-skips-import](sdk-connection-reset-skips-import.md): One connection reset made the SDK pay twice
@@ -493,10 +494,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-deal-search-gaps](sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
 - [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
-- [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
-- [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
-- [sdk-batch-returns-late](sdk-batch-returns-late.md): A batch returns minutes after its last row if one of two URLs is silent
-- [sdk-restart-with-silent-url](sdk-restart-with-silent-url.md): A restarted wallet's first payment is slow if one of two URLs is silent
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
@@ -507,6 +504,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
+- [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
+- [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
@@ -524,6 +523,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-replaced-data-file-crashes-worker](sdk-replaced-data-file-crashes-worker.md): Replacing a store's `data.mdb` crashed its running worker
 - [sdk-request-read-late](sdk-request-read-late.md): A reused request object was read after the call had returned
 - [sdk-response-exhausts-heap](sdk-response-exhausts-heap.md): One response exhausted the client's heap
+- [sdk-restart-with-silent-url](sdk-restart-with-silent-url.md): A restarted wallet's first payment is slow if one of two URLs is silent
 - [sdk-restore-before-anchor](sdk-restore-before-anchor.md): A restore right after a claim or a fence made the SDK pay twice
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
