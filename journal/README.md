@@ -178,6 +178,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [data-directory-of-another-chain](data-directory-of-another-chain.md): A prover of another chain made a directory unstartable
 - [data-directory-of-another-role](data-directory-of-another-role.md): A producer deleted its blocks after a validator had run on its directory
 - [dead-holder-not-replaceable](dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
+- [deal-below-lost-block](deal-below-lost-block.md): The search for a deal omits the blocks below a lost one
 - [deal-drafted-twice](deal-drafted-twice.md): A deal that was drafted again executed twice
 - [deal-hidden-by-one-producer](deal-hidden-by-one-producer.md): One producer could hide a deal of an earlier version
 - [deal-identity](deal-identity.md): One sequence of nonces for each deal
@@ -252,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [long-poll-outlives-token](long-poll-outlives-token.md): A long poll outlived its revoked token
 - [long-stalls](long-stalls.md): Stalls of a minute from raised timeouts
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
+- [lost-certificates-stall-restoration](lost-certificates-stall-restoration.md): A lost certificate segment stalls the restoration of history
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
 - [lost-header-above-snapshot](lost-header-above-snapshot.md): Open: a corrupt header at or above the newest snapshot halts a restored cluster
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
@@ -311,6 +313,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [removal-counted-stalled-disk](removal-counted-stalled-disk.md): A removal counted a stalled disk as a copy of all later blocks
 - [removal-guard-counted-unverified-copies](removal-guard-counted-unverified-copies.md): The removal guard counted copies that were not verified
 - [removal-guard-lapse](removal-guard-lapse.md): The guard against removing the last copies lapsed
+- [removal-reports-no-online-holder](removal-reports-no-online-holder.md): `cluster remove` reports no holder online
+- [repaired-headers-ignored-in-dates](repaired-headers-ignored-in-dates.md): Archives ignore repaired headers in their dates
 - [repeat-after-key-rotation](repeat-after-key-rotation.md): A repeat failed with `wrong_key` after a rotation
 - [repeated-view-after-rollback](repeated-view-after-rollback.md): Rolled-back validators voted twice at one rank
 - [replaced-disk-receipt-size](replaced-disk-receipt-size.md): Receipts grow after a disk replacement

@@ -1,40 +1,20 @@
 """Payouts on a chain whose first block is lost."""
 
 import re
-import shutil
-from pathlib import Path
 
 from api_client import sign_transactions
 from deal_case import make_old_exchange, post_transaction
-from harness import ClusterTestCase, flip_bit, run_command, wait_until, write_csv
+from harness import run_command, wait_until, write_csv
 from known_failure import expect_known_failure
+from lost_block_case import LostBlockCase
 from payout_case import pause_finality
 
 
-class PayoutLostHistoryTest(ClusterTestCase):
-    def lose_first_block(self, cluster):
-        load_file = write_csv(self.get_path("load.csv"), ["recipient", "amount"], 5000 * [(3, "0.01")])
-        for sender in 1, 2:
-            cluster.run_command("payout", load_file, "--from", sender)
-        # Without a snapshot, the state would be lost with the block.
-        for node in cluster.list_nodes("producer"):
-            wait_until(f"{node['name']} has a snapshot",
-                       lambda: cluster.fetch_node_status(node["name"])["snapshot_height"] > 0)
-        cluster.stop()
-        for node in cluster.list_nodes("producer"):
-            flip_bit(min(Path(node["data_directory"]).glob("blocks/*/*.blocks")), 200)
-        cluster.start()
-        # A holder keeps its index of the block until its disk is replaced.
-        for node in cluster.list_nodes("producer"):
-            cluster.kill_node(node["name"])
-            shutil.rmtree(node["data_directory"])
-            cluster.restart_node(node["name"])
-            cluster.wait_until_ready(node["name"])
-
+class PayoutLostHistoryTest(LostBlockCase):
     def test_lost_block_disables_only_the_comparison_with_cosigned_legs(self):
         cluster = self.workspace.start_cluster(producers=5, validators=4,
                                                set="producer.snapshot_interval_transactions=1000")
-        self.lose_first_block(cluster)
+        self.lose_block(cluster, 1)
         cluster.transfer(50, 10, "5.00", reference="INV-1")
         file = write_csv(self.get_path("rows.csv"), ["recipient", "amount", "reference"],
                          [(10, "5.00", "INV-1"), (11, "6.00", "INV-2")])
