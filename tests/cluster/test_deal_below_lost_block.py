@@ -2,7 +2,6 @@
 
 from api_client import sign_transactions
 from deal_case import DealCase, make_cosignatures, make_old_exchange, post_transaction
-from known_failure import expect_known_failure
 from lost_block_case import LostBlockCase
 
 
@@ -18,5 +17,4 @@ class DealBelowLostBlockTest(DealCase, LostBlockCase):
         self.lose_block(cluster, cluster.transfer(1, 2, 1)["height"])
         self.try_command(*command)
         balance = self.get_balance(10)
-        with expect_known_failure("the search reads only the blocks above the last lost one"):
-            self.assertEqual(balance, "999996.00")
+        self.assertEqual(balance, "999996.00")

@@ -336,6 +336,8 @@ MUTATIONS = [
                       [Test("ingress_tests", "HistoryQueryTest.CosignersThatExistSeeTheFailureOfAnotherCosigner")]),
     Mutation("deal-nonce-witnesses", "src/clients/wallet/deal_search.cpp", "if (witnesses.size() >= 2)", "if (true)",
              [Test("wallet_tests", "DealSearchTest.OneProducerCannotHideAnEarlierDeal")]),
+    Mutation("deal-gap-of-one-producer", "src/clients/wallet/confirmed_outcomes.cpp", "gap = ranges.at(0);",
+             "gap = ranges.back();", [Test("wallet_tests", "DealSearchTest.OneProducerCannotWidenALostRange")]),
     Mutation("deal-forbidden-search", "src/clients/wallet/deal_search.cpp", '!= "forbidden") return search;',
              '!= "forbidden") return search;\n    search = {};',
              [Test("wallet_tests", "DealSearchTest.ForbiddenStatementsAreAnIncompleteSearch")]),
@@ -381,7 +383,7 @@ MUTATIONS = [
                    Test("chain_tests", "BlockHeaderTest.HashCoversEveryField"))
       for field in HEADER_FIELDS),
     Mutation("outcomes-from-two-producers", "src/clients/wallet/confirmed_outcomes.cpp",
-             "PROOFLEDGER_RETURN_IF_ERROR(pages);", "if (!pages) return {};",
+             "PROOFLEDGER_RETURN_IF_ERROR(results);", "if (!results) return {};",
              [Test("payout_tests", "CosignedLegs.RefusesAHistoryThatOnlyOneProducerServes")]),
     Mutation("old-entry-records-no-skips", "src/clients/payout/payout_log.cpp", ".records_skips = records_skips",
              ".records_skips = true", [Test("payout_tests", "PayoutLog.ExpiryShowsWhetherAnEntryRecordsItsSkips")]),

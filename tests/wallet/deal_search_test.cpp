@@ -32,6 +32,32 @@ class DealSearchTest : public testing::Test {
     });
   }
 
+  /// Refuses a query that overlaps the heights from `first_lost` to `last_lost`, and serves `entries` otherwise.
+  void serve_with_gap(size_t index, Height first_lost, Height last_lost, const std::vector<OutcomeEntry>& entries) {
+    while (client->prove_account(0, index).value().finality.headers.front().height < 3) {
+    }
+    producers.at(index).run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) {
+      behavior.find_answer = [=](const Query& query) -> std::optional<Answer> {
+        const auto* outcomes = std::get_if<OutcomesQuery>(&query);
+        if (outcomes == nullptr) return std::nullopt;
+        const OutcomePosition end{outcomes->last_height.value_or(last_lost) + 1, 0};
+        if (outcomes->first_position.height <= last_lost && first_lost < end.height)
+          return QueryError{"unavailable", fmt::format("blocks from height {} to {} are lost", first_lost, last_lost)};
+        OutcomesAnswer answer{.next_position = end};
+        std::ranges::copy_if(entries, std::back_inserter(answer.entries), [&](const OutcomeEntry& entry) {
+          return entry.position >= outcomes->first_position && entry.position < end;
+        });
+        return answer;
+      };
+    });
+  }
+
+  std::string get_check_code(bool is_confirmed) {
+    deal.nonce = get_nonce(0);
+    const Status status = check_deal(*client, deal, 120s, is_confirmed);
+    return std::string(status ? "ok" : status.error().code.get_name());
+  }
+
   OutcomeEntry make_applied_entry(Nonce nonce, const Operation& operation) const {
     OutcomeEntry entry{.operation = operation};
     entry.record.sender = deal.sender;
@@ -79,6 +105,26 @@ TEST_F(DealSearchTest, OneProducerCannotHideAnEarlierDeal) {
     ASSERT_FALSE(status);
     EXPECT_EQ(status.error().code.get_name(), "possible_duplicate");
     EXPECT_TRUE(status.error().message.starts_with(fmt::format("only producer-{}", 1 - liar_index)));
+  }
+}
+
+TEST_F(DealSearchTest, OneProducerCannotWidenALostRange) {
+  for (const Height height : {1, 3}) {
+    OutcomeEntry entry = make_applied_entry(7, deal.operation);
+    entry.position.height = height;
+    serve_with_gap(height / 2, 1, 1'000'000, {});
+    serve_with_gap(1 - (height / 2), 2, 2, {entry});
+    EXPECT_EQ(get_check_code(/*is_confirmed=*/true), "possible_duplicate") << height;
+  }
+}
+
+TEST_F(DealSearchTest, OnlyALaterOpeningExcludesADealInALostBlock) {
+  OutcomeEntry opening = make_applied_entry(7, OpenAccount{});
+  opening.record.sender = 5;
+  for (const auto& [height, expected_code] : {std::pair(1, "unavailable"), {3, "ok"}}) {
+    opening.position.height = height;
+    for (const size_t index : {0, 1}) serve_with_gap(index, 2, 2, {opening});
+    EXPECT_EQ(get_check_code(/*is_confirmed=*/false), expected_code);
   }
 }
 

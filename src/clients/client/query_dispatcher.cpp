@@ -179,9 +179,12 @@ Status QueryDispatcher::handle_response(uint32_t producer_index, QueryResponse r
     const auto error = make_error(query_error->code, "producer-{}: {}", producer_index, query_error->message);
     pending.last_error = error.value();
     pending.prefers_archive = query_error->code == "pruned";
-    if (pending.prefers_archive && !pending.pinned_producer) pool_.dial_all_archives();
+    // A scan of outcomes asks each producer and archive itself, and compares the ranges that they lack.
+    const bool is_scan = pending.pinned_producer && std::holds_alternative<OutcomesQuery>(pending.query);
+    if (pending.prefers_archive && (is_scan || !pending.pinned_producer)) pool_.dial_all_archives();
     const bool can_ask_archive = !pending.pinned_producer && !pool_.get_archive_indexes().empty();
-    if (is_negative(response.answer) || (pending.prefers_archive && !can_ask_archive)) {
+    if (is_negative(response.answer) || (pending.prefers_archive && !can_ask_archive) ||
+        (is_scan && query_error->code == "unavailable")) {
       handle_negative_answer(entry, producer_index, error);
     } else if (pending.prefers_archive && std::ranges::count(pool_.get_archive_indexes(), producer_index) == 0) {
       send_attempt(entry->first, pending);

@@ -73,6 +73,11 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   std::map<Nonce, Witnesses> nonce_witnesses;
   Witnesses opening_witnesses;
   Witnesses duplicate_witnesses;
+  std::optional<Error> gap_error;
+  const auto visit_gap = [&](const Error& error) {
+    if (!gap_error || gap_error->code == "unavailable") gap_error = error;
+    opening_witnesses.clear();
+  };
   const auto visit_entry = [&](uint32_t producer_index, const OutcomeEntry& entry) {
     const OutcomeRecord& record = entry.record;
     if (record.sender == transaction.sender &&
@@ -83,6 +88,8 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
     }
     if (record.outcome != Outcome::applied) return;
     if (is_opening(entry, party.get_id())) opening_witnesses.insert(producer_index);
+    // No block before its opening has a deal of the party.
+    if (opening_witnesses.size() >= 2) gap_error.reset();
     if (!is_same_deal(entry.operation, transaction.operation)) return;
     if (record.sender == transaction.sender && !is_deal(transaction)) return;
     duplicate_witnesses.insert(producer_index);
@@ -92,24 +99,14 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
                                               producer_index, search.duplicate->message);
     }
   };
-  const auto scan_from = [&](Height first_height) {
-    return scan_confirmed_outcomes(party.get_client(), party.get_id(), first_height, party.get_observed_height(),
-                                   timeout, visit_entry, deadline);
-  };
-  // The scan does not report lost or pruned blocks as such, so a query for one entry comes first.
-  const OutcomesQuery probe{.account_id = party.get_id(), .entry_count_max = 1};
-  const Status status =
-      party.get_client().fetch_outcomes(probe).and_then([&](const OutcomesAnswer&) { return scan_from(1); });
-  if (status) return search;
   const Height height = party.get_observed_height();
-  const std::optional<Height> missing_height = parse_last_missing_height(status.error());
-  const Status later_status = missing_height && *missing_height < height ? scan_from(*missing_height + 1) : status;
-  // No block before its opening has a deal of the party.
-  if (later_status && opening_witnesses.size() >= 2) return search;
-  if (missing_height && find_kind<Redeem>(transaction.operation) != nullptr &&
+  const Status status =
+      scan_confirmed_outcomes(party.get_client(), party.get_id(), 1, height, timeout, visit_entry, deadline, visit_gap);
+  if (gap_error && find_kind<Redeem>(transaction.operation) != nullptr &&
       search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
     return search;
-  set_failure(later_status ? status.error() : later_status.error());
+  if (!status) set_failure(status.error());
+  if (gap_error) set_failure(*gap_error);
   return search;
 }
 

@@ -9,13 +9,25 @@
 
 namespace proofledger {
 
-/// Returns the last height that a producer has lost or pruned. Only the text of its error has that height.
-inline std::optional<Height> parse_last_missing_height(const Error& error) {
-  static const std::regex pattern(R"((?:height \d+|heights up) to (\d{1,18}))");
+/// The inclusive range of heights that a producer does not serve, because it has pruned them or lost some.
+struct MissingRange {
+  Height first_height = 0;
+  Height last_height = 0;
+  Error error;
+};
+
+/// Only the text of `error` has the heights.
+inline std::optional<MissingRange> parse_missing_range(const Error& error) {
+  static const std::regex pattern(R"((?:height (\d{1,18})|heights up) to (\d{1,18}))");
   std::smatch match;
   if ((error.code != "unavailable" && error.code != "pruned") || !std::regex_search(error.message, match, pattern))
     return std::nullopt;
-  return std::stoull(match[1]);
+  return MissingRange{match[1].matched ? std::stoull(match[1]) : 1, std::stoull(match[2]), error};
+}
+
+inline std::optional<Height> parse_last_missing_height(const Error& error) {
+  const std::optional<MissingRange> range = parse_missing_range(error);
+  return range ? std::optional(range->last_height) : std::nullopt;
 }
 
 /// `entry` is on the statement of `account_id`.
