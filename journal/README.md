@@ -178,7 +178,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [data-directory-of-another-chain](data-directory-of-another-chain.md): A prover of another chain made a directory unstartable
 - [data-directory-of-another-role](data-directory-of-another-role.md): A producer deleted its blocks after a validator had run on its directory
 - [dead-holder-not-replaceable](dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
-- [deal-below-lost-block](deal-below-lost-block.md): The search for a deal omits the blocks below a lost one
+- [deal-below-lost-block](deal-below-lost-block.md): The search for a deal omitted the blocks below a lost one
 - [deal-drafted-twice](deal-drafted-twice.md): A deal that was drafted again executed twice
 - [deal-hidden-by-one-producer](deal-hidden-by-one-producer.md): One producer could hide a deal of an earlier version
 - [deal-identity](deal-identity.md): One sequence of nonces for each deal
@@ -453,6 +453,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
+- [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost

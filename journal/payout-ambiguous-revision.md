@@ -10,4 +10,4 @@
 
 **Test.** `test_revision_of_a_reference_that_ends_in_a_letter_or_period_is_refused` and `test_revision_of_a_late_amendment_is_refused` fail without the fix.
 
-**Open.** `2027-R02` is refused after `2027-R01`, since `INV-1-R02` has the same form.
+**Cost.** One recipient's `2027-R02` is refused after its `2027-R01`, since `INV-1-R02` has the same form.

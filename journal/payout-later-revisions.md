@@ -12,7 +12,7 @@
 
 **Cost.** A dry run of 200,000 rows that all end in `v12`, after 200,000 payments, took 7.6 to 7.8 s instead of 1.1 to 1.4 s (two runs each, on a busy machine).
 
-**Open.** `Corrected INV-1` after `INV-1 v2` is paid. The marker of a paid reference is not removed, because the cache has only its fingerprint, and the ledger only the hash of a long one.
+**Later.** `Corrected INV-1` after `INV-1 v2` was still paid. [Comparing stems](payout-reference-stems.md) fixed that for references of up to 16 bytes.
 
 **Regression.** The search kept a bracket after a leading marker, so `Corrected (INV-1` was paid after `INV-1`, as a model tester of the fix found. It now tries both
 forms (`RemovesBracketsAfterALeadingMarker`).

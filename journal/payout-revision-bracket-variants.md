@@ -6,6 +6,6 @@
 
 **Cause.** The candidates for the original lose their brackets only if these end the reference, and keep the spaces inside them.
 
-**Open.** No fix was attempted.
+**Fix.** [Comparing stems](payout-reference-stems.md) ignores punctuation.
 
-**Test.** Expected to fail: `test_revision_with_spaces_or_punctuation_at_its_brackets_is_refused`.
+**Test.** `test_revision_with_spaces_or_punctuation_at_its_brackets_is_refused` fails without the fix.

@@ -12,4 +12,4 @@
 
 **Test.** `test_two_revisions_of_one_reference_to_other_recipients_are_refused` and `ListsBothCasesOfARevisionLetter` fail without the fix.
 
-**Open.** `Rev 2` after `Rev. 1`, and `v2 corrected` after `v1 corrected`, are paid; no fix was tried, since each variant multiplies the candidates: `test_revision_with_other_punctuation_or_an_inner_number_is_refused`.
+**Later.** `Rev 2` after `Rev. 1` was still paid. [Comparing stems](payout-reference-stems.md) fixed that, and replaced this search.

@@ -111,8 +111,7 @@ class PayoutIdentityTest(PayoutTestCase):
         self.run_payout(self.write_rows([(1, 100, "INV-1 v2")]))
         self.start_payout(self.write_rows([(1, 110, "Corrected INV-1")])).process.communicate()
         received_amount = self.cluster.export_balances()[1] - self.initial_balances[1]
-        with expect_known_failure("the marker of a paid reference is not removed"):
-            self.assertEqual(received_amount, 100)
+        self.assertEqual(received_amount, 100)
 
     def test_two_revisions_of_one_reference_to_other_recipients_are_refused(self):
         rows = [(1, 100, "INV-1"), (4, 200, "PO-7 v1"), (5, 300, "Salary")]
@@ -129,23 +128,20 @@ class PayoutIdentityTest(PayoutTestCase):
             self.run_payout(self.write_rows([(recipient, 100, paid)]))
             self.start_payout(self.write_rows([(recipient, 110, revised)])).process.communicate()
             received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
-            with expect_known_failure("the paid reference is not among the candidates"):
-                self.assertEqual(received_amount, 100)
+            self.assertEqual(received_amount, 100)
 
     def test_revision_with_spaces_or_punctuation_at_its_brackets_is_refused(self):
         for recipient, paid, revised in ((1, "INV-1", "Corrected ( INV-1 )"), (2, "INV-2", "Corrected (INV-2).")):
             self.run_payout(self.write_rows([(recipient, 100, paid)]))
             self.start_payout(self.write_rows([(recipient, 110, revised)])).process.communicate()
             received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
-            with expect_known_failure("the paid reference is not among the candidates"):
-                self.assertEqual(received_amount, 100)
+            self.assertEqual(received_amount, 100)
 
     def test_two_serial_numbers_after_the_letter_r_are_no_revisions(self):
         self.run_payout(self.write_rows([(1, 100, "Room R12")]))
         self.start_payout(self.write_rows([(2, 110, "Room R13"), (3, 110, "Room R14")])).process.communicate()
         received_amount = self.cluster.export_balances()[2] - self.initial_balances[2]
-        with expect_known_failure("a serial number has the form of a revision number"):
-            self.assertEqual(received_amount, 110)
+        self.assertEqual(received_amount, 110)
 
     def test_revision_of_a_late_amendment_is_refused(self):
         january, february, late_rows = [(1, 1, "A")], [(2, 2, "B")], [(3, 100, "INV-7")]
@@ -160,8 +156,7 @@ class PayoutIdentityTest(PayoutTestCase):
         self.run_payout(self.write_rows([(1, 100, "2027-R01")]))
         self.start_payout(self.write_rows([(2, 77, "2027-R02")])).process.communicate()
         received_amount = self.cluster.export_balances()[2] - self.initial_balances[2]
-        with expect_known_failure("a serial number has the form of a revision number"):
-            self.assertEqual(received_amount, 77)
+        self.assertEqual(received_amount, 77)
 
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))

@@ -1,72 +1,151 @@
-#include "payout/reference_revision.hpp"
-
 #include <fmt/format.h>
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "payout/revision_table.hpp"
+#include "support/known_failure.hpp"
+#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
 
-using testing::Contains;
-using testing::ElementsAre;
-using testing::IsEmpty;
+using Payments = std::vector<std::pair<AccountId, std::string>>;
 
-TEST(ReferenceRevision, RemovesOnlyARevisionMarkerAfterANumber) {
-  for (const char* reference : {"INV-1b", "INV-1-R", "INV-1 v2", "INV-1_rev1", "INV-1 (corrected)", "INV-1 Corr."})
-    EXPECT_THAT(list_earlier_references(reference), Contains("INV-1")) << reference;
-  for (const char* reference : {"", "b", "1", "INV-1", "INV-10", "INV-1-2", "2027-Q1", "2027-01 bonus", "Plan B", "v2"})
-    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
+size_t count_matches(const Payments& payments, const Payments& rows) {
+  RevisionTable table;
+  for (const auto& [recipient, text] : rows) table.add_row({recipient, 2, encode_reference(text).value()}, text);
+  Nonce nonce = 0;
+  for (const auto& [recipient, text] : payments) {
+    const PaidTransfer paid{{recipient, 1, encode_reference(text).value()}, nonce++};
+    const Fingerprint fingerprint = compute_fingerprint(paid.transfer);
+    if (table.may_match_any_row(fingerprint) && table.may_match_open_row(fingerprint)) table.match_transfer(paid);
+  }
+  return std::move(table).take_matches().size();
 }
 
-TEST(ReferenceRevision, RemovesAMarkerOfSeveralTokensOrAtTheStart) {
-  for (const char* reference : {"INV-1 rev 2", "INV-1 Rev.2", "INV-1 Rev A", "INV-1-R01", "INV-1, corrected",
-                                "INV-1 revision", "INV-1 [corrected]", "INV-1 – corrected", "Corrected: INV-1"})
-    EXPECT_THAT(list_earlier_references(reference), Contains("INV-1")) << reference;
-  EXPECT_THAT(list_earlier_references("Salary January v2"), Contains("Salary January"));
-  EXPECT_THAT(list_earlier_references("給与 corrected"), Contains("給与"));
-  for (const char* reference : {"corrected", "Rev 2", "Rev A", "Newton 1", "INV-R1001", "–v2"})
-    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
+/// The payment has the recipient 1.
+bool is_revision(const std::string& paid, const std::string& row, AccountId recipient = 1) {
+  return count_matches({{1, paid}}, {{recipient, row}}) != 0;
 }
 
-TEST(ReferenceRevision, RemovesBracketsAfterALeadingMarker) {
-  for (const char* reference : {"Corrected (INV-1)", "Corrected (INV-1", "Corrected [INV-1]"})
-    EXPECT_TRUE(list_earlier_references(reference).contains("INV-1")) << reference;
+constexpr std::array marked_patterns{
+    "{} v2",           "{}_rev1",        "{} (corrected)",  "{} Corr.",        "{} rev 2",       "{} Rev.2",
+    "{} Rev. 1",       "{} Rev A",       "{} rev b",        "{}-R01",          "{}, corrected",  "{} revision",
+    "{} [corrected]",  "{} – corrected", "{} v1 corrected", "{} v2 corrected", "{} (rev 03)",    "{} v30",
+    "{} v1.1",         "Corrected: {}",  "Corrected ({})",  "Corrected ({}",   "Corrected [{}]", "Corrected ( {} )",
+    "Corrected ({}).", "Corrected “{}”"};
+
+TEST(ReferenceRevision, EveryMarkerRevisesOnlyItsOriginal) {
+  const std::array originals{
+      "INV-1", "INV-10", "INV-1-2", "給与", "Salary January", "Invoice 2027-000123", "Fees of Acme (Europe) Inc."};
+  for (const char* pattern : marked_patterns) {
+    for (const char* original : originals) {
+      const std::string row = fmt::format(fmt::runtime(pattern), original);
+      for (const char* paid : originals) {
+        for (const AccountId recipient : {1, 2})
+          EXPECT_EQ(is_revision(paid, row, recipient), paid == original) << paid << ", " << row;
+      }
+    }
+  }
 }
 
-TEST(ReferenceRevision, ListsNoSpuriousCandidate) {
-  for (const char* reference :
-       {"INV-1b", "INV-1-R", "INV-1 (corrected)", "INV-1 Corr.", "INV-1 Rev A", "INV-1, corrected", "INV-1 revision",
-        "INV-1 [corrected]", "INV-1 – corrected", "Corrected: INV-1"})
-    EXPECT_THAT(list_earlier_references(reference), ElementsAre("INV-1")) << reference;
-  EXPECT_THAT(list_earlier_references("給与 corrected"), ElementsAre("給与"));
-  EXPECT_THAT(list_earlier_references("INV-1 v1"), ElementsAre("INV-1", "INV-1 V0", "INV-1 v0"));
-  EXPECT_THAT(list_earlier_references("INV-1_rev1"), ElementsAre("INV-1", "INV-1_REV0", "INV-1_Rev0", "INV-1_rev0"));
-  EXPECT_THAT(list_earlier_references("INV-1-R01"),
-              ElementsAre("INV-1", "INV-1-R0", "INV-1-R00", "INV-1-r0", "INV-1-r00"));
-  EXPECT_THAT(list_earlier_references("INV-1 rev 2"), ElementsAre("INV-1", "INV-1 REV 0", "INV-1 REV 1", "INV-1 Rev 0",
-                                                                  "INV-1 Rev 1", "INV-1 rev 0", "INV-1 rev 1"));
-  EXPECT_THAT(list_earlier_references("INV-1 Rev.2"), ElementsAre("INV-1", "INV-1 REV.0", "INV-1 REV.1", "INV-1 Rev.0",
-                                                                  "INV-1 Rev.1", "INV-1 rev.0", "INV-1 rev.1"));
-  EXPECT_THAT(list_earlier_references("Salary January v2"),
-              ElementsAre("Salary January", "Salary January V0", "Salary January V1", "Salary January v0",
-                          "Salary January v1"));
+TEST(ReferenceRevision, EveryMarkerReplacesEveryOtherOfAShortReference) {
+  for (const char* paid_pattern : marked_patterns) {
+    const std::string paid = fmt::format(fmt::runtime(paid_pattern), "A-1");
+    if (paid.size() > sizeof(ClientReference)) continue;
+    EXPECT_TRUE(is_revision(paid, "a 1")) << paid;
+    for (const char* pattern : marked_patterns) {
+      EXPECT_EQ(is_revision(paid, fmt::format(fmt::runtime(pattern), "A-1")), pattern != paid_pattern)
+          << paid << ", " << pattern;
+      EXPECT_FALSE(is_revision(paid, fmt::format(fmt::runtime(pattern), "A-2"))) << paid << ", " << pattern;
+    }
+  }
 }
 
-TEST(ReferenceRevision, ListsBothCasesOfARevisionLetter) {
-  EXPECT_THAT(list_earlier_references("INV-1 Rev B"), Contains("INV-1 rev a"));
-  EXPECT_THAT(list_earlier_references("INV-1 rev b"), Contains("INV-1 Rev A"));
+TEST(ReferenceRevision, AnotherMarkerReplacesThatOfAHashedReference) {
+  EXPECT_TRUE(is_revision("Invoice 2027-000123 v1 corrected", "Invoice 2027-000123 v2 corrected"));
+  EXPECT_TRUE(is_revision("Invoice 2027-000123 rev a", "Invoice 2027-000123 Rev B"));
+  EXPECT_TRUE(is_revision("Invoice 2027-000123 Rev A", "Invoice 2027-000123 rev b"));
+  const bool is_refused = is_revision("Invoice 2027-000123 v2", "Corrected Invoice 2027-000123");
+  expect_known_failure("a hash has no stem", [&] { EXPECT_TRUE(is_refused); });
 }
 
-TEST(ReferenceRevision, DecrementsOnlyARevisionNumber) {
-  EXPECT_THAT(list_earlier_references("INV-1 v2"),
-              ElementsAre("INV-1", "INV-1 V0", "INV-1 V1", "INV-1 v0", "INV-1 v1"));
-  EXPECT_THAT(list_earlier_references("INV-1 (rev 03)"), Contains("INV-1 (rev 02)"));
-  EXPECT_THAT(list_earlier_references("INV-1b"), ElementsAre("INV-1"));
-  for (const char* reference : {"", ".", "INV-2", "2027-Q2", "Fee 2.0", "-5", "(Jan) rent"})
-    EXPECT_THAT(list_earlier_references(reference), IsEmpty()) << reference;
+TEST(ReferenceRevision, AnyWordsAroundAnIdentifierReviseItsPaymentToTheSameRecipient) {
+  for (const char* original : {"INV-1", "Invoice 2027-000123"}) {
+    for (const char* pattern : {"Korrektur {}", "{} corrigé", "{} (訂正)", "Nueva factura {}", "{} v2 final"}) {
+      const std::string row = fmt::format(fmt::runtime(pattern), original);
+      EXPECT_TRUE(is_revision(original, row)) << row;
+      EXPECT_FALSE(is_revision(original, row, 2)) << row;
+    }
+  }
+  for (const char* row : {"INV-1b", "INV-1-R"}) EXPECT_TRUE(is_revision("INV-1", row, 2)) << row;
+  EXPECT_EQ(count_matches({{1, "Jan 2027"}, {2, "Jan 2027"}}, {{1, "Bonus Jan 2027"}, {2, "Bonus Jan 2027"}}), 0);
 }
 
-TEST(ReferenceRevision, ListsExactlyTheEarlierRevisionsOfTheSameOriginal) {
-  const std::vector<std::string> originals{"INV-1", "INV-11", "42", "PO-1A", "PO-1B", "New York Co.", "[A-1]", "給与"};
+TEST(ReferenceRevision, PeriodsInstalmentsAndOtherNumbersAreNoRevisions) {
+  const std::array references{"",
+                              ".",
+                              "b",
+                              "1",
+                              "2",
+                              "-5",
+                              "v2",
+                              "corrected",
+                              "Rev 2",
+                              "Rev A",
+                              "Newton 1",
+                              "Plan",
+                              "Plan B",
+                              "INV-R1001",
+                              "INV-1a",
+                              "INV-1b",
+                              "INV-2",
+                              "INV-10",
+                              "INV-1-2",
+                              "INV-12",
+                              "2027-Q1",
+                              "2027-Q2",
+                              "2027-01",
+                              "2027-02",
+                              "2027-01 bonus",
+                              "Fee",
+                              "Fee 1.0",
+                              "Fee 2.0",
+                              "(Jan) rent",
+                              "(Feb) rent",
+                              "rent",
+                              "EMP-7 Jan",
+                              "EMP-7 Feb",
+                              "EMP-7 W1",
+                              "EMP-7 W2",
+                              "Jan EMP-7",
+                              "Feb EMP-7",
+                              "Salary January 2027",
+                              "Salary February 2027",
+                              "Jan 2027",
+                              "Feb 2027",
+                              "2027年1月",
+                              "2027年2月"};
+  for (const char* paid : references) {
+    for (const char* row : references) EXPECT_FALSE(is_revision(paid, row)) << paid << ", " << row;
+  }
+  EXPECT_FALSE(is_revision("payout", "New payout"));
+}
+
+TEST(ReferenceRevision, AnotherRecipientsSerialNumberOrSharedReferenceIsNoRevision) {
+  for (const std::string prefix : {"Room R1", "2027-R0", "Villa V1", "Deposit 2027 for room R1"}) {
+    EXPECT_FALSE(is_revision(prefix + "2", prefix + "3", 2)) << prefix;
+    EXPECT_TRUE(is_revision(prefix + "2", prefix + "3")) << prefix;
+  }
+  EXPECT_EQ(count_matches({{1, "Salary"}, {2, "Salary"}}, {{3, "Salary v2"}}), 0);
+  EXPECT_EQ(count_matches({{1, "Salary"}}, {{2, "Salary v2"}, {3, "Salary v2"}}), 0);
+  EXPECT_EQ(count_matches({{1, "Salary"}, {2, "Salary"}, {3, "Salary"}}, {{3, "Salary v2"}}), 1);
+  EXPECT_EQ(count_matches({{1, "Salary"}, {2, "Salary"}}, {{2, "Salary v2"}, {1, "Salary v2"}}), 2);
+  EXPECT_EQ(count_matches({{1, "INV-1"}, {1, "INV-1 v2"}}, {{3, "INV-1 v3"}}), 1);
+}
+
+TEST(ReferenceRevision, FindsTheEarlierRevisionsOfOnlyTheSameOriginal) {
+  const std::vector<std::string> originals{
+      "INV-1", "INV-11", "42", "PO-1A", "PO-1B", "New York Co.", "[A-1]", "給与", "Invoice 2027-000123"};
   for (const char* pattern : {"{0} v{1}", "{0}-R{1:02}", "{0} (rev {1})", "{0} Rev {2:c}", "{0} v{1}.0"}) {
     const auto format_revision = [&](const std::string& original, int number) {
       return fmt::format(fmt::runtime(pattern), original, number, 'A' + number - 1);
@@ -75,13 +154,14 @@ TEST(ReferenceRevision, ListsExactlyTheEarlierRevisionsOfTheSameOriginal) {
       for (const std::string& original : originals) {
         for (int number = 1; number <= 10; ++number) {
           const std::string revision = prefix + format_revision(original, number);
-          const std::set<std::string> references = list_earlier_references(revision);
           for (const std::string& other : originals) {
-            ASSERT_EQ(references.contains(other), other == original) << revision << ", " << other;
+            ASSERT_EQ(is_revision(other, revision), other == original) << revision << ", " << other;
             for (int paid_number = 1; paid_number <= 10; ++paid_number) {
-              const bool is_earlier = paid_number < number || (paid_number == number && *prefix != 0);
               const std::string paid = format_revision(other, paid_number);
-              ASSERT_EQ(references.contains(paid), other == original && is_earlier) << revision << ", " << paid;
+              // A short reference also shows that a later revision is paid.
+              const bool is_comparable = paid_number <= number || paid.size() <= sizeof(ClientReference);
+              ASSERT_EQ(is_revision(paid, revision), other == original && is_comparable && paid != revision)
+                  << revision << ", " << paid;
             }
           }
         }

@@ -4,12 +4,13 @@
 #include "files/text_file.hpp"
 #include "payout/anchored_file.hpp"
 #include "payout/ordered_pipeline.hpp"
+#include "payout/reference_revision.hpp"
 #include "runtime/file_system.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr HashDomain segment_domain("proofledger fingerprints 3");
+constexpr HashDomain segment_domain("proofledger fingerprints 4");
 constexpr size_t segment_fingerprint_count = size_t{1} << 16;
 constexpr size_t small_segment_size_max = segment_fingerprint_count * sizeof(Fingerprint) / 4;
 constexpr size_t small_segment_count_max = 16;
@@ -58,10 +59,14 @@ ScannedSegment scan_segment(const FingerprintSegment& segment, const Fingerprint
 
 }  // namespace
 
+uint32_t hash_reference_stem(const ClientReference& stem) {
+  const auto words = std::bit_cast<std::array<uint64_t, 2>>(stem);
+  return hash_word(words[0] + std::rotl(words[1] * 0xD6E8FEB86659FD93, 29));
+}
+
 Fingerprint compute_fingerprint(const Transfer& transfer) {
-  const auto words = std::bit_cast<std::array<uint64_t, 2>>(transfer.reference);
   return {transfer.recipient, hash_word(transfer.amount),
-          hash_word(words[0] + std::rotl(words[1] * 0xD6E8FEB86659FD93, 29))};
+          hash_reference_stem(compute_reference_stem(transfer.reference).value)};
 }
 
 FingerprintCache::FingerprintCache(const std::filesystem::path& cache_directory, const Hash& chain_id, AccountId sender,

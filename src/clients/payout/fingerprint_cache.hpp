@@ -10,13 +10,15 @@
 
 namespace proofledger {
 
-/// Equal fields of two transfers are equal in their fingerprints.
+/// Equal fields of two transfers are equal in their fingerprints, as are references with one stem.
 struct Fingerprint {
   AccountId recipient = 0;
   uint32_t amount = 0;
   uint32_t reference = 0;
 };
 
+/// Returns Fingerprint::reference for the references with `stem`.
+uint32_t hash_reference_stem(const ClientReference& stem);
 Fingerprint compute_fingerprint(const Transfer& transfer);
 
 struct FingerprintSegment {

@@ -1,5 +1,7 @@
 #include "payout/payment_history.hpp"
 
+#include "payout/revision_table.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -21,21 +23,25 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
        chunk_index < rows.get_chunk_count() && (!search.payments.is_empty() || !search.cosigned_legs.empty());) {
     std::vector<Transfer> transfers;
     std::vector<uint64_t> line_numbers;
-    std::vector<RowTable::SourceRow> source_rows;
-    for (; chunk_index < rows.get_chunk_count() && transfers.size() < table_row_count_max; ++chunk_index) {
+    auto revisions = std::make_unique<RevisionTable>();
+    for (; chunk_index < rows.get_chunk_count() &&
+           std::max(line_numbers.size(), revisions->get_entry_count()) < table_row_count_max;
+         ++chunk_index) {
       for (const PayoutRow& row : rows.read_chunk(chunk_index)) {
         if (!search.selects_row(row)) continue;
-        search.project_row(row, transfers);
-        line_numbers.resize(transfers.size(), row.line_number);
-        source_rows.resize(transfers.size(), {row.line_number, row.transfer.reference});
+        line_numbers.push_back(row.line_number);
+        if (search.rule == MatchRule::revision) {
+          revisions->add_row(row.transfer, row.reference_text);
+        } else {
+          transfers.push_back(row.transfer);
+        }
       }
     }
-    if (transfers.empty()) break;
-    RowTable table(std::move(transfers), search.rule, source_rows);
-    PROOFLEDGER_RETURN_IF_ERROR(search_table(table, search));
-    std::optional<uint64_t> previous_line_number;
-    for (const auto& [row_index, paid] : std::move(table).take_matches()) {
-      if (std::exchange(previous_line_number, line_numbers[row_index]) == line_numbers[row_index]) continue;
+    std::unique_ptr<MatchTable> table = std::move(revisions);
+    if (search.rule != MatchRule::revision) table = std::make_unique<RowTable>(std::move(transfers), search.rule);
+    if (table->is_fully_matched()) continue;
+    PROOFLEDGER_RETURN_IF_ERROR(search_table(*table, search));
+    for (const auto& [row_index, paid] : std::move(*table).take_matches()) {
       on_match(line_numbers[row_index], paid);
       if (search.rule == MatchRule::equal) search.remove_payment(paid);
     }
@@ -43,7 +49,7 @@ Status PaymentHistory::search_rows(const RowStore& rows, HistorySearch search, c
   return {};
 }
 
-Status PaymentHistory::search_table(RowTable& table, const HistorySearch& search) {
+Status PaymentHistory::search_table(MatchTable& table, const HistorySearch& search) {
   for (const PaidTransfer& paid : search.cosigned_legs) {
     if (paid.height >= search.first_height) table.match_transfer(paid);
   }

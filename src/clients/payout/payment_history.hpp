@@ -25,9 +25,6 @@ struct HistorySearch {
   RowSelector selects_row = is_row_unpaid;
   /// Searched in addition to `payments`.
   std::vector<PaidTransfer> cosigned_legs;
-  /// Appends the transfers that are compared for a selected row. The row gets the match of the first that has one.
-  std::function<void(const PayoutRow&, std::vector<Transfer>&)> project_row =
-      [](const PayoutRow& row, std::vector<Transfer>& transfers) { transfers.push_back(row.transfer); };
 
   void remove_payment(const PaidTransfer& paid) {
     if (paid.foreign_sender) {
@@ -58,7 +55,7 @@ class PaymentHistory {
   void record_rows(const RowStore& rows, const NonceSet& nonces);
 
  private:
-  Status search_table(RowTable& table, const HistorySearch& search);
+  Status search_table(MatchTable& table, const HistorySearch& search);
   Status fetch_into_cache(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit);
   /// Adds nothing if no anchor is available.
   void cache_transactions(std::span<const FinalTransaction> consumers);

@@ -1,142 +1,268 @@
 #include "payout/reference_revision.hpp"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/container/small_vector.hpp>
+#include <set>
 
-#include "csv/unit_vocabulary.hpp"
+#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
 
-constexpr std::string_view revision_words =
-    "amended corr corrected correction fix fixed new rev revised revision updated version";
-constexpr std::string_view letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
-constexpr std::string_view digits = "0123456789";
-constexpr std::string_view separators = " -_./,:;([";
+/// Adjacent views into one reference.
+using Tokens = std::span<const std::string_view>;
+
+constexpr std::array<std::string_view, 3> counter_words{"rev", "revision", "version"};
+constexpr std::array<std::string_view, 9> other_revision_words{"amended", "corr", "corrected", "correction", "fix",
+                                                               "fixed",   "new",  "revised",   "updated"};
+constexpr size_t text_size_max = sizeof(ClientReference);
 constexpr size_t revision_digit_count_max = 2;
-constexpr unsigned marker_count_max = 3;
-/// Bounds the number of earlier revisions that are searched for one row.
+/// At each end of a reference.
+constexpr size_t marker_count_max = 3;
+constexpr size_t added_word_count_max = 2;
+/// Bounds the number of earlier revisions that are hashed for one row.
 constexpr int revision_distance_max = 9;
 
-/// Views into one reference. `original` is empty if it has no trailing marker.
-struct TrailingMarker {
-  std::string_view original;
-  /// The revision number or letter. Empty for "INV-1b", which is an instalment after "INV-1a".
-  std::string_view counter;
-};
-
-/// Removes the longest suffix that consists of `characters` from `text`, and returns it.
-std::string_view take_suffix(std::string_view& text, std::string_view characters) {
-  const std::string_view suffix = text.substr(text.find_last_not_of(characters) + 1);
-  text.remove_suffix(suffix.size());
-  return suffix;
+bool is_digit(char byte) {
+  return byte >= '0' && byte <= '9';
 }
 
-void remove_trailing_separators(std::string_view& text) {
-  take_suffix(text, separators);
-  for (const std::string_view dash : {"\u2013", "\u2014"}) {
-    if (text.ends_with(dash)) text.remove_suffix(dash.size());
+char convert_to_lower_case(char byte) {
+  return byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte | 0x20) : byte;
+}
+
+bool is_number(std::string_view token) {
+  return is_digit(token.front());
+}
+
+bool equals_word(std::string_view token, std::string_view word) {
+  return std::ranges::equal(token, word, {}, convert_to_lower_case);
+}
+
+/// Returns the size of the punctuation or space that the non-empty `text` starts with, or 0. It uses no Unicode table,
+/// whose version would change the stems.
+size_t get_separator_size(std::string_view text) {
+  if (text.starts_with("\u00A0")) return 2;
+  // U+2000 to U+203F: spaces, dashes and quotation marks.
+  if (text.starts_with("\xE2\x80")) return 3;
+  const auto byte = static_cast<uint8_t>(convert_to_lower_case(text.front()));
+  return is_number(text) || (byte >= 'a' && byte <= 'z') || byte >= 0x80 ? 0 : 1;
+}
+
+/// Returns the runs of digits and of letters in the valid UTF-8 `text`.
+boost::container::small_vector<std::string_view, text_size_max> split_reference(std::string_view text) {
+  boost::container::small_vector<std::string_view, text_size_max> tokens;
+  while (!text.empty()) {
+    size_t size = get_separator_size(text);
+    if (size == 0) {
+      while (size < text.size() && is_digit(text[size]) == is_number(text) &&
+             get_separator_size(text.substr(size)) == 0)
+        ++size;
+      tokens.push_back(text.substr(0, size));
+    }
+    text.remove_prefix(size);
   }
-  take_suffix(text, separators);
+  return tokens;
 }
 
-/// Removes the last word of `text` and the separators before it, and returns that word in lower case.
-std::string take_last_word(std::string_view& text) {
-  const std::string_view word = take_suffix(text, letters);
-  remove_trailing_separators(text);
-  return fold_case(word);
+bool is_counter_word(std::string_view token) {
+  return std::ranges::any_of(counter_words, std::bind_front(equals_word, token));
 }
 
-bool is_revision_word(std::string_view word) {
-  return is_listed_word(revision_words, word);
+bool is_revision_word(std::string_view token) {
+  return is_counter_word(token) || std::ranges::any_of(other_revision_words, std::bind_front(equals_word, token));
 }
 
-TrailingMarker parse_trailing_marker(std::string_view text) {
-  take_suffix(text, ")].");
-  // "v2.0" is revision 2.
-  if (text.size() > 2 && text.ends_with(".0") && digits.find(text[text.size() - 3]) != std::string_view::npos)
-    text.remove_suffix(2);
-  const std::string_view number = take_suffix(text, digits);
-  if (number.size() > revision_digit_count_max) return {};
-  if (!number.empty()) take_suffix(text, " .");
-  const std::string_view text_with_word = text;
-  const std::string word = take_last_word(text);
+/// Returns true for a revision number or letter.
+bool is_counter(std::string_view token) {
+  return token.size() <= (is_number(token) ? revision_digit_count_max : 1);
+}
+
+/// Returns true if `tokens` end like "v2.1" or "Rev 2.0". "Rev 2.1" may be the revenue of a date.
+bool has_minor_version(Tokens tokens) {
+  if (tokens.size() < 3 || !std::ranges::all_of(tokens.last(2), is_number) || tokens.back().size() > 1 ||
+      *tokens.last(2).front().end() != '.')
+    return false;
+  const std::string_view word = tokens.last(3).front();
+  return tokens.back() == "0" || equals_word(word, "v") || equals_word(word, "version");
+}
+
+/// Returns the number of tokens in the marker that ends `tokens`, which is never all of them. The second is a counter.
+size_t get_trailing_marker_size(Tokens tokens) {
+  if (tokens.size() > 1 && is_revision_word(tokens.back())) return 1;
+  const size_t size = has_minor_version(tokens) ? 3 : 2;
+  if (tokens.size() <= size) return 0;
+  const std::string_view word = tokens.last(size)[0];
+  const std::string_view counter = tokens.last(size)[1];
   // "2027-Q1" and "2027-W5" are periods.
-  if (is_revision_word(word) || (!number.empty() && (word == "r" || word == "v"))) return {text, number};
-  if (!number.empty() || word.size() != 1 || text.empty()) return {};
-  // The revision is a letter, as in "INV-1b" or "INV-1 Rev A".
-  if (digits.find(text.back()) != std::string_view::npos) return {text, {}};
-  if (!is_revision_word(take_last_word(text))) return {};
-  return {text, text_with_word.substr(text_with_word.size() - 1)};
+  const bool is_abbreviation = is_number(counter) && (equals_word(word, "r") || equals_word(word, "v"));
+  return is_counter(counter) && (is_abbreviation || is_revision_word(word)) ? size : 0;
 }
 
-std::string_view remove_leading_marker(std::string_view text) {
-  const std::string word = fold_case(text.substr(0, text.find_first_not_of(letters)));
-  if (!is_revision_word(word)) return {};
-  text.remove_prefix(word.size());
-  for (const std::string_view dash : {"", "\u2013", "\u2014"}) {
-    if (text.starts_with(dash)) text.remove_prefix(dash.size());
-    // An opening bracket belongs to the original.
-    text.remove_prefix(std::min({text.find_first_not_of(separators), text.find_first_of("(["), text.size()}));
-  }
+bool has_leading_marker(Tokens tokens) {
   // "Rev 2" has only a revision number.
-  const bool is_counter = text.size() <= revision_digit_count_max && is_listed_word("rev revision version", word);
-  return is_counter ? std::string_view() : text;
+  if (tokens.size() == 2 && is_counter_word(tokens[0]) && is_counter(tokens[1])) return false;
+  return tokens.size() > 1 && is_revision_word(tokens[0]);
+}
+
+/// Returns `tokens` without markers. Calls `visit` for each range that lacks any of them or none.
+template <typename Visitor>
+Tokens remove_markers(Tokens tokens, const Visitor& visit) {
+  for (size_t trailing_count = 0;; ++trailing_count) {
+    Tokens rest = tokens;
+    visit(rest);
+    while (tokens.size() - rest.size() < marker_count_max && has_leading_marker(rest)) {
+      rest = rest.subspan(1);
+      visit(rest);
+    }
+    const size_t marker_size = get_trailing_marker_size(tokens);
+    if (marker_size == 0 || trailing_count == marker_count_max) return rest;
+    tokens = tokens.first(tokens.size() - marker_size);
+  }
+}
+
+Tokens find_stem(Tokens tokens) {
+  return remove_markers(tokens, [](Tokens) {});
+}
+
+/// Is no longer than the text of `tokens`. Keeps 1-11 distinct from 11-1.
+std::string join_tokens(Tokens tokens) {
+  std::string text;
+  for (const std::string_view token : tokens) {
+    if (is_number(token) && !text.empty() && is_digit(text.back())) text += '-';
+    std::ranges::transform(token, std::back_inserter(text), convert_to_lower_case);
+  }
+  return text;
 }
 
 /// Returns the numbers, or the letters in both cases, before `counter`. Both "9" and "09" precede "10".
-std::set<std::string> list_lower_counters(std::string_view counter) {
-  const bool is_number = digits.find(counter.front()) != std::string_view::npos;
-  const int value = is_number ? std::stoi(std::string(counter)) : (counter.front() | 0x20) - 'a';
-  std::set<std::string> counters;
-  for (int distance = 1; distance <= std::min(value, revision_distance_max); ++distance) {
-    const std::string lower_counter =
-        is_number ? std::to_string(value - distance) : std::string(1, static_cast<char>(counter.front() - distance));
-    counters.insert(lower_counter);
-    if (!is_number) counters.emplace(1, static_cast<char>(lower_counter.front() ^ 0x20));
-    if (lower_counter.size() < counter.size()) counters.insert('0' + lower_counter);
+std::vector<std::string> list_lower_counters(std::string_view counter) {
+  const int value = is_number(counter) ? std::stoi(std::string(counter)) : convert_to_lower_case(counter[0]) - 'a';
+  std::vector<std::string> counters;
+  for (int lower_value = std::max(0, value - revision_distance_max); lower_value < value; ++lower_value) {
+    if (is_number(counter)) {
+      counters.push_back(std::to_string(lower_value));
+      if (counters.back().size() < counter.size()) counters.push_back('0' + counters.back());
+    } else {
+      for (const char first_letter : {'a', 'A'})
+        counters.emplace_back(1, static_cast<char>(first_letter + lower_value));
+    }
   }
   return counters;
 }
 
-/// Returns `text`, which has a letter, as it is, in lower case, in upper case and capitalized.
-std::set<std::string> list_case_variants(const std::string& text) {
-  const std::string lower_case = boost::to_lower_copy(text, std::locale::classic());
-  const std::string upper_case = boost::to_upper_copy(text, std::locale::classic());
-  const size_t initial_end = text.find_first_of(letters) + 1;
-  return {text, lower_case, upper_case, upper_case.substr(0, initial_end) + lower_case.substr(initial_end)};
+/// Returns `word` as it is, in lower case, in upper case and capitalized.
+std::set<std::string> list_case_variants(const std::string& word) {
+  const std::string lower_case = boost::to_lower_copy(word, std::locale::classic());
+  const std::string upper_case = boost::to_upper_copy(word, std::locale::classic());
+  return {word, lower_case, upper_case, upper_case.front() + lower_case.substr(1)};
 }
 
-void collect_earlier_references(std::string_view text, unsigned marker_count, std::set<std::string>& references) {
-  const auto add_original = [&](std::string_view original) {
-    if (original.empty()) return;
-    references.emplace(original);
-    if (marker_count > 1) collect_earlier_references(original, marker_count - 1, references);
-  };
-  std::string_view unmarked_text = remove_leading_marker(text);
-  add_original(unmarked_text);
-  if (unmarked_text.starts_with('(') || unmarked_text.starts_with('[')) {
-    take_suffix(unmarked_text, ")]");
-    add_original(unmarked_text.substr(1));
+/// Collects the earlier references of the row with the reference `text`.
+struct ReferenceCollector {
+  std::string_view text;
+  Tokens all_tokens;
+  std::vector<EarlierReference> references;
+
+  /// Adds the stem of `tokens`, and their hashed spellings with fewer markers or a lower counter.
+  void add_revisions(Tokens tokens, RevisionScope scope) {
+    const std::string stem = join_tokens(remove_markers(tokens, [&](Tokens range) { add_spellings(range, scope); }));
+    if (stem.size() <= text_size_max) references.push_back({encode_reference(stem).value(), scope});
   }
-  const auto [original, counter] = parse_trailing_marker(text);
-  if (original.empty()) return;
-  add_original(original);
-  // The period may end an abbreviation, as in "Inc. v2".
-  if (text[original.size()] == '.') add_original(text.substr(0, original.size() + 1));
-  if (counter.empty()) return;
-  const std::set<std::string> lower_counters = list_lower_counters(counter);
-  for (const std::string& word : list_case_variants({original.end(), counter.begin()})) {
-    for (const std::string& lower_counter : lower_counters)
-      references.insert(std::string(original).append(word).append(lower_counter).append(counter.end(), text.end()));
+
+  /// Any part of the adjacent punctuation may belong to the earlier reference, as in "Acme Inc. (v2)".
+  void add_spellings(Tokens tokens, RevisionScope scope) {
+    if (text.size() <= text_size_max) return;
+    constexpr size_t punctuation_size_max = 3;
+    const size_t index = tokens.data() - all_tokens.data();
+    const size_t end_index = index + tokens.size();
+    const std::string_view before(index == 0 ? text.begin() : all_tokens[index - 1].end(), tokens.front().begin());
+    const std::string_view after(tokens.back().end(),
+                                 end_index == all_tokens.size() ? text.end() : all_tokens[end_index].begin());
+    const auto is_boundary = [&](const char* cursor) { return cursor == text.end() || (*cursor & 0xC0) != 0x80; };
+    for (size_t prefix_size = 0; prefix_size <= std::min(before.size(), punctuation_size_max); ++prefix_size) {
+      for (size_t suffix_size = 0; suffix_size <= std::min(after.size(), punctuation_size_max); ++suffix_size) {
+        const std::string_view spelling(before.end() - prefix_size, after.begin() + suffix_size);
+        if (spelling.size() <= text_size_max || spelling.starts_with(' ') || spelling.ends_with(' ') ||
+            !is_boundary(spelling.begin()) || !is_boundary(spelling.end())) {
+          continue;
+        }
+        if (spelling != text) add_hashed_reference(spelling, scope);
+        if (end_index < all_tokens.size() || suffix_size == after.size()) add_lower_counters(spelling, tokens, scope);
+      }
+    }
   }
+
+  void add_lower_counters(std::string_view spelling, Tokens tokens, RevisionScope scope) {
+    for (size_t marker_count = 0; marker_count < marker_count_max; ++marker_count) {
+      const Tokens marker = tokens.last(get_trailing_marker_size(tokens));
+      tokens = tokens.first(tokens.size() - marker.size());
+      if (marker.size() < 2) continue;
+      // A hash does not show its marker.
+      const RevisionScope marked_scope =
+          scope == RevisionScope::unmarked_of_any_recipient ? RevisionScope::same_recipient : scope;
+      const std::vector<std::string> counters = list_lower_counters(marker[1]);
+      std::string earlier_text;
+      for (const std::string& word : list_case_variants(std::string(marker[0]))) {
+        for (const std::string& counter : counters) {
+          earlier_text.assign(spelling.begin(), marker[0].begin())
+              .append(word)
+              .append(marker[0].end(), marker[1].begin());
+          add_hashed_reference(earlier_text.append(counter).append(marker[1].end(), spelling.end()), marked_scope);
+        }
+      }
+    }
+  }
+
+  void add_hashed_reference(std::string_view spelling, RevisionScope scope) {
+    // The bytes of a hash may be printable too.
+    if (spelling.size() > text_size_max)
+      references.push_back({compute_reference_stem(encode_reference(spelling).value()).value, scope});
+  }
+};
+
+RevisionScope choose_scope(Tokens tokens, Tokens stem) {
+  if (stem.size() == tokens.size()) return RevisionScope::same_recipient;
+  const bool may_be_serial_number = std::any_of(stem.end(), tokens.end(), [&](std::string_view token) {
+    return equals_word(token, "r") || (equals_word(token, "v") && std::ranges::none_of(stem, is_number));
+  });
+  return may_be_serial_number ? RevisionScope::unmarked_of_any_recipient : RevisionScope::any_recipient;
 }
 
 }  // namespace
 
-std::set<std::string> list_earlier_references(std::string_view reference) {
-  std::set<std::string> references;
-  collect_earlier_references(reference, marker_count_max, references);
-  return references;
+ReferenceStem compute_reference_stem(const ClientReference& reference) {
+  const auto tokens = split_reference(find_reference_text(reference).value_or(""));
+  if (tokens.empty()) return {reference};
+  const Tokens stem = find_stem({tokens.data(), tokens.size()});
+  return {encode_reference(join_tokens(stem)).value(), stem.size() < tokens.size()};
+}
+
+std::vector<EarlierReference> list_earlier_references(std::string_view reference) {
+  const auto token_list = split_reference(reference);
+  const Tokens tokens(token_list.data(), token_list.size());
+  if (tokens.empty()) return {};
+  const Tokens stem = find_stem(tokens);
+  ReferenceCollector collector{reference, tokens};
+  collector.add_revisions(tokens, choose_scope(tokens, stem));
+  // "INV-1b" revises "INV-1". Its letter stays in the stem, because it is an instalment after "INV-1a".
+  if (stem.size() > 1 && stem.back().size() == 1 && !is_number(stem.back()) && is_number(stem.last(2).front()))
+    collector.add_revisions(stem.first(stem.size() - 1), RevisionScope::any_recipient);
+  // Words around an identifier may be a marker in any language. The next period replaces a token instead.
+  const auto count_words = [](const auto& begin, const auto& end) {
+    return std::min<size_t>(std::find_if(begin, end, is_number) - begin, added_word_count_max);
+  };
+  if (std::ranges::none_of(stem, is_number)) return std::move(collector.references);
+  for (size_t prefix_size = 0; prefix_size <= count_words(stem.begin(), stem.end()); ++prefix_size) {
+    for (size_t suffix_size = 0; suffix_size <= count_words(stem.rbegin(), stem.rend()); ++suffix_size) {
+      const Tokens rest = stem.subspan(prefix_size, stem.size() - prefix_size - suffix_size);
+      const Tokens identifier = find_stem(rest);
+      if (rest.size() < stem.size() && std::ranges::any_of(identifier, is_number) &&
+          !std::ranges::all_of(identifier, is_number))
+        collector.add_revisions(rest, RevisionScope::same_recipient_if_unique);
+    }
+  }
+  return std::move(collector.references);
 }
 
 }  // namespace proofledger

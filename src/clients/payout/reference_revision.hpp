@@ -1,14 +1,42 @@
 #pragma once
 
-#include <set>
-#include <string>
+// The stem of a reference is its words and numbers, without ASCII case, punctuation and revision markers at either end.
+// "INV-1 Rev. 1" and "Corrected ( inv 1 )" have one stem. The ledger has only the hash of a reference of over 16 bytes,
+// so the earlier spellings of such a one are enumerated.
+
 #include <string_view>
+#include <vector>
+
+#include "ledger/transaction.hpp"
 
 namespace proofledger {
 
-/// Returns the references that `reference` may revise: those with up to three markers removed, or with a lower revision
-/// number or letter. "Corrected INV-1 v2" yields "INV-1", "INV-1 v1" and "INV-1 v2", among others. The ledger has only
-/// the hash of a long reference, so paid references cannot be normalized instead.
-std::set<std::string> list_earlier_references(std::string_view reference);
+struct ReferenceStem {
+  /// The reference itself if it is no text.
+  ClientReference value;
+  bool has_marker = false;
+};
+
+/// The cached fingerprints depend on the result, so a change needs a new `segment_domain`.
+ReferenceStem compute_reference_stem(const ClientReference& reference);
+
+/// Which payments with a given stem a row may revise. Another recipient's counts only if no other row has the row's
+/// reference, and no other transaction the payment's.
+enum class RevisionScope : uint8_t {
+  /// Those to its recipient, if no other row has its reference.
+  same_recipient_if_unique,
+  same_recipient,
+  /// Also another recipient's without a marker. "Room R12" and "Room R13" may be serial numbers.
+  unmarked_of_any_recipient,
+  any_recipient,
+};
+
+struct EarlierReference {
+  ClientReference stem;
+  RevisionScope scope = RevisionScope::same_recipient;
+};
+
+/// Returns the stems of the payments that a row with the valid `reference` may revise.
+std::vector<EarlierReference> list_earlier_references(std::string_view reference);
 
 }  // namespace proofledger

@@ -152,15 +152,11 @@ RepeatCheck::AdvisedSearch RepeatCheck::make_late_search(const ComparisonSet& se
 }
 
 RepeatCheck::AdvisedSearch RepeatCheck::make_revision_search(const ComparisonSet& set) {
-  // No payment has the amount 0, so only the reference can match. Those that derive from a valid one are valid.
-  const auto project_row = [](const PayoutRow& row, std::vector<Transfer>& transfers) {
-    for (const std::string& reference : list_earlier_references(row.reference_text))
-      transfers.push_back({row.transfer.recipient, 0, encode_reference(reference).value()});
-  };
-  return {
-      {.payments = set.payout_payments + set.late_payments, .selects_row = set.selects_row, .project_row = project_row},
-      "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
-      "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
+  return {{.payments = set.payout_payments + set.late_payments,
+           .rule = MatchRule::revision,
+           .selects_row = set.selects_row},
+          "Each row's reference looks like a revision of that payment's. If the file corrects an earlier one, give "
+          "--amend, and that payout's --name or --payout-nonce with the nonce of the payment"};
 }
 
 Status RepeatCheck::check_new_name(const ComparisonSet& set) const {

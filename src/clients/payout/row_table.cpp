@@ -25,36 +25,27 @@ size_t get_key_count(MatchRule rule) {
 }
 
 /// Returns for each row whether another has its reference.
-std::vector<bool> find_shared_references(std::span<const Transfer> rows,
-                                         std::span<const RowTable::SourceRow> source_rows) {
+std::vector<bool> find_shared_references(std::span<const Transfer> rows) {
   std::vector<bool> is_shared(rows.size());
-  std::vector<uint32_t> first_indexes(rows.size());
   boost::unordered_flat_map<std::array<uint64_t, 2>, uint32_t> first_row_indexes;
   for (uint32_t row_index = 0; row_index < rows.size(); ++row_index) {
-    const ClientReference& reference =
-        source_rows.empty() ? rows[row_index].reference : source_rows[row_index].reference;
-    const auto [first, is_new] =
-        first_row_indexes.try_emplace(std::bit_cast<std::array<uint64_t, 2>>(reference.bytes), row_index);
-    first_indexes[row_index] = first->second;
-    if (!is_new &&
-        (source_rows.empty() || source_rows[row_index].line_number != source_rows[first->second].line_number))
-      is_shared[first->second] = true;
+    const auto [first, is_new] = first_row_indexes.try_emplace(
+        std::bit_cast<std::array<uint64_t, 2>>(rows[row_index].reference.bytes), row_index);
+    if (!is_new) is_shared[first->second] = is_shared[row_index] = true;
   }
-  for (size_t row_index = 0; row_index < rows.size(); ++row_index)
-    is_shared[row_index] = is_shared[first_indexes[row_index]];
   return is_shared;
 }
 
 }  // namespace
 
-RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule, std::span<const SourceRow> source_rows)
+RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
     : rows_(std::move(rows)),
       rule_(rule),
       key_count_(get_key_count(rule)),
       filter_words_(1 + rows_.size() * key_count_ / 3),
       next_entries_(rows_.size() * key_count_),
       is_matched_(rows_.size()) {
-  const std::vector<bool> is_reference_shared = find_shared_references(rows_, source_rows);
+  const std::vector<bool> is_reference_shared = find_shared_references(rows_);
   first_entries_.reserve(next_entries_.size());
   for (size_t row_index = rows_.size(); row_index-- > 0;) {
     const Keys keys = compute_keys(compute_fingerprint(rows_[row_index]));

@@ -2,8 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "payout/fingerprint_cache.hpp"
-#include "payout/paid_transfer.hpp"
+#include "payout/match_table.hpp"
 
 namespace proofledger {
 
@@ -13,31 +12,20 @@ enum class MatchRule : uint8_t {
   similar,
   /// All three are equal. A transfer matches one row: the first that has no match yet.
   equal,
+  /// The rule of RevisionTable.
+  revision,
 };
 
-/// The build side of a hash join between rows and paid transfers. Each row gets at most one match.
-class RowTable {
+class RowTable final : public MatchTable {
  public:
-  using Match = std::pair<uint32_t, PaidTransfer>;
+  /// `rule` is `similar` or `equal`.
+  RowTable(std::vector<Transfer> rows, MatchRule rule);
 
-  struct SourceRow {
-    uint64_t line_number = 0;
-    ClientReference reference;
-  };
-
-  /// `source_rows`, unless empty, has for each of `rows` the file's row that it derives from. These then decide whether
-  /// a row shares its reference.
-  RowTable(std::vector<Transfer> rows, MatchRule rule, std::span<const SourceRow> source_rows = {});
-
-  /// Has no false negatives. Other threads may call it during match_transfer().
-  bool may_match_any_row(const Fingerprint& fingerprint) const;
-  /// The same for the rows without a match, on the thread that calls match_transfer().
-  bool may_match_open_row(const Fingerprint& fingerprint) const;
-  /// Compares the fields themselves.
-  void match_transfer(const PaidTransfer& paid);
-  bool is_fully_matched() const { return matches_.size() == rows_.size(); }
-  /// Returns the matches by ascending row index.
-  std::vector<Match> take_matches() &&;
+  bool may_match_any_row(const Fingerprint& fingerprint) const override;
+  bool may_match_open_row(const Fingerprint& fingerprint) const override;
+  void match_transfer(const PaidTransfer& paid) override;
+  bool is_fully_matched() const override { return matches_.size() == rows_.size(); }
+  std::vector<Match> take_matches() && override;
 
  private:
   static constexpr size_t key_count_max = 4;

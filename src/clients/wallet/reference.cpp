@@ -44,10 +44,15 @@ Result<ClientReference> encode_reference(std::string_view text) {
   return reference;
 }
 
-std::string format_reference(const ClientReference& reference) {
+std::optional<std::string_view> find_reference_text(const ClientReference& reference) {
   std::string_view text = as_string_view(reference.bytes);
   text = text.substr(0, text.find_last_not_of('\0') + 1);
-  return is_printable_utf8(text, "") ? std::string(text) : format_hex(reference);
+  return is_printable_utf8(text, "") ? std::optional(text) : std::nullopt;
+}
+
+std::string format_reference(const ClientReference& reference) {
+  const std::optional<std::string_view> text = find_reference_text(reference);
+  return text ? std::string(*text) : format_hex(reference);
 }
 
 }  // namespace proofledger

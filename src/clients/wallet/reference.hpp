@@ -11,5 +11,7 @@ Result<ClientReference> encode_reference(std::string_view text);
 /// Returns the text of a reference that is printable UTF-8 padded with zeros, and otherwise its hexadecimal digits.
 /// encode_reference() is its inverse.
 std::string format_reference(const ClientReference& reference);
+/// Returns a view into `reference` if its bytes are printable text.
+std::optional<std::string_view> find_reference_text(const ClientReference& reference);
 
 }  // namespace proofledger
