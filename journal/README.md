@@ -429,6 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
+- [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`

@@ -10,4 +10,4 @@
 
 **Test.** `test_skip_paid_cancels_the_rows_of_a_run_without_an_entry` paid 1,549 of 1,500 rows without the fix.
 
-**Open.** The lost batch's size is unknown, so the range covers it only if the file has not become shorter. Rows still execute without an entry: `test_loss_of_the_entry_fails_the_run`.
+**Superseded.** The cancellation missed shorter files and batches without a payment, and cancelled rows of other payouts. The [verification of each new connection](payout-entry-resent-after-restore.md) replaces it. The test is now `test_run_without_an_entry_pays_no_row_after_skip_paid`.

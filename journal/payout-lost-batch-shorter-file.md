@@ -6,6 +6,6 @@
 
 **Cause.** `compute_lost_batch_nonces()` takes the current file's row count for the size of the lost batch.
 
-**Open.** No fix was attempted. The docs no longer say that the first run can pay no further row.
+**Fix.** The [verification of each new connection](payout-entry-resent-after-restore.md) stops the first run, and the cancellation is deleted.
 
-**Test.** Expected to fail: `test_skip_paid_with_a_shorter_file_pays_no_row_twice`.
+**Test.** Failed without the fix: `test_skip_paid_with_a_shorter_file_pays_no_row_twice`.

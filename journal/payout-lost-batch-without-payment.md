@@ -6,6 +6,6 @@
 
 **Cause.** The first run resends rows without verifying its entry, and the repetition takes other nonces. The [cancellation](payout-lost-batch-paid-twice.md) requires a payment that `--skip-paid` counts.
 
-**Open.** No fix was attempted. The restored chain may have no trace of the batch, so the sender must verify its entry before it resends. The docs and the message of `chain_mismatch` now state the risk.
+**Fix.** The restored chain may have no trace of the batch, so only the sender can detect the loss, by the [verification of each new connection](payout-entry-resent-after-restore.md).
 
-**Test.** Expected to fail: `test_repetition_after_the_loss_of_an_earlier_payout_pays_no_row_twice`, `test_repetition_after_the_loss_of_the_funding_pays_no_row_twice`.
+**Test.** Failed without the fix: `test_repetition_after_the_loss_of_an_earlier_payout_pays_no_row_twice`, `test_repetition_after_the_loss_of_the_funding_pays_no_row_twice`.

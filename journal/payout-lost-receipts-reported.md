@@ -9,3 +9,5 @@
 **Fix.** It verifies the header hash of every block for which it has a receipt, also after an error. That costs one look-up for each block.
 
 **Test.** `test_lost_row_whose_nonce_is_used_again_fails_the_run` and `test_run_whose_key_rotation_is_lost_reports_no_paid_row` fail without the fix.
+
+**Superseded.** The [verification of each new connection](payout-entry-resent-after-restore.md) checks only the highest block of each connection.

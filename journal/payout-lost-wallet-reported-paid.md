@@ -6,6 +6,6 @@
 
 **Cause.** `confirm_results()` keeps the receipts after every query error except `timeout`.
 
-**Open.** No fix was attempted.
+**Fix.** Every exit of a run passes through the [verification of each new connection](payout-entry-resent-after-restore.md), for which `unknown_account` is a `chain_mismatch`.
 
-**Test.** Expected to fail: `test_run_whose_wallet_is_lost_reports_no_paid_row`.
+**Test.** Failed without the fix: `test_run_whose_wallet_is_lost_reports_no_paid_row`.

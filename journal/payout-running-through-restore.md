@@ -12,4 +12,4 @@
 
 **Cost.** Two nonce proofs and one receipt look-up for each batch. If no producer answers them, the run fails although it has all receipts.
 
-**Open.** Rows still execute on the restored chain without an entry: a signed transfer names no block, and the client resubmits it. `--skip-paid` then completes the payout, with `--allow-repeats` if its rows resemble each other.
+**Superseded.** Rows still executed on the restored chain without an entry. The [verification of each new connection](payout-entry-resent-after-restore.md) prevents that, and replaces this check.

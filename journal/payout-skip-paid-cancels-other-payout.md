@@ -6,6 +6,6 @@
 
 **Cause.** A regression of the [cancellation of a lost batch](payout-lost-batch-paid-twice.md): `cancel_unassigned_nonces()` sees only final entries.
 
-**Open.** No fix was attempted. The cancellation stays, because it prevents double payments. Waiting for pending entries would only narrow the race.
+**Fix.** The cancellation is deleted. The [verification of each new connection](payout-entry-resent-after-restore.md) prevents the double payments instead.
 
-**Test.** Expected to fail: `test_skip_paid_cancels_no_row_of_a_concurrent_payout`.
+**Test.** Failed without the fix: `test_skip_paid_cancels_no_row_of_a_concurrent_payout`.

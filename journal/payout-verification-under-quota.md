@@ -6,6 +6,6 @@
 
 **Cause.** A regression of the [check of every receipt's block](payout-lost-receipts-reported.md): `reverify_anchors()` sends one sequential query for each block, and the submission quota spreads the rows over many blocks.
 
-**Open.** No fix was attempted. The check stays, because without it a run reports lost rows as paid.
+**Fix.** The [verification of each new connection](payout-entry-resent-after-restore.md) replaces that check. It sends no query if the run has not reconnected.
 
-**Test.** Expected to fail: `test_run_under_both_quotas_ends_after_its_last_row`.
+**Test.** Failed without the fix: `test_run_under_both_quotas_ends_after_its_last_row`.

@@ -22,6 +22,7 @@ class PayoutLostHistoryTest(LostBlockCase):
         error = cluster.run_command(*arguments, expected_exit_code=1)["error"]
         with expect_known_failure("nothing shows that a lost block has no leg that the wallet cosigned"):
             self.assertEqual(error["code"], "payout_similar")
+        self.assertEqual(error["code"], "unavailable")
         self.assertIn("--cosigned-from-height", error["message"])
         arguments += "--cosigned-from-height", int(re.search(r"height \d+ to (\d+)", error["message"])[1]) + 1
         self.assert_error(cluster.run_command(*arguments, expected_exit_code=1), "payout_similar", "INV-1")
@@ -64,7 +65,8 @@ class PayoutLostHistoryTest(LostBlockCase):
         with pause_finality(cluster):
             payment = cluster.start_command("transfer", "--from", 28, "--to", 29, "--amount", 1)
             wait_until("a block is pending", lambda: all(map(has_pending_block, cluster.list_nodes("producer"))))
-            cluster.run_command(*command, nonce=501, timeout=3, expected_exit_code=1)
+            output = cluster.run_command(*command, nonce=501, timeout=3, expected_exit_code=1)
+            self.assert_error(output, "timeout", "finality")
         payment.wait_for_result()
         # The command sent nothing, so its nonce is unused.
         cluster.transfer(27, 28, 1, nonce=501)

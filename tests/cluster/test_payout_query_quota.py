@@ -1,7 +1,6 @@
 """Bulk queries of `payout` whose cost exceeds what a token's query quota grants within --timeout."""
 
 from harness import poll_until, wait_until
-from known_failure import expect_known_failure
 from payout_case import PayoutTestCase, kill_command, make_rows
 
 
@@ -35,6 +34,4 @@ class QueryQuotaTest(PayoutTestCase):
         expected_balance = self.initial_balances[1] + len(rows)
         wait_until("all rows are paid", lambda: self.cluster.export_balances()[1] == expected_balance, 0.5)
         poll_until(lambda: command.process.poll() is not None, 5)
-        self.assertIn(command.process.returncode, (None, 0))
-        with expect_known_failure("the run sends one query for each block of its receipts"):
-            self.assertEqual(command.process.returncode, 0)
+        self.assertEqual(command.process.returncode, 0)

@@ -5,10 +5,11 @@ import functools
 import shutil
 import signal
 
+from api_client import make_transfer, sign_transactions
+from deal_case import post_transaction
 from harness import DEFAULT_BALANCE, TIMEOUT_SECONDS, ClusterTestCase, poll_until, run_command, wait_until, write_csv
-from known_failure import expect_known_failure
 from payout_case import (LOG_FIRST_NONCE, ROW_FIRST_NONCE, block_after_comparison, fetch_executed_nonces,
-                         interrupt_command, kill_command, pause_finality)
+                         interrupt_command, kill_command, pause_finality, wait_for_final_status)
 
 ROW_COUNT = 1500
 SENDER = 1
@@ -66,11 +67,9 @@ class PayoutRestoreTest(ClusterTestCase):
         cluster = self.workspace.start_cluster(validators=4)
         self.run_through_restore(cluster)
         row_nonces = [nonce for nonce in fetch_executed_nonces(cluster, SENDER) if nonce >= ROW_FIRST_NONCE]
-        # All rows have one recipient and amount, so each lost row resembles the paid ones.
-        self.start_payout(cluster, skip_paid=True, allow_repeats=True).wait_for_json(0)
+        self.start_payout(cluster).wait_for_json(0)
         self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
-        with expect_known_failure("rows in flight execute on a restored chain that lacks their entry"):
-            self.assertEqual(len(row_nonces), 0)
+        self.assertEqual(len(row_nonces), 0)
 
     def test_loss_of_rows_after_the_entry_fails_the_run(self):
         cluster = self.workspace.start_cluster(validators=4)
@@ -130,16 +129,10 @@ class PayoutRestoreTest(ClusterTestCase):
         cluster.start()
         self.assertLessEqual(report["paid_row_count"], self.count_paid_rows(cluster))
 
-    def test_skip_paid_cancels_the_rows_of_a_run_without_an_entry(self):
+    def test_run_without_an_entry_pays_no_row_after_skip_paid(self):
         cluster = self.workspace.start_cluster(validators=4)
-        token_file = self.issue_token(cluster)
-        backups = self.create_backups(cluster)
-        command = self.start_payout(cluster, token_file=token_file, timeout=TIMEOUT_SECONDS - 10)
-        wait_until("100 rows are paid", lambda: self.count_paid_rows(cluster) >= 100)
-        cluster.stop()
-        self.restore_cluster(cluster, backups)
-        wait_until("rows are paid without an entry", lambda: self.count_paid_rows(cluster) > 0)
-        command.process.send_signal(signal.SIGSTOP)
+        command = self.suspend_through_restore(cluster)
+        self.execute_row_without_entry(cluster)
         try:
             self.cancel_most_row_nonces(cluster)
             self.start_payout(cluster, skip_paid=True, allow_repeats=True).wait_for_json(0)
@@ -167,13 +160,14 @@ class PayoutRestoreTest(ClusterTestCase):
         self.restore_cluster(cluster, backups)
         return command
 
-    def execute_rows_without_entry(self, cluster, command):
-        """Resumes `command` until a row executes, and returns that row's index."""
-        command.process.send_signal(signal.SIGCONT)
-        nonces = wait_until("a row has executed", lambda: [
-            nonce for nonce in fetch_executed_nonces(cluster, SENDER) if nonce >= ROW_FIRST_NONCE])
-        command.process.send_signal(signal.SIGSTOP)
-        return min(nonces) - ROW_FIRST_NONCE
+    def execute_row_without_entry(self, cluster):
+        """Submits one row of the lost batch, as a run of version 0.2.0 would, and returns that row's index."""
+        row_index = 100
+        nonce = ROW_FIRST_NONCE + row_index
+        operation = make_transfer(RECIPIENT, 1) | {"reference": f"INV-{row_index}".encode().ljust(16, b"\0").hex()}
+        post_transaction(cluster, *sign_transactions(cluster, [(SENDER, nonce, operation)]))
+        wait_for_final_status(cluster, SENDER, nonce)
+        return row_index
 
     def cancel_most_row_nonces(self, cluster):
         """Leaves at most 49 nonces of the last 50 rows unused, so that a new batch cannot overlap them."""
@@ -197,37 +191,34 @@ class PayoutRestoreTest(ClusterTestCase):
         self.start_payout(cluster).wait_for_json(0)
         self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
         duplicate_count = self.count_payments_after_resume(cluster, command)
-        with expect_known_failure("the repetition takes other nonces than the lost batch"):
-            self.assertEqual(duplicate_count, 0)
+        self.assertEqual(duplicate_count, 0)
 
     def test_repetition_after_the_loss_of_the_funding_pays_no_row_twice(self):
         cluster = self.workspace.start_cluster(validators=4)
         cluster.transfer(SENDER, 6, str(DEFAULT_BALANCE // 100))
         command = self.suspend_through_restore(cluster, lambda: cluster.transfer(6, SENDER, "100"))
-        self.execute_rows_without_entry(cluster, command)
+        self.execute_row_without_entry(cluster)
         self.cancel_most_row_nonces(cluster)
         cluster.transfer(7, SENDER, "100")
         self.start_payout(cluster, skip_paid=True).wait_for_json(0)
         self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
         duplicate_count = self.count_payments_after_resume(cluster, command)
-        with expect_known_failure("--skip-paid cancels no nonce of a lost batch whose rows have failed"):
-            self.assertEqual(duplicate_count, 0)
+        self.assertEqual(duplicate_count, 0)
 
     def test_skip_paid_with_a_shorter_file_pays_no_row_twice(self):
         cluster = self.workspace.start_cluster(validators=4)
         command = self.suspend_through_restore(cluster)
-        paid_index = self.execute_rows_without_entry(cluster, command)
+        paid_index = self.execute_row_without_entry(cluster)
         self.cancel_most_row_nonces(cluster)
         row_indexes = sorted({paid_index, *range(ROW_COUNT - 50, ROW_COUNT)})
         self.start_payout(cluster, row_indexes, skip_paid=True, allow_repeats=True).wait_for_json(0)
         duplicate_count = self.count_payments_after_resume(cluster, command)
-        with expect_known_failure("--skip-paid cancels only the nonces within its own file's row count"):
-            self.assertEqual(duplicate_count, 0)
+        self.assertEqual(duplicate_count, 0)
 
     def test_skip_paid_cancels_no_row_of_a_concurrent_payout(self):
         cluster = self.workspace.start_cluster(validators=4)
         first_run = self.suspend_through_restore(cluster)
-        self.execute_rows_without_entry(cluster, first_run)
+        self.execute_row_without_entry(cluster)
         kill_command(first_run)
         cluster.transfer(3, 4, "0.01")
         with contextlib.ExitStack() as stack:
@@ -241,8 +232,37 @@ class PayoutRestoreTest(ClusterTestCase):
             # Only a cancellation uses the nonce after the lost batch.
             poll_until(lambda: ROW_FIRST_NONCE + ROW_COUNT in fetch_executed_nonces(cluster, SENDER), 60)
         outcomes = other_run.wait_for_result()["outcomes"]
-        with expect_known_failure("--skip-paid cancels the nonces that a pending entry assigns"):
-            self.assertEqual(outcomes, {"applied": 1})
+        self.assertEqual(outcomes, {"applied": 1})
+
+    def test_entry_is_not_sent_to_a_chain_that_has_lost_its_predecessor(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        backups = self.create_backups(cluster)
+        self.start_other_payout(cluster, ROW_COUNT).wait_for_json(0)
+        with pause_finality(cluster):
+            command = self.start_payout(cluster, timeout=TIMEOUT_SECONDS - 10)
+            self.addCleanup(command.process.kill)
+            wait_until("the entry is pending", lambda: LOG_FIRST_NONCE + 1 in fetch_executed_nonces(cluster, SENDER))
+            for node in cluster.list_nodes("producer"):
+                cluster.send_signal(node["name"], signal.SIGKILL)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        wait_until("the run has ended", lambda: cluster.transfer(3, 4, "0.01") and command.process.poll() is not None)
+        self.assertEqual(len(fetch_executed_nonces(cluster, SENDER)), 0)
+        self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
+
+    def test_run_continues_after_a_restore_that_loses_nothing(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        command = self.start_payout(cluster, token_file=self.issue_token(cluster), timeout=TIMEOUT_SECONDS - 10)
+        self.addCleanup(command.process.kill)
+        wait_until("a row is paid", lambda: self.count_paid_rows(cluster) > 0)
+        command.process.send_signal(signal.SIGSTOP)
+        backups = self.create_backups(cluster)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        self.assertLess(self.count_paid_rows(cluster), ROW_COUNT)
+        command.process.send_signal(signal.SIGCONT)
+        self.assertEqual(command.wait_for_json(0)["outcomes"], {"applied": ROW_COUNT})
+        self.assertEqual(self.count_paid_rows(cluster), ROW_COUNT)
 
     def test_run_whose_wallet_is_lost_reports_no_paid_row(self):
         cluster = self.workspace.start_cluster(validators=4)
@@ -259,5 +279,4 @@ class PayoutRestoreTest(ClusterTestCase):
         self.restore_cluster(cluster, backups)
         paid_row_count = command.wait_for_json(1)["paid_row_count"]
         self.assertEqual(self.count_paid_rows(cluster), 0)
-        with expect_known_failure("the error unknown_account keeps the receipts of lost blocks"):
-            self.assertEqual(paid_row_count, 0)
+        self.assertEqual(paid_row_count, 0)

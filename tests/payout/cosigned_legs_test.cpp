@@ -59,7 +59,8 @@ std::string count_found_legs(const std::array<Role, 3>& roles, Duration timeout 
   }
   Wallet wallet(*cluster.client, 0, std::nullopt, timeout);
   wallet.observe_final_height(height);
-  AnchorSource anchors(wallet, *cluster.client);
+  ChainMonitor monitor(wallet, *cluster.client);
+  AnchorSource anchors(wallet, *cluster.client, monitor);
   const Result<std::vector<PaidTransfer>> legs = CosignedLegs(wallet, anchors, {}).fetch_legs(0);
   return legs ? std::to_string(legs->size()) : std::string(legs.error().code.get_name());
 }
@@ -70,7 +71,8 @@ std::vector<StatementQuery> record_statement_queries() {
   std::mutex mutex;
   Producers cluster;
   Wallet wallet(*cluster.client, 0, std::nullopt, 60s);
-  AnchorSource anchors(wallet, *cluster.client);
+  ChainMonitor monitor(wallet, *cluster.client);
+  AnchorSource anchors(wallet, *cluster.client, monitor);
   CosignedLegs legs(wallet, anchors, {});
   for (size_t scan_index = 0; scan_index < 2; ++scan_index) {
     const Height height_min = wallet.get_observed_height() + 2;

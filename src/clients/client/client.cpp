@@ -271,6 +271,28 @@ Result<Height> Client::choose_expiry_height(Duration validity) {
   return make_error("not_ready", "no producer became ready within {} ms", state_->settings.query_timeout / 1ms);
 }
 
+uint64_t Client::get_connection_count() {
+  return state_->wait_for_callback<uint64_t>(
+      [&](const auto& on_done) { on_done(state_->core->get_connection_count()); });
+}
+
+void Client::limit_submissions(uint64_t connection_count) {
+  state_->host->post([&core = *state_->core, connection_count] { core.limit_submissions(connection_count); });
+}
+
+void Client::stop_submissions() {
+  state_->host->post([&core = *state_->core] { core.stop_submissions(); });
+}
+
+void Client::start_anchor_tracking() {
+  state_->host->post([&core = *state_->core] { core.get_anchor_tracker().start_tracking(); });
+}
+
+std::vector<ChainAnchor> Client::take_anchors() {
+  return state_->wait_for_callback<std::vector<ChainAnchor>>(
+      [&](const auto& on_done) { on_done(state_->core->get_anchor_tracker().take_anchors()); });
+}
+
 ClientStatistics Client::get_statistics() {
   return state_->wait_for_callback<ClientStatistics>(
       [&](const auto& on_done) { on_done(state_->core->get_statistics()); });

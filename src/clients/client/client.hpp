@@ -88,6 +88,18 @@ class Client {
   /// it is idle. It is based on the median of the producers' executed heights.
   Result<Height> choose_expiry_height(Duration validity);
 
+  // For a caller that must detect a restore of the cluster, which closes every connection.
+
+  /// Returns the number of connections to producers that the client has established, including the closed ones.
+  uint64_t get_connection_count();
+  /// Sends and resends submissions only on the first `connection_count` connections. Queries use all.
+  void limit_submissions(uint64_t connection_count);
+  /// Sends no further submission. The current and all later ones end as `timed_out`.
+  void stop_submissions();
+  /// See AnchorTracker.
+  void start_anchor_tracking();
+  std::vector<ChainAnchor> take_anchors();
+
   ClientStatistics get_statistics();
 
  private:

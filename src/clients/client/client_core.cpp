@@ -21,9 +21,13 @@ ClientCore::ClientCore(Runtime runtime, const ChainContext& chain, ClientSetting
       // A copy, because callers may keep a context of get_epochs() for longer than the client.
       epochs_(std::make_shared<const ChainContext>(chain), settings_.checkpoint),
       pool_(runtime, chain, settings_),
-      queries_(runtime, settings_, pool_, verifier_),
-      submissions_(
-          {.runtime = runtime, .settings = settings_, .pool = pool_, .verifier = verifier_, .statistics = statistics_}),
+      queries_(runtime, settings_, pool_, verifier_, anchors_),
+      submissions_({.runtime = runtime,
+                    .settings = settings_,
+                    .pool = pool_,
+                    .verifier = verifier_,
+                    .anchors = anchors_,
+                    .statistics = statistics_}),
       follower_({.runtime = runtime,
                  .epochs = epochs_,
                  .timeout = settings_.attempt_timeout,

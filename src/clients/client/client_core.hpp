@@ -23,6 +23,12 @@ class ClientCore final : public TransportHandler {
   /// See Client::choose_expiry_height(). Returns nothing until ready producers have reported their heights.
   std::optional<Height> choose_expiry_height(Duration validity) const;
 
+  // See the methods of Client.
+  uint64_t get_connection_count() const { return pool_.get_connection_count(); }
+  void limit_submissions(uint64_t connection_count) { submissions_.limit_submissions(connection_count); }
+  void stop_submissions() { submissions_.stop_submissions(); }
+  AnchorTracker& get_anchor_tracker() { return anchors_; }
+
   size_t get_in_flight_count() const { return submissions_.get_in_flight_count(); }
   ClientStatistics get_statistics() const;
   /// The result may be used from any thread.
@@ -42,6 +48,7 @@ class ClientCore final : public TransportHandler {
   ClientStatistics statistics_;
   EpochHistory epochs_;
   FinalityVerifier verifier_{epochs_};
+  AnchorTracker anchors_;
   ProducerPool pool_;
   QueryDispatcher queries_;
   SubmissionTracker submissions_;

@@ -141,6 +141,7 @@ void ProducerPool::set_connected(uint32_t index, bool is_connected) {
   producer.status.reset();
   producer.silence_start_time.reset();
   if (!is_connected) return;
+  producer.connection_id = ++connection_count_;
   if (!settings_.token.empty()) send_request(index, AuthenticateRequest{settings_.token});
   send_poll(index);
 }

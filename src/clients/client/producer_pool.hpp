@@ -52,6 +52,10 @@ class ProducerPool {
   TimePoint get_loss_cutoff_time() const { return loss_detector_.get_cutoff_time(); }
   Duration get_poll_interval() const { return settings_.attempt_timeout / 6; }
 
+  /// Connections have consecutive ids from 1, in the order of their establishment.
+  uint64_t get_connection_id(uint32_t index) const { return producers_[index].connection_id; }
+  uint64_t get_connection_count() const { return connection_count_; }
+
   bool send_request(uint32_t index, const ClientRequest& request);
   /// Avoids the producer for a period that doubles with each repetition.
   void penalize(uint32_t index);
@@ -66,6 +70,7 @@ class ProducerPool {
   struct Producer {
     uint32_t failure_domain = 0;
     bool is_connected = false;
+    uint64_t connection_id = 0;
     std::optional<StatusAnswer> status;
     /// When the unanswered poll was sent, or the last message arrived after it.
     std::optional<TimePoint> silence_start_time;
@@ -89,6 +94,7 @@ class ProducerPool {
   std::vector<Producer> producers_;
   LossDetector loss_detector_;
   Height polled_height_ = 0;
+  uint64_t connection_count_ = 0;
   TimePoint last_poll_time_;
   std::optional<TimePoint> first_status_time_;
 };

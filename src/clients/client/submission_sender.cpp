@@ -47,19 +47,24 @@ void SubmissionSender::end_attempt(SubmissionEntry& entry) {
   throttles_.remove_attempt(entry.submission.transaction.sender, *entry.producer_index);
 }
 
+bool SubmissionSender::is_allowed(uint32_t producer_index) const {
+  return pool_.get_connection_id(producer_index) <= connection_id_max_;
+}
+
 bool SubmissionSender::has_capacity(AccountId sender, uint32_t producer_index, TimePoint now) const {
-  return links_[producer_index].congestion.can_send(now) && throttles_.can_send(sender, producer_index);
+  return is_allowed(producer_index) && links_[producer_index].congestion.can_send(now) &&
+         throttles_.can_send(sender, producer_index);
 }
 
 bool SubmissionSender::is_available(uint32_t producer_index, TimePoint now) const {
-  return links_[producer_index].congestion.can_send(now) &&
+  return is_allowed(producer_index) && links_[producer_index].congestion.can_send(now) &&
          runtime_.transport.get_queued_size(make_producer_id(producer_index), Channel::client) <=
              transport_queue_size_max;
 }
 
 std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) const {
   std::vector<uint32_t> available =
-      pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe(); });
+      pool_.list_candidates([this](uint32_t index) { return links_[index].awaits_probe() || !is_allowed(index); });
   std::erase_if(available, [&](uint32_t index) { return !is_available(index, now); });
   return available;
 }

@@ -47,6 +47,11 @@ void SubmissionTracker::add_submissions(std::span<const Submission> submissions,
   sender_.send_queued_entries();
 }
 
+void SubmissionTracker::stop_submissions() {
+  is_stopped_ = true;
+  sender_.limit_submissions(0);
+}
+
 Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice notice) {
   if (const auto& checkpoint = dependencies_.settings.checkpoint;
       checkpoint && notice.proof.finality.certificate.vote.epoch < checkpoint->epoch) {
@@ -69,6 +74,8 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
     const Transaction transaction = *found;
     for (SubmissionEntry* entry : entries) {
       sender_.record_receipt(producer_index, *entry, proof->finality.headers.front().height);
+      dependencies_.anchors.record_block(dependencies_.pool.get_connection_id(producer_index), proof->finality,
+                                         TransactionKey{record.sender, record.first_nonce});
       const bool is_same = is_same_payment(entry->submission.transaction, transaction);
       SubmissionResult& result =
           finish_entry(*entry, is_same ? SubmissionStatus::finalized : SubmissionStatus::conflict);
@@ -158,7 +165,7 @@ void SubmissionTracker::handle_disconnection(uint32_t producer_index) {
 
 void SubmissionTracker::handle_tick() {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
-  while (table_.get_oldest() != nullptr && table_.get_oldest()->deadline <= now) {
+  while (table_.get_oldest() != nullptr && (is_stopped_ || table_.get_oldest()->deadline <= now)) {
     finish_entry(*table_.get_oldest(), SubmissionStatus::timed_out);
   }
   sender_.handle_tick();

@@ -9,9 +9,10 @@ void AnchorSource::observe_transaction(Nonce nonce, Height height) {
 }
 
 Result<CacheAnchor> AnchorSource::create_anchor() {
-  return fetch_header_hash(latest_height_, latest_nonce_).map([&](const Hash& hash) {
-    return CacheAnchor{latest_height_, hash, latest_nonce_};
-  });
+  const Result<Hash> hash = fetch_header_hash(latest_height_, latest_nonce_);
+  PROOFLEDGER_RETURN_IF_ERROR(hash);
+  PROOFLEDGER_RETURN_IF_ERROR(monitor_.confirm_chain());
+  return CacheAnchor{latest_height_, *hash, latest_nonce_};
 }
 
 Result<bool> AnchorSource::verify_anchor(const CacheAnchor& anchor) {
@@ -24,23 +25,12 @@ Result<bool> AnchorSource::verify_anchor(const CacheAnchor& anchor) {
   });
 }
 
-Result<bool> AnchorSource::reverify_anchors(const AnchorSet& anchors) {
-  header_hashes_.clear();
-  for (const CacheAnchor& anchor : anchors) {
-    if (Result<bool> has_block = verify_anchor(anchor); !has_block.value_or(false)) return has_block;
-  }
-  return true;
-}
-
 Result<Hash> AnchorSource::fetch_header_hash(Height height, Nonce nonce) {
   if (height == 0) return hash_header(client_.get_chain().genesis_header);
   if (const auto known = header_hashes_.find(height); known != header_hashes_.end()) return known->second;
-  const Result<LookupAnswer> answer = client_.look_up_transaction({wallet_.get_id(), nonce});
-  if (answer && answer->receipt && answer->receipt->proof.finality.headers.front().height == height)
-    return header_hashes_[height] = hash_header(answer->receipt->proof.finality.headers.front());
-  // The anchor is of another history, the receipt is lost, or the producers lag.
-  return client_.fetch_headers(height).map(
-      [&](const FinalityProof& proof) { return header_hashes_[height] = hash_header(proof.headers.front()); });
+  return fetch_block_hash(client_, height, TransactionKey{wallet_.get_id(), nonce}).map([&](const Hash& hash) {
+    return header_hashes_[height] = hash;
+  });
 }
 
 }  // namespace proofledger

@@ -5,9 +5,8 @@
 // The block has a transaction of the wallet, because a receipt costs a hundredth of a query for headers under a quota.
 
 #include <map>
-#include <set>
 
-#include "wallet/wallet.hpp"
+#include "payout/chain_monitor.hpp"
 
 namespace proofledger {
 
@@ -18,29 +17,21 @@ struct CacheAnchor {
   Nonce nonce = 0;
 };
 
-/// Orders anchors by their blocks, and ignores `nonce`.
-struct AnchorBlockOrder {
-  bool operator()(const CacheAnchor& left, const CacheAnchor& right) const {
-    return std::tie(left.height, left.header_hash) < std::tie(right.height, right.header_hash);
-  }
-};
-using AnchorSet = std::set<CacheAnchor, AnchorBlockOrder>;
-
 /// Returns whether the chain has the anchor's block.
 using AnchorVerifier = std::function<Result<bool>(const CacheAnchor&)>;
 
 /// Creates and verifies anchors by the receipts and final headers of `client`.
 class AnchorSource {
  public:
-  AnchorSource(Wallet& wallet, Client& client) : wallet_(wallet), client_(client) {}
+  AnchorSource(Wallet& wallet, Client& client, ChainMonitor& monitor)
+      : wallet_(wallet), client_(client), monitor_(monitor) {}
 
   /// Takes the transaction of a verified receipt.
   void observe_transaction(Nonce nonce, Height height);
-  /// Returns an anchor at the highest of the observed transactions and the verified anchors.
+  /// Returns an anchor at the highest of the observed transactions and the verified anchors. Fails unless
+  /// ChainMonitor::confirm_chain() shows that they are on the chain of its header.
   Result<CacheAnchor> create_anchor();
   Result<bool> verify_anchor(const CacheAnchor& anchor);
-  /// Returns whether verify_anchor() holds for all `anchors`. Discards the header hashes that were fetched before.
-  Result<bool> reverify_anchors(const AnchorSet& anchors);
   AnchorVerifier get_verifier() { return std::bind_front(&AnchorSource::verify_anchor, this); }
 
  private:
@@ -48,6 +39,7 @@ class AnchorSource {
 
   Wallet& wallet_;
   Client& client_;
+  ChainMonitor& monitor_;
   Height latest_height_ = 0;
   Nonce latest_nonce_ = 0;
   std::map<Height, Hash> header_hashes_;

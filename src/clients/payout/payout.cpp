@@ -24,11 +24,12 @@ struct BatchRequest {
   bool requires_paid_rows = false;
 };
 
-/// No row is paid twice, because of three rules:
+/// No row is paid twice, because of four rules:
 ///  1. A row is sent only with the nonce that a final log entry assigns to it.
 ///  2. An entry is appended only when all nonces of all earlier entries are used, and it covers only the rows that
 ///     the earlier batches of its payout did not pay.
 ///  3. A row that resembles a transfer outside its payout is sent only if the user has declared it a new payment.
+///  4. Nothing is sent to a chain that lacks a transaction which the run has seen: see ChainMonitor.
 /// Each step decides from verified state alone. If that state is stale, the entry's nonce is taken, and it repeats.
 class PayoutRun {
  public:
@@ -36,7 +37,9 @@ class PayoutRun {
       : wallet_(wallet),
         file_(file),
         options_(options),
-        anchors_(wallet, options.anchor_client != nullptr ? *options.anchor_client : wallet.get_client()),
+        anchor_client_(options.anchor_client != nullptr ? *options.anchor_client : wallet.get_client()),
+        monitor_(wallet, anchor_client_),
+        anchors_(wallet, anchor_client_, monitor_),
         cache_{options.cache_directory, wallet.get_client().get_chain().chain_id, wallet.get_id()},
         state_(state),
         history_(wallet, anchors_, options.cache_directory, options.on_history_fetch),
@@ -44,6 +47,16 @@ class PayoutRun {
         may_retry_failures_(options.retries_failed_rows),
         match_{file.row_count, file.total_amount} {}
 
+  Status run_and_confirm() {
+    const Status status = run_steps();
+    const Status confirmation = monitor_.confirm_chain();
+    if (!monitor_.is_restore_suspected()) return status ? confirmation : status;
+    // A restore can also be the cause of `status`, as with wrong_key.
+    discard_results();
+    return tl::unexpected(confirmation.error());
+  }
+
+ private:
   Status run_steps() {
     for (unsigned step_count = 0; step_count < step_count_max; ++step_count) {
       PROOFLEDGER_RETURN_IF_ERROR(read_log());
@@ -56,7 +69,6 @@ class PayoutRun {
                       wallet_.get_id(), step_count_max);
   }
 
- private:
   /// The similar transfers may be those of a concurrent run of this file, whose entry the step had not read.
   bool is_refusal_stale(const Error& error) {
     const Nonce next_entry_nonce = log_.next_entry_nonce;
@@ -178,36 +190,7 @@ class PayoutRun {
       may_retry_failures_ = true;
       return wallet_.cancel_nonces(payout.back().get_row_nonces()).map([](uint64_t) { return Progress::repeat; });
     }
-    if (const NonceSet nonces = compute_lost_batch_nonces(*skipped_payments); !nonces.empty()) {
-      const Result<bool> needs_step = cancel_unassigned_nonces(nonces);
-      PROOFLEDGER_RETURN_IF_ERROR(needs_step);
-      if (*needs_step) return Progress::repeat;
-    }
     return append_batch(list_skipped_ranges(*skipped_payments));
-  }
-
-  /// A payment at a row nonce that no entry assigns may belong to a batch whose entry a restore has lost, and whose run
-  /// still sends rows. Returns the unassigned nonces that such a batch of this file can have, for all `payments`.
-  NonceSet compute_lost_batch_nonces(const PaymentSet& payments) const {
-    const NonceSet unassigned_nonces =
-        NonceSet(make_nonce_interval(payout_row_nonces)) - collect_row_nonces(log_.batches);
-    NonceSet nonces;
-    for (const NonceRange& range : list_nonce_ranges(payments.collect_nonces() & unassigned_nonces))
-      nonces += NonceInterval(range.first + 1 - file_.row_count, range.last + file_.row_count);
-    return nonces & unassigned_nonces;
-  }
-
-  /// Returns whether the step's state is stale: some of `nonces` were unused, or the log has a new entry.
-  Result<bool> cancel_unassigned_nonces(const NonceSet& nonces) {
-    const Result<NonceSet> used_nonces = wallet_.prove_used_nonces({first(nonces), last(nonces)});
-    PROOFLEDGER_RETURN_IF_ERROR(used_nonces);
-    if (contains(*used_nonces, nonces)) return false;
-    // The entry of a concurrent run may have assigned `nonces` since the step read the log.
-    const Nonce next_entry_nonce = log_.next_entry_nonce;
-    PROOFLEDGER_RETURN_IF_ERROR(read_log());
-    if (log_.next_entry_nonce != next_entry_nonce) return true;
-    for (const NonceRange& range : list_nonce_ranges(nonces)) PROOFLEDGER_RETURN_IF_ERROR(wallet_.cancel_nonces(range));
-    return true;
   }
 
   uint64_t count_unpaid_nonces(const PayoutBatch& batch) const {
@@ -290,9 +273,8 @@ class PayoutRun {
       chunk.push_back({.transfer = encode_skip_entry({sequence_digest, range})});
     }
     entries.append_chunk(chunk);
-    AnchorSet receipt_anchors;
     return send_rows(
-               wallet_, entries, log_.next_entry_nonce, [] { return true; }, [](uint64_t) {}, receipt_anchors)
+               wallet_, entries, log_.next_entry_nonce, [] { return true; }, [](uint64_t) {})
         .map([](bool) { return Progress::repeat; });
   }
 
@@ -313,39 +295,27 @@ class PayoutRun {
   /// Sends the rows without a result. `new_nonces` are those that were unused before.
   Result<Progress> send_batch(const PayoutBatch& batch, const NonceSet& new_nonces, const EntryWaiter& wait_for_entry) {
     matched_payments_.reset();
-    AnchorSet receipt_anchors;
-    const auto anchor_entry = [&]() -> Result<bool> {
-      Result<bool> has_entry = wait_for_entry();
-      if (!has_entry || !*has_entry) return has_entry;
-      if (new_nonces.size() != batch.row_count) {
-        // The anchor also covers the rows that earlier runs of `batch` have sent.
-        file_.rows.visit_rows(
-            [&](const PayoutRow& row) { anchors_.observe_transaction(row.result.nonce, row.result.height); });
-      }
-      return anchors_.create_anchor().map([&](const CacheAnchor& anchor) {
-        receipt_anchors.insert(anchor);
-        return true;
-      });
+    const auto send_after = [&](const EntryWaiter& precondition) {
+      const auto confirm_entry = [&](bool has_entry) {
+        return monitor_.confirm_chain().map([=] { return has_entry; });
+      };
+      return send_rows(
+          wallet_, file_.rows, batch.first_row_nonce, [&] { return precondition().and_then(confirm_entry); },
+          options_.on_progress);
     };
-    Result<bool> is_sent =
-        send_rows(wallet_, file_.rows, batch.first_row_nonce, anchor_entry, options_.on_progress, receipt_anchors);
+    Result<bool> is_sent = send_after(wait_for_entry);
     // Under a quota, rows time out while others become final. Only a timeout without progress ends the run.
     for (uint64_t open_count = new_nonces.size(); !is_sent && is_sent.error().code == "timeout";) {
       const uint64_t previous_count = std::exchange(open_count, 0);
       file_.rows.visit_rows(
           [&](const PayoutRow& row) { open_count += row.result.status == RowStatus::unknown ? 1 : 0; });
       if (open_count == 0 || open_count == previous_count) break;
-      PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
-      is_sent = send_rows(
-          wallet_, file_.rows, batch.first_row_nonce,
-          [&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); }, options_.on_progress,
-          receipt_anchors);
+      PROOFLEDGER_RETURN_IF_ERROR(monitor_.confirm_chain());
+      is_sent = send_after([&] { return repeat_check_.has_concurrent_repeat().map(std::logical_not()); });
     }
-    // A restore can also cause the error, such as wrong_key. The first anchor is that of the entry.
-    if (!is_sent && receipt_anchors.size() > 1) PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
     PROOFLEDGER_RETURN_IF_ERROR(is_sent);
     if (!*is_sent) return Progress::repeat;
-    PROOFLEDGER_RETURN_IF_ERROR(confirm_results(batch, receipt_anchors));
+    PROOFLEDGER_RETURN_IF_ERROR(monitor_.confirm_chain());
     history_.record_rows(file_.rows, new_nonces);
 
     // After a cancellation, a concurrent run may have paid the rows with a later batch.
@@ -362,42 +332,16 @@ class PayoutRun {
     return needs_step ? Progress::repeat : Progress::done;
   }
 
-  /// Returns whether the chain has the blocks of `receipt_anchors`, which cover the entry and rows of `batch` and all
-  /// earlier payments, and has used every nonce of `batch` for which a row has a receipt.
-  Result<bool> verify_results(const PayoutBatch& batch, const AnchorSet& receipt_anchors) {
-    const Result<NonceSet> entry_nonces = wallet_.prove_used_nonces({batch.entry_nonce, batch.entry_nonce});
-    PROOFLEDGER_RETURN_IF_ERROR(entry_nonces);
-    if (entry_nonces->empty()) return false;
-    const Result<NonceSet> unused_nonces = wallet_.prove_unused_nonces(batch.get_row_nonces());
-    PROOFLEDGER_RETURN_IF_ERROR(unused_nonces);
-    bool has_lost_row = false;
-    if (!unused_nonces->empty()) {
-      file_.rows.visit_rows([&](const PayoutRow& row) {
-        has_lost_row |= row.result.status != RowStatus::unknown && contains(*unused_nonces, row.result.nonce);
-      });
-    }
-    if (has_lost_row) return false;
-    return anchors_.reverify_anchors(receipt_anchors);
-  }
-
-  /// A receipt stays valid after a restore has replaced its block. Fails unless verify_results() holds. Sets every
-  /// row to `unknown` if the chain differs, or if its proofs stay below the receipts' height, which is a "timeout".
-  Status confirm_results(const PayoutBatch& batch, const AnchorSet& receipt_anchors) {
-    const Result<bool> is_confirmed = verify_results(batch, receipt_anchors);
-    if (is_confirmed.value_or(false)) return {};
-    if (!is_confirmed && is_confirmed.error().code != "timeout") return tl::unexpected(is_confirmed.error());
+  /// Sets every row that has a nonce to `unknown`.
+  void discard_results() {
     for (size_t index = 0; index < file_.rows.get_chunk_count(); ++index) {
       RowChunk chunk = file_.rows.read_chunk(index);
-      for (PayoutRow& row : chunk) row.result = {.status = RowStatus::unknown, .nonce = row.result.nonce};
+      for (PayoutRow& row : chunk) {
+        if (row.result.status != RowStatus::unpaid)
+          row.result = {.status = RowStatus::unknown, .nonce = row.result.nonce};
+      }
       file_.rows.write_chunk(index, chunk);
     }
-    PROOFLEDGER_RETURN_IF_ERROR(is_confirmed);
-    return make_error(
-        "chain_mismatch",
-        "the chain has lost the payout's entry at nonce {} or some of its rows during this run, as after "
-        "a restore of the cluster. If another run of the payout has started since, rows may be paid twice: "
-        "stop it, and check the wallet's statement. If the next run fails with payout_similar, add --skip-paid",
-        batch.entry_nonce);
   }
 
   /// Sets match_ and the rows' results to what `payments` have paid.
@@ -428,8 +372,11 @@ class PayoutRun {
 
   Status prove_open_nonces() {
     if (log_.batches.empty()) return {};
-    return wallet_.prove_unused_nonces(log_.batches.back().get_row_nonces()).map([&](NonceSet nonces) {
+    const NonceRange row_nonces = log_.batches.back().get_row_nonces();
+    return wallet_.prove_unused_nonces(row_nonces).map([&](NonceSet nonces) {
       open_nonces_ = std::move(nonces);
+      monitor_.require_used_nonces(NonceSet(make_nonce_interval(row_nonces)) - open_nonces_,
+                                   wallet_.get_observed_height());
     });
   }
 
@@ -457,6 +404,8 @@ class PayoutRun {
   Wallet& wallet_;
   PayoutFile& file_;
   const PayoutOptions& options_;
+  Client& anchor_client_;
+  ChainMonitor monitor_;
   AnchorSource anchors_;
   const LogCache cache_;
   FinalAccount state_;
@@ -485,7 +434,7 @@ Status check_payout_funds(AccountId sender, const FinalAccount& state, Amount un
 }
 
 Status run_payout(Wallet& wallet, const FinalAccount& state, PayoutFile& file, const PayoutOptions& options) {
-  return PayoutRun(wallet, state, file, options).run_steps();
+  return PayoutRun(wallet, state, file, options).run_and_confirm();
 }
 
 }  // namespace proofledger

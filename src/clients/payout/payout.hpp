@@ -43,7 +43,7 @@ Status check_payout_funds(AccountId sender, const FinalAccount& state, Amount un
 
 /// Pays each row of `file` at most once over all runs, on any machine, and stores the results in file.rows. `state` is
 /// the sender before the run. Succeeds once every row has a verified result, which may be a failure. After an error,
-/// the results that are stored hold, and the same call continues the payout.
+/// the results that are stored hold, and the same call with a new client continues the payout.
 Status run_payout(Wallet& wallet, const FinalAccount& state, PayoutFile& file, const PayoutOptions& options);
 
 }  // namespace proofledger

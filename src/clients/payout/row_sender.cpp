@@ -38,11 +38,9 @@ struct SharedState {
   std::condition_variable chunk_finished;
   uint64_t finished_row_count = 0;
   std::optional<Error> error;
-  AnchorSet receipt_anchors;
 
   void record_results(PendingChunk& chunk, std::span<const SubmissionResult> results) {
     const std::scoped_lock lock(mutex);
-    const OutcomeProof* previous_proof = nullptr;
     for (const SubmissionResult& result : results) {
       PayoutRowResult& row = chunk.rows[result.tag].result;
       if (!result.proof) {
@@ -54,8 +52,6 @@ struct SharedState {
       row.status = result.status == SubmissionStatus::finalized ? RowStatus::finalized : conflict_status;
       row.outcome = result.get_record().outcome;
       row.height = result.get_height();
-      if (std::exchange(previous_proof, result.proof.get()) != result.proof.get())
-        receipt_anchors.insert({row.height, hash_header(result.proof->finality.headers.front()), row.nonce});
       ++finished_row_count;
     }
     finish_rows(chunk, results.size());
@@ -78,15 +74,11 @@ class RowSender {
   RowSender(Wallet& wallet, RowStore& rows, Nonce first_nonce)
       : wallet_(wallet), rows_(rows), next_nonce_(first_nonce) {}
 
-  Result<bool> send_rows(const EntryWaiter& wait_for_entry, const RowProgressHandler& on_progress,
-                         AnchorSet& receipt_anchors) {
+  Result<bool> send_rows(const EntryWaiter& wait_for_entry, const RowProgressHandler& on_progress) {
     Result<bool> has_entry = fill_window().and_then(wait_for_entry);
     if (!has_entry || !*has_entry) return has_entry;
     release_held_rows();
-    const Status status = collect_results(on_progress);
-    const std::scoped_lock lock(state_->mutex);
-    receipt_anchors.merge(state_->receipt_anchors);
-    return status.map([] { return true; });
+    return collect_results(on_progress).map([] { return true; });
   }
 
  private:
@@ -199,8 +191,8 @@ class RowSender {
 }  // namespace
 
 Result<bool> send_rows(Wallet& wallet, RowStore& rows, Nonce first_nonce, const EntryWaiter& wait_for_entry,
-                       const RowProgressHandler& on_progress, AnchorSet& receipt_anchors) {
-  return RowSender(wallet, rows, first_nonce).send_rows(wait_for_entry, on_progress, receipt_anchors);
+                       const RowProgressHandler& on_progress) {
+  return RowSender(wallet, rows, first_nonce).send_rows(wait_for_entry, on_progress);
 }
 
 }  // namespace proofledger
