@@ -185,6 +185,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [deal-repeated-by-default-sender](deal-repeated-by-default-sender.md): A default draft repeated a deal of another sender
 - [deal-repeats-pending-deal](deal-repeats-pending-deal.md): A draft repeated a pending deal that left a party's balance unchanged
 - [deal-rows-reordered](deal-rows-reordered.md): A deal executed twice if its rows were reordered
+- [deep-search-without-order-tips](deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [default-cluster-copies](default-cluster-copies.md): The default cluster had two copies if one holder lies
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
 - [diagnosis-misses-lost-final-blocks](diagnosis-misses-lost-final-blocks.md): `diagnose` missed the loss of the newest final blocks
@@ -262,6 +263,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized
+- [masked-mutations](masked-mutations.md): Three safety rules had no test that failed without them
 - [member-exceeds-budgets](member-exceeds-budgets.md): One producer exceeds the limits on forks and nonces
 - [member-occupies-protocol-thread](member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [merged-report-finality-gap](merged-report-finality-gap.md): A merged report understated the finality gap

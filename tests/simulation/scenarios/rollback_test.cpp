@@ -32,6 +32,16 @@ class RollbackTest : public LoadedClusterTest {
     for (ClusterMember* member : members) member->start_if_stopped();
   }
 
+  void expect_certificate_survives_power_loss(Height height) {
+    cut_power(all_sites);
+    start_members(all_sites);
+    const auto has_certificate = [&](const ClusterMember* member) {
+      return member->get_id().role == NodeRole::producer &&
+             member->get_header_store()->get_last_header().height >= height;
+    };
+    EXPECT_GE(std::ranges::count_if(all_sites, has_certificate), compute_release_count(cluster.get_chain().membership));
+  }
+
   const MemberList site_a = select_members({0, 1, 2});
   const MemberList site_b = select_members({3, 4});
   const MemberList site_c = select_members({5, 6});
@@ -61,13 +71,26 @@ TEST_F(RollbackTest, ReleaseQuorumHasSyncedTheCertificateOfAReceipt) {
   }
   const Submission& submission = cluster.get_workload().submit_transfer(1, 2, 1);
   cluster.wait_until("the transfer has a receipt", [&] { return submission.record.has_value(); });
-  cut_power(all_sites);
-  start_members(all_sites);
-  const auto has_certificate = [&](const ClusterMember* member) {
-    return member->get_id().role == NodeRole::producer &&
-           member->get_header_store()->get_last_header().height >= submission.height;
-  };
-  EXPECT_GE(std::ranges::count_if(all_sites, has_certificate), compute_release_count(cluster.get_chain().membership));
+  expect_certificate_survives_power_loss(submission.height);
+  cluster.finish();
+}
+
+/// The holders acknowledge proposals before their disks stall, and the votes arrive afterwards.
+TEST_F(RollbackTest, BlockThatFinalizesDuringADiskStallIsNotReleased) {
+  const ClusterMember& leader = cluster.get_leader();
+  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+    return message.sender.get_id().role == NodeRole::validator ? 100ms : 0ms;
+  });
+  cluster.run_for(1s);
+  const MemberList holders = select_members({0, 1, 2, 3, 4, 5, 6}, {NodeRole::producer});
+  const DurationRange sync_duration = leader.host.settings.sync_duration;
+  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = {5s, 5s};
+  cluster.run_for(1s);
+  const Height released_height = leader.get_number("finalized_height");
+  EXPECT_LT(released_height, cluster.get_finalized_height());
+  for (ClusterMember* holder : holders) holder->host.settings.sync_duration = sync_duration;
+  cluster.get_network().set_delay_rule(nullptr);
+  expect_certificate_survives_power_loss(released_height);
   cluster.finish();
 }
 
