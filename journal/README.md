@@ -447,6 +447,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
+- [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
+- [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
 - [payout-ordinary-rows-refused](payout-ordinary-rows-refused.md): The stricter checks of rows and references refuse ordinary files
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout

@@ -6,6 +6,6 @@
 
 **Cause.** The CSV reader discounts a trailing delimiter only if the header has one. `is_amount_terminator()` allows text only after `/-`, `/=` or `.-` directly after the digits.
 
-**Open.** No fix was attempted.
+**Fix.** [Evidence from the whole file](csv-second-readings.md) now decides, and any terminator may precede text.
 
-**Test.** Expected to fail: `RefusesAShortRowIfOnlyTheRowsEndInADelimiter`, `RefusesASplitAmountWithTextAfterAnyTerminator`.
+**Test.** These fail without the fix: `RefusesAShortRowIfOnlyTheRowsEndInADelimiter`, `RefusesASplitAmountWithTextAfterAnyTerminator`.

@@ -6,6 +6,6 @@
 
 **Cause.** Regressions of the checks for [text after a terminator](payout-text-after-amount-terminator.md), [short rows](payout-trailing-delimiter-hides-short-row.md) and [two revisions](payout-two-revisions-of-one-reference.md). Each input has the form that its check refuses.
 
-**Open.** No fix was attempted. The checks stay, because they prevent wrong payments.
+**Fix.** The option now covers [a numbered note](csv-second-readings.md), and [serial numbers](payout-reference-stems.md) of other recipients are paid. The short row stays refused: it may pay 8 to wallet 1.
 
-**Test.** Expected to fail: `AcceptsANumberedNoteOrAnEmptyLastField`, `test_two_serial_numbers_after_the_letter_r_are_no_revisions`.
+**Test.** `IntegerAmountsAcceptsANumberedNote` and `test_two_serial_numbers_after_the_letter_r_are_no_revisions` fail without the fix.

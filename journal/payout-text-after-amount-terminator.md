@@ -10,4 +10,4 @@
 
 **Test.** `RefusesASplitAmountWithTextAfterItsTerminator` and `IntegerAmountsAcceptsAnOrdinalOrAMaskedNumber` fail without the fix.
 
-**Open.** `250/month`, `250+VAT`, `250 (net)` and `250 net` with a no-break space are taken for notes: `RefusesAMalformedRowThatEqualsAnOrdinaryOne`. `160 hours` has the form of `250 net`, and needs the option: `AcceptsAnOrdinaryRowThatResemblesAMalformedOne`.
+**Later.** `250/month` and `250+VAT` were still taken for notes. [Evidence from the whole file](csv-second-readings.md) replaced this check.

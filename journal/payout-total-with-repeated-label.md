@@ -6,6 +6,6 @@
 
 **Cause.** `is_sum_of_rows_above()` ignores a repeated label, so that a file with `Invoice total` in every row is accepted.
 
-**Fix.** None was tried: the row equals a supplier's second payment. The manual now states the exception.
+**Fix.** A repeated label counts if the row empties a field of the previous one, has its recipient, and sums at least two rows.
 
-**Test.** `RefusesATotalWithTheLabelOfThePreviousRow` is an expected failure.
+**Test.** `RefusesATotalWithTheLabelOfThePreviousRow` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Test.** `ATrailingDelimiterDoesNotHideAShortRow` fails without the fix.
 
-**Open.** A short row after a numeric date is refused, since the parser does not know which wallets exist: `AcceptsAnOrdinaryRowThatResemblesAMalformedOne`.
+**Later.** A short row after a numeric date was refused, until the check [required an existing wallet](csv-second-readings.md).

@@ -15,15 +15,16 @@ using namespace std::string_literals;
 using testing::HasSubstr;
 
 /// Returns "LINE:id/value/note" for each row, or the error message.
-std::string read_rows(const std::string& text) {
+std::string read_rows(const std::string& text, const std::string& amount_column = "") {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "input.csv";
   std::ofstream(path, std::ios::binary) << text;
   std::vector<std::string> rows;
-  const auto result = read_csv_file(path, {.required = {"id", "value"}, .optional = {"note"}}, [&](const CsvRow& row) {
-    rows.push_back(fmt::format("{}:{}", row.line_number, fmt::join(row.fields, "/")));
-    return Status{};
-  });
+  const auto result = read_csv_file(path, {.required = {"id", "value"}, .optional = {"note"}, .amount = amount_column},
+                                    [&](const CsvRow& row) {
+                                      rows.push_back(fmt::format("{}:{}", row.line_number, fmt::join(row.fields, "/")));
+                                      return Status{};
+                                    });
   if (!result) return result.error().message;
   return fmt::format("{}", fmt::join(rows, " "));
 }
@@ -35,6 +36,16 @@ std::string encode_utf16(std::u16string_view text, bool is_big_endian) {
     bytes += static_cast<char>(is_big_endian ? unit : unit >> 8);
   }
   return bytes;
+}
+
+TEST(CsvReader, RefusesAShortRowWhoseAmountMayBeOfAnUnlistedColumn) {
+  for (const char* text : {"id;value;year\n1;5;2026\n2;2027", "id\tvalue\tstaff\n1\t5\t7\n2\t1002",
+                           "id;value;year\n1;5;2026;\n2;2027;", "id;staff;value;note\n1;7;5;a\n2;5;1"})
+    EXPECT_THAT(read_rows(text, "value"), HasSubstr("line 3: expected")) << text;
+  for (const char* text :
+       {"id;value;year\n1;5;2026\n2;7;", "id;value;name\n1;5;Ana\n2;7", "id;name;value;year\n1;Ana;5\n2;Bo;7"})
+    EXPECT_EQ(read_rows(text, "value"), "2:1/5/ 3:2/7/") << text;
+  EXPECT_EQ(read_rows("id;value;note\n1;5;1\n2;7", "value"), "2:1/5/1 3:2/7/");
 }
 
 TEST(CsvReader, ReadsEveryDialectAlike) {

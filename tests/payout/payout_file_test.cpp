@@ -437,7 +437,8 @@ TEST(PayoutFile, RefusesAThousandsGroupBeforeAWordUnlessTheColumnHasSuchValues) 
   expect_refusals("amount_invalid", {text});
   expect_refusals("ok", {text}, {.has_integer_amounts = true});
   expect_refusals("ok", {"recipient,amount,note\n7,900,250 chairs\n8,10.50,2 desks"});
-  for (const char* note : {"20%", "100 %", "100 Main Street", "123A", "101-B", "12月", "1/2", "250-17", "1st", "18+"})
+  for (const char* note : {"20%", "100 %", "100 Main Street", "123A", "101-B", "12月", "1/2", "250-17", "1st", "18+",
+                           "1.-15. Jan", "5 000"})
     expect_refusals("ok", {fmt::format("recipient,amount,note\n7,500,{}", note).c_str()});
 }
 
@@ -481,44 +482,69 @@ TEST(PayoutFile, IntegerAmountsAcceptsAnOrdinalOrAMaskedNumber) {
 }
 
 TEST(PayoutFile, AcceptsAnOrdinaryRowThatResemblesAMalformedOne) {
-  for (const char* text : {"recipient,amount,note\n7,800,160 hours\n8,400,80 hours", "recipient,amount,pos\n7,800,1.",
-                           "date;recipient;amount;reference\n20270109;8;20,50"}) {
+  for (const char* text : {"recipient,amount,note\n7,800,160 hours", "recipient,amount,pos\n7,800,1.",
+                           "id;recipient;amount;reference;\n1;8;20;"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
   }
 }
 
+TEST(PayoutFile, AcceptsARowWhoseSecondReadingIsExcluded) {
+  expect_refusals("ok", {"recipient,amount,note\n7,800,160 hours\n8,400,80 hours",
+                         "recipient,amount,note\n7,800,160 hours\n8,400.50,37.5 hours",
+                         "recipient,amount,street\n7,800,120 Broadway\n8,400.50,17 Main Street",
+                         "recipient,amount,pos\n7,800,1.\n9,20.50,2.",
+                         "date;recipient;amount;reference\n20270109;8;20,50", "Payee,Account,amount\n2,6100,5"});
+  expect_refusals("amount_invalid",
+                  {"recipient,amount,note\n7,1,250 net\n8,2,500 INV-5", "recipient,amount,note\n7,1,250.\n8,12,50."});
+  expect_refusals("csv_invalid", {"Payee ID,Wallet number,amount\n2,6100,5", "Payee ID,Account No,amount\n7,2,5"});
+  EXPECT_FALSE(read_text("recipient,amount,note\n7,1,250 net\n8,12,50 net", {{'K', 'W', 'D'}, 3}));
+}
+
 TEST(PayoutFile, RefusesAShortRowIfOnlyTheRowsEndInADelimiter) {
-  const bool is_accepted = read_text("id;recipient;amount;reference\n1;7;10;1001;\n8;20;1002;").has_value();
-  expect_known_failure("the trailing delimiter counts as an empty reference", [&] { EXPECT_FALSE(is_accepted); });
+  for (const auto& [rows, line] : {std::pair("1;7;10;1001;\n8;20;1002;", "line 3"),
+                                   {"8;20;1002;\n1;7;10;1001;", "line 2"},
+                                   {"1;7;10;1001;;\n8;20;1002;;", "line 3"}}) {
+    const Result<PayoutFile> file = read_text(std::string("id;recipient;amount;reference\n") + rows);
+    EXPECT_THAT(file ? "" : file.error().message, HasSubstr(fmt::format("{}: expected 4 fields, got 3", line)));
+  }
+  expect_refusals(
+      "ok", {"id;recipient;amount;reference\n1;7;10;1001;\n2;8;20;;",
+             "id;recipient;amount;reference\n1;7;10;1001\n2;8;20;", "recipient;amount;reference\n7;10;A;\n8;20;"});
+}
+
+TEST(PayoutFile, RefusesAShortRowWhoseAmountFitsALaterColumn) {
+  expect_refusals(
+      "csv_invalid",
+      {"recipient;amount;reference\n7;10,00;1001\n8;1002", "recipient;amount;reference\n8;1002\n7;10;1001",
+       "recipient;amount;reference\n8;1002;\n7;10;1001;", "recipient;amount;note;reference\n7;10;a;1001\n8;1002"});
+  expect_refusals("ok",
+                  {"recipient;amount;reference\n7;10;1001\n8;1002;", "recipient;amount;reference\n7;10;1001\n8;1002,00",
+                   "recipient;amount;reference\n7;10;1001\n8;20", "recipient;amount;reference\n7;10;A-01\n8;1002",
+                   "recipient;amount;note;reference\n7;10;a;1001\n8;1002;b"});
 }
 
 TEST(PayoutFile, RefusesASplitAmountWithTextAfterAnyTerminator) {
-  for (const char* amount : {"1,250.\u2013 Fr.", "1,250 /- only"}) {
-    const bool is_accepted = read_text(fmt::format("recipient,amount,reference\n7,{}", amount)).has_value();
-    expect_known_failure("text hides the terminator", [&] { EXPECT_FALSE(is_accepted) << amount; });
-  }
+  for (const char* amount : {"1,250.\u2013 Fr.", "1,250 /- only", "1,250 per month", "1,250/month", "1,250+VAT",
+                             "1,250 (net)", "1,250\u00A0net", "1,250 for week 12"})
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,note\n7,{}", amount).c_str(),
+                                       fmt::format("recipient,amount,reference\n7,{}", amount).c_str()});
 }
 
-TEST(PayoutFile, AcceptsANumberedNoteOrAnEmptyLastField) {
-  for (const char* text : {"recipient,amount,reference\n7,800,1.- Sueldo", "id;recipient;amount;reference;\n1;8;20;"}) {
-    const bool is_accepted = read_text(text, {{'U', 'S', 'D'}, 2}, {.has_integer_amounts = true}).has_value();
-    expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
-  }
+TEST(PayoutFile, IntegerAmountsAcceptsANumberedNote) {
+  expect_refusals("ok", {"recipient,amount,reference\n7,800,1.- Sueldo", "recipient,amount,note\n7,800,250 per month"},
+                  {.has_integer_amounts = true});
 }
 
 TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
-  const bool is_accepted =
-      read_text(
-          "recipient,amount,reference,name\n7,600.00,INV-2,Bo\n7,100.00,Rent,Total Produce\n7,700.00,,Total Produce")
-          .has_value();
-  expect_known_failure("a repeated label does not mark a total", [&] { EXPECT_FALSE(is_accepted); });
+  expect_refusals(
+      "totals_row",
+      {"recipient,amount,reference,name\n7,600.00,INV-2,Bo\n7,100.00,Rent,Total Produce\n7,700.00,,Total Produce"});
+  expect_refusals("ok", {"recipient,amount,reference,name\n7,100.00,Rent,Total Produce\n7,100.00,,Total Produce"});
 }
 
 TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
-  for (const char* text : {"recipient,amount,note\n7,1,250 per month", "recipient,amount,note\n7,1,250/month",
-                           "recipient,amount,note\n7,1,250+VAT", "recipient,amount,note\n7,1,250 (net)",
-                           "recipient,amount,note\n7,1,250\u00A0net", "recipient;amount;reference\n8;1002"}) {
+  for (const char* text : {"recipient,amount,note\n7,1,250 Per Month", "recipient;amount;reference\n8;1002"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
   }
@@ -532,14 +558,21 @@ TEST(PayoutFile, AcceptsASumThatHasItsOwnRecipientOrTheSameText) {
 }
 
 TEST(PayoutFile, RefusesATotalWithAnUnknownLabelAndItsOwnRecipient) {
-  const bool is_accepted = read_text("name,recipient,amount\nAna,2,5\nBo,3,6\nCy,4,7\nYhteensä,9,18").has_value();
+  const std::string rows = "name,recipient,amount\nAna,2,5\nBo,3,6\nCy,4,7\n";
+  expect_refusals("totals_row", {(rows + "Yhteensä,9,18").c_str(), (rows + "Di,5,1\nEd,6,2\nYhteensä,1,21").c_str()});
+  expect_refusals("ok", {(rows + "Di,5,1\nEd,6,2\nFay,1,21").c_str()}, {.payment_lines = {7}});
+  expect_refusals("ok", {(rows + "Di,5,1\nEd,6,2\nFay,1,21\nGus,8,3").c_str()});
+}
+
+TEST(PayoutFile, RefusesATotalThatEqualsAnOrdinaryRow) {
+  const bool is_accepted = read_text("name,recipient,amount\nAna,2,5\nBo,3,6\nCy,4,7\nYhteensä,8,18").has_value();
   expect_known_failure("such a totals row cannot be distinguished from a payment", [&] { EXPECT_FALSE(is_accepted); });
 }
 
 TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
   for (const char* text :
        {"name,recipient,amount\nAna,2,5\nBo,3,5\nChan Wai Sum,4,10", "Prepared by: RM\nrecipient,amount\n2,5",
-        "Payee,Account,amount\n2,6100,5", "department,recipient,amount\nTotal Rewards,2,5\nSales,2,5"}) {
+        "department,recipient,amount\nTotal Rewards,2,5\nSales,2,5"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("ambiguous text needs an option", [&] { EXPECT_TRUE(is_accepted) << text; });
   }
@@ -547,7 +580,7 @@ TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
 
 TEST(PayoutFile, RefusesAUnitOrWalletThatNoKnownWordStates) {
   for (const char* text : {"recipient,amount,Asset\n2,1,BTC", "recipient,amount,reference\n2,12,50 BTC",
-                           "Maksaja,recipient,amount\n7,2,5", "Payee ID,Account No,amount\n7,2,5"}) {
+                           "Maksaja,recipient,amount\n7,2,5"}) {
     const bool is_accepted = read_text(text, {{'U', 'S', 'D'}, 2}, {.sender_id = 1}).has_value();
     expect_known_failure("an unknown column or word is ignored", [&] { EXPECT_FALSE(is_accepted) << text; });
   }

@@ -11,6 +11,7 @@
 #include "csv/currency_column.hpp"
 #include "csv/currency_text.hpp"
 #include "csv/record_parser.hpp"
+#include "csv/short_row_check.hpp"
 #include "csv/text_stream.hpp"
 
 namespace proofledger {
@@ -74,10 +75,11 @@ class ColumnSelector : public CsvTableHandler {
         field_indexes_.push_back(std::ranges::find_if(fields, match_name(name)) - fields.begin());
       }
     }
+    column_count_ = fields.size();
+    may_split_amounts_ = delimiter == ',';
     selected_fields_.resize(field_indexes_.size());
     for (size_t index = 0; index < fields.size(); ++index) {
-      if (delimiter == ',' && !columns_.amount.empty() && match_name(columns_.amount)(fields[index]))
-        amount_index_ = index;
+      if (!columns_.amount.empty() && match_name(columns_.amount)(fields[index])) amount_index_ = index;
       if (columns_.currency_code.empty() || is_selected(index)) continue;
       currency_checks_.try_emplace(index, fields[index], columns_.currency_code,
                                    is_currency_column_name(fields[index]));
@@ -85,8 +87,29 @@ class ColumnSelector : public CsvTableHandler {
     return {};
   }
 
+  AmountColumn describe_amount_column() const override {
+    AmountColumn column{.index = amount_index_.value_or(column_count_)};
+    for (size_t index = column.index + 1; index < column_count_; ++index) {
+      if (!is_selected(index)) column.later_indexes.push_back(index);
+    }
+    return column;
+  }
+
+  /// Without the field of an unlisted column before it, the amount is further to the left.
+  Status check_short_row(std::span<const std::string> fields) const override {
+    if (!amount_index_ || *amount_index_ >= fields.size()) return {};
+    for (size_t index = 0, shift = 0; index < *amount_index_ && shift < column_count_ - fields.size(); ++index) {
+      if (is_selected(index)) continue;
+      const std::string& field = fields[*amount_index_ - ++shift];
+      if (is_integer_field(field))
+        return tl::unexpected(
+            make_short_row_error(column_count_, fields.size(), columns_.amount + " " + quote_field(field)));
+    }
+    return {};
+  }
+
   Status handle_row(CsvFields& fields, size_t line_number) override {
-    if (amount_index_) PROOFLEDGER_RETURN_IF_ERROR(check_split_amount(fields, *amount_index_));
+    if (amount_index_ && may_split_amounts_) PROOFLEDGER_RETURN_IF_ERROR(check_split_amount(fields, *amount_index_));
     for (auto& [index, check] : currency_checks_)
       PROOFLEDGER_RETURN_IF_ERROR(check.add_field(fields[index], line_number));
     for (size_t index = 0; index < field_indexes_.size(); ++index) {
@@ -130,7 +153,8 @@ class ColumnSelector : public CsvTableHandler {
   /// The size of the header for an absent column.
   std::vector<size_t> field_indexes_;
   CsvFields selected_fields_;
-  /// Set only if the delimiter is a comma.
+  size_t column_count_ = 0;
+  bool may_split_amounts_ = false;
   std::optional<size_t> amount_index_;
   /// By column index.
   std::map<size_t, CurrencyColumnCheck> currency_checks_;
@@ -144,13 +168,7 @@ class TableReader {
   Status handle_record(CsvFields& fields, size_t line_number) {
     if (header_size_ != 0) {
       PROOFLEDGER_RETURN_IF_ERROR(check_field_count(fields));
-      if (fields.size() < header_size_) {
-        // The delimiters that end the header may end the row too, and then stand for no named field.
-        for (size_t index = named_field_count_; index < header_size_ && !fields.empty() && fields.back().empty();
-             ++index)
-          fields.pop_back();
-      }
-      if (fields.size() < named_field_count_) PROOFLEDGER_RETURN_IF_ERROR(handler_.check_short_row(fields));
+      if (short_row_check_) short_row_check_->add_row(fields, line_number);
       fields.resize(named_field_count_);
       return handler_.handle_row(fields, line_number);
     }
@@ -158,11 +176,18 @@ class TableReader {
       header_size_ = fields.size();
       while (fields.back().empty()) fields.pop_back();
       named_field_count_ = fields.size();
-      return handler_.handle_header(fields, delimiter_);
+      PROOFLEDGER_RETURN_IF_ERROR(handler_.handle_header(fields, delimiter_));
+      if (delimiter_ != ',') short_row_check_.emplace(handler_, named_field_count_, header_size_);
+      return {};
     }
     // Skipping a data row would lose it silently.
     if (!resembles_data_row(fields)) return handler_.handle_title(fields);
     return make_error("csv_invalid", "the row is above the header, but has several numbers like a data row");
+  }
+
+  Status finish_table(const std::filesystem::path& path) const {
+    const auto error = short_row_check_ ? short_row_check_->find_error() : std::nullopt;
+    return error ? tl::unexpected(add_position(path, error->first, error->second)) : Status();
   }
 
  private:
@@ -181,6 +206,7 @@ class TableReader {
   /// 0 until the header is found.
   size_t header_size_ = 0;
   size_t named_field_count_ = 0;
+  std::optional<ShortRowCheck> short_row_check_;
 };
 
 }  // namespace
@@ -203,7 +229,7 @@ Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handle
   };
   PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(
       path, [&](std::string_view block) { return parse_block(block).map_error(add_current_position); }));
-  return parser->finish().map_error(add_current_position);
+  return parser->finish().map_error(add_current_position).and_then([&] { return reader->finish_table(path); });
 }
 
 Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row) {
@@ -215,6 +241,16 @@ std::string join_title(const CsvFields& fields) {
   CsvFields filled_fields = fields;
   std::erase(filled_fields, "");
   return fmt::to_string(fmt::join(filled_fields, ", "));
+}
+
+Error make_short_row_error(size_t column_count, size_t field_count, std::string_view reading) {
+  return {"csv_invalid", fmt::format("expected {} fields, got {}, so the row may also mean {}; add a delimiter for "
+                                     "each empty field, and end every row as the longest does",
+                                     column_count, field_count, reading)};
+}
+
+bool is_integer_field(std::string_view field) {
+  return !field.empty() && field.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum) {

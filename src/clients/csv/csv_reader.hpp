@@ -32,6 +32,16 @@ using CsvRowHandler = std::function<Status(const CsvRow& row)>;
 
 using CsvFields = std::vector<std::string>;
 
+/// A short row that lacks its amount has the value of a later column at `index`. It is refused if that value is an
+/// integer, and such a column has one in any row.
+struct AmountColumn {
+  size_t index = 0;
+  /// Ascending.
+  std::vector<size_t> later_indexes;
+  /// Only integers of equal length count.
+  bool compares_digit_counts = false;
+};
+
 /// Recognizes the header of a file, and receives its records.
 class CsvTableHandler {
  public:
@@ -43,8 +53,11 @@ class CsvTableHandler {
   virtual Status handle_title(const CsvFields& /*fields*/) { return {}; }
   /// `fields` end with the last name.
   virtual Status handle_header(const CsvFields& fields, char delimiter) = 0;
-  /// Precedes handle_row() for a row with fewer `fields` than the header, which is then padded with empty ones.
-  virtual Status check_short_row(const CsvFields& /*fields*/) const { return {}; }
+  /// Follows handle_header().
+  virtual AmountColumn describe_amount_column() const { return {}; }
+  /// Fails if a row of only these `fields`, fewer than the header's, has a second reading. ShortRowCheck decides after
+  /// the last row whether the error holds.
+  virtual Status check_short_row(std::span<const std::string> /*fields*/) const { return {}; }
   /// `fields` has the size of the header, and may be modified.
   virtual Status handle_row(CsvFields& fields, size_t line_number) = 0;
 };
@@ -61,6 +74,10 @@ Status read_csv_file(const std::filesystem::path& path, const CsvColumns& column
 /// Returns the fields of a title row as one text.
 std::string join_title(const CsvFields& fields);
 
+/// `reading` is what else a row with `field_count` fields may mean.
+Error make_short_row_error(size_t column_count, size_t field_count, std::string_view reading);
+
+bool is_integer_field(std::string_view field);
 /// Parses a decimal integer from 0 to `maximum`. The error names `column_name`.
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum);
 

@@ -32,7 +32,7 @@ struct KnownNames {
   std::regex wallet{".*wallet(id|address|number|no)?"};
   /// A party's id may be a number of the payer's own system, and an account beside it the wallet.
   std::regex party_id{"recipientid|(payee|beneficiary|receiver)(id)?"};
-  std::regex account{"account(id)?"};
+  std::regex account{"account(id|number|no)?"};
   std::string sender_roles = "(from|sender|pay[eo]r|source|debtor|debit|funding|originator|ordering|remitter)";
   /// A role with only words for an account, or with "wallet". "Sender item id", "Source ID" and "Debit" name no wallet.
   std::regex sender_wallet{
@@ -145,8 +145,9 @@ void add_other_candidates(std::span<const std::string> header, const ColumnMappi
     const bool is_sender_wallet = matches_name(known_names.sender_wallet);
     if (is_sender_wallet) columns.senders.push_back(index);
     if (mapping.recipient || is_sender_wallet || matches_name(known_names.sender)) continue;
-    const bool is_candidate = matches_name(known_names.wallet) || (has_party_id && matches_name(known_names.account)) ||
-                              std::ranges::any_of(known_names.recipient, matches_name);
+    if (has_party_id && matches_name(known_names.account)) columns.other_accounts.push_back(index);
+    const bool is_candidate =
+        matches_name(known_names.wallet) || std::ranges::any_of(known_names.recipient, matches_name);
     (is_candidate ? columns.other_recipients : columns.other_addresses).push_back(index);
   }
 }

@@ -44,6 +44,8 @@ struct PayoutColumns {
   // The extras that may be the recipient or the amount too. They are empty for a column that ColumnMapping selects.
   std::vector<size_t> other_recipients;
   std::vector<size_t> other_amounts;
+  /// The extras such as "Account", in which a number that no wallet has is a bank or ledger account.
+  std::vector<size_t> other_accounts;
   /// The extras whose names do not say that an address in them is the sender's.
   std::vector<size_t> other_addresses;
 };

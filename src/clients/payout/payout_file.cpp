@@ -78,8 +78,8 @@ class PayoutFileReader {
       : options_(options), file_{.path = path}, errors_(path) {}
 
   Result<PayoutFile> read_file() && {
-    const Result<ExtraColumns> extra_columns =
-        read_payout_table(file_.path, options_.columns, options_.currency, errors_, [&](RawRow row) -> Status {
+    const Result<ExtraColumns> extra_columns = read_payout_table(
+        file_.path, options_.columns, options_.currency, options_.account_count, errors_, [&](RawRow row) -> Status {
           if (file_.row_count++ == payout_row_count_max) {
             return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
           }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sodium/crypto_shorthash_siphash24.h>
 
-#include <boost/locale/encoding_utf.hpp>
 #include <map>
 #include <regex>
 #include <set>
@@ -13,6 +12,7 @@
 #include "csv/currency_column.hpp"
 #include "csv/currency_text.hpp"
 #include "payout/payout_file.hpp"
+#include "payout/split_amount_check.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "payout/totals_row.hpp"
 
@@ -21,17 +21,6 @@ namespace {
 
 constexpr uint64_t listed_error_count_max = 20;
 constexpr std::string_view digits = "0123456789";
-
-/// An error that holds unless another row of the file refutes it.
-struct TentativeError {
-  std::optional<std::pair<uint64_t, Error>> first_occurrence;
-  bool is_refuted = false;
-
-  bool needs_occurrence() const { return !is_refuted && !first_occurrence; }
-  void report_to(RowErrors& errors) const {
-    if (first_occurrence && !is_refuted) errors.add_error(first_occurrence->first, first_occurrence->second);
-  }
-};
 
 /// The payout log depends on the result.
 uint64_t hash_field(std::string_view field) {
@@ -49,26 +38,13 @@ bool resembles_currency_column(const std::string& name) {
                              [&](const char* part) { return normalized_name.find(part) != std::string::npos; });
 }
 
-/// Returns true if `suffix` has only the punctuation that may end an amount, as in 250.- and 250/=, or starts with
-/// "/-", "/=" or ".-".
-bool is_amount_terminator(std::string_view suffix) {
-  if (suffix.starts_with("/-") || suffix.starts_with("/=") || suffix.starts_with(".-")) return true;
-  return boost::locale::conv::utf_to_utf<char32_t>(std::string(suffix))
-             .find_first_not_of(U" \u00A0\u202F.:/=*-\u2010\u2011\u2012\u2013\u2014\u2015\u2212") ==
-         std::u32string::npos;
-}
-
-/// Returns true if `suffix` is a space and one word, as in "250 net".
-bool is_single_word(std::string_view suffix) {
-  return suffix.size() > 1 && suffix.find_last_of(' ') == 0 && std::ispunct(static_cast<uint8_t>(suffix[1])) == 0;
-}
-
 class PayoutTable : public CsvTableHandler {
  public:
-  PayoutTable(const ColumnMapping& mapping, const Currency& currency, RowErrors& errors,
+  PayoutTable(const ColumnMapping& mapping, const Currency& currency, uint32_t account_count, RowErrors& errors,
               const std::function<Status(RawRow)>& on_row)
       : mapping_(mapping),
         currency_(currency),
+        account_count_(account_count),
         unit_(make_payout_unit(mapping, get_currency_code(currency))),
         errors_(errors),
         on_row_(on_row) {}
@@ -108,8 +84,16 @@ class PayoutTable : public CsvTableHandler {
     });
   }
 
+  AmountColumn describe_amount_column() const override {
+    AmountColumn column{.index = columns_.amount, .compares_digit_counts = true};
+    for (size_t index = columns_.amount + 1; index < header_.size(); ++index) {
+      if (index != columns_.recipient) column.later_indexes.push_back(index);
+    }
+    return column;
+  }
+
   /// Fails if the row is also a valid payment with the missing fields before its recipient or amount.
-  Status check_short_row(const CsvFields& fields) const override {
+  Status check_short_row(std::span<const std::string> fields) const override {
     const auto [first_column, last_column] = std::minmax(columns_.recipient, columns_.amount);
     // The empty recipient or amount is refused later.
     if (last_column >= fields.size()) return {};
@@ -120,12 +104,12 @@ class PayoutTable : public CsvTableHandler {
         const auto get_field = [&](size_t column) -> const std::string& {
           return fields[column - (column == first_column ? first_shift : last_shift)];
         };
-        if (!find_account(get_field(columns_.recipient)) || !is_valid_amount(get_field(columns_.amount))) continue;
-        return make_error("csv_invalid",
-                          "expected {} fields, got {}, so the row may also mean recipient {} and amount {}; add a "
-                          "delimiter for each empty field",
-                          header_.size(), fields.size(), quote_field(get_field(columns_.recipient)),
-                          quote_field(get_field(columns_.amount)));
+        const std::string& recipient = get_field(columns_.recipient);
+        const std::string& amount = get_field(columns_.amount);
+        if (!is_existing_account(recipient) || !is_spreadsheet_amount(amount, currency_)) continue;
+        return tl::unexpected(make_short_row_error(
+            header_.size(), fields.size(),
+            fmt::format("recipient {} and amount {}", quote_field(recipient), quote_field(amount))));
       }
     }
     return {};
@@ -135,7 +119,9 @@ class PayoutTable : public CsvTableHandler {
     const Status status =
         check_currencies(fields, line_number).and_then([&] { return check_other_candidates(fields); });
     if (!status) errors_.add_error(line_number, status.error());
-    if (may_split_amounts_) check_split_amount(fields, line_number);
+    if (may_split_amounts_ &&
+        (columns_.amount + 1 != columns_.recipient || find_account(fields[columns_.recipient + 1])))
+      split_amount_check_.add_row(fields[columns_.amount], fields[columns_.amount + 1], line_number);
     RowText text = text_reader_.read_text(fields, text_column_indexes_);
     RawRow row{line_number, std::move(fields[columns_.recipient]), std::move(fields[columns_.amount]),
                columns_.reference ? std::move(fields[*columns_.reference]) : "", std::move(text)};
@@ -158,8 +144,7 @@ class PayoutTable : public CsvTableHandler {
   }
 
   ExtraColumns finish_table() const {
-    split_amount_.report_to(errors_);
-    split_before_word_.report_to(errors_);
+    split_amount_check_.finish_file();
     for (const auto& [index, check] : currency_checks_) {
       if (auto mismatch = check.find_mismatch()) {
         mismatch->second.message += "; if the column has another meaning, give --ignore-column";
@@ -180,17 +165,19 @@ class PayoutTable : public CsvTableHandler {
     return account_id ? std::optional(*account_id) : std::nullopt;
   }
 
+  bool is_existing_account(const std::string& field) const {
+    return find_account(field).value_or(account_count_) < account_count_;
+  }
+
   static bool has_address_prefix(std::string_view field) {
     return field.starts_with("pl-") || field.starts_with("PL-");
   }
 
-  bool is_valid_amount(std::string_view text) const {
-    return parse_spreadsheet_amount(text, currency_, '.') || parse_spreadsheet_amount(text, currency_, ',');
-  }
-
   bool resembles_payment(const CsvFields& fields) const {
     const auto is_account = [](const std::string& field) { return find_account(field).has_value(); };
-    const auto is_amount = [&](const std::string& field) { return !is_account(field) && is_valid_amount(field); };
+    const auto is_amount = [&](const std::string& field) {
+      return !is_account(field) && is_spreadsheet_amount(field, currency_);
+    };
     static const std::regex total_label("(grand|control|batch)?(total|sum)(amount|value)?");
     for (size_t index = 0; index < fields.size(); ++index) {
       const bool is_total = index > 0 && std::regex_match(normalize_column_name(fields[index - 1]), total_label);
@@ -240,6 +227,10 @@ class PayoutTable : public CsvTableHandler {
     for (const size_t index : columns_.other_recipients) {
       if (is_other_account(fields[index])) return make_conflict("recipient", columns_.recipient, index);
     }
+    for (const size_t index : columns_.other_accounts) {
+      if (is_other_account(fields[index]) && (has_address_prefix(fields[index]) || is_existing_account(fields[index])))
+        return make_conflict("recipient", columns_.recipient, index);
+    }
     // A plain id beside an address may be a number of the payer's own system.
     for (const size_t index : columns_.other_addresses) {
       if (!has_address_prefix(recipient) && has_address_prefix(fields[index]) && is_other_account(fields[index])) {
@@ -249,55 +240,9 @@ class PayoutTable : public CsvTableHandler {
     return {};
   }
 
-  /// The row 7,1,250.00 has as many fields as a header with a third column. 1,250 and 12,50 may also be an integer and
-  /// a numeric reference, which they are if that column has an integer in a row that no split can have produced.
-  /// The same holds for "1,250 net", with a number and a word in that row.
-  void check_split_amount(const CsvFields& fields, size_t line_number) {
-    const std::string& amount = fields[columns_.amount];
-    const std::string& next_field = fields[columns_.amount + 1];
-    const size_t leading_digit_count = std::min(next_field.find_first_not_of(digits), next_field.size());
-    const bool is_integer = leading_digit_count == next_field.size();
-    if (leading_digit_count == 0 || (is_integer && (split_amount_.is_refuted || mapping_.has_integer_amounts))) return;
-    const bool precedes_recipient = columns_.amount + 1 == columns_.recipient;
-    if (precedes_recipient && !find_account(fields[columns_.recipient + 1])) return;
-    const std::string joined = fmt::format("{},{}", amount, next_field);
-    // The unit of 12,50 € need not be the sender's.
-    const size_t number_end = joined.find_last_of(digits) + 1;
-    const std::string_view suffix = std::string_view(joined).substr(number_end);
-    // Whatever follows 1,250.00 is a unit, as are a terminator and the "Ft" and "Fr." of forints and francs.
-    const bool has_group_and_decimals = leading_digit_count == 3 && next_field.substr(3, 1) == "." &&
-                                        number_end > amount.size() + 1 + leading_digit_count;
-    // With --integer-amounts, "1." is an ordinal and "071***" a masked number.
-    const bool has_terminator =
-        is_amount_terminator(suffix) &&
-        (!mapping_.has_integer_amounts || suffix.find_first_not_of(".*") != std::string_view::npos);
-    const bool has_unit =
-        !is_integer && (has_group_and_decimals || is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
-                        has_terminator || std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0);
-    const bool has_word = !has_unit && is_single_word(std::string_view(next_field).substr(leading_digit_count));
-    if (!is_valid_amount(std::string_view(joined).substr(0, has_unit || has_word ? number_end : joined.size()))) {
-      split_amount_.is_refuted |=
-          is_integer && (amount.find_first_of(".,") != std::string::npos || leading_digit_count > 3);
-      split_before_word_.is_refuted |= has_word;
-      return;
-    }
-    if (has_word && (leading_digit_count != 3 || mapping_.has_integer_amounts)) return;
-    const bool is_tentative = is_integer || has_word;
-    const Error error{"amount_invalid",
-                      fmt::format("amount {} and the next field may be the one amount {}, which needs quotation marks; "
-                                  "if they are two values, {}",
-                                  quote_field(amount), quote_field(joined),
-                                  is_tentative ? "give --integer-amounts" : "write the amount with decimals")};
-    TentativeError& tentative_error = has_word ? split_before_word_ : split_amount_;
-    if (!is_tentative) {
-      errors_.add_error(line_number, error);
-    } else if (tentative_error.needs_occurrence()) {
-      tentative_error.first_occurrence.emplace(line_number, error);
-    }
-  }
-
   const ColumnMapping& mapping_;
   const Currency& currency_;
+  uint32_t account_count_;
   const AmountUnit unit_;
   RowErrors& errors_;
   const std::function<Status(RawRow)>& on_row_;
@@ -308,8 +253,7 @@ class PayoutTable : public CsvTableHandler {
   std::vector<size_t> text_column_indexes_;
   RowTextReader text_reader_;
   bool may_split_amounts_ = false;
-  TentativeError split_amount_;
-  TentativeError split_before_word_;
+  SplitAmountCheck split_amount_check_{currency_, mapping_.has_integer_amounts, errors_};
   /// By column index.
   std::map<size_t, CurrencyColumnCheck> currency_checks_;
   std::set<size_t> partly_digested_columns_;
@@ -331,9 +275,9 @@ Status RowErrors::get_status(std::string_view adjective) const {
 }
 
 Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const ColumnMapping& mapping,
-                                       const Currency& currency, RowErrors& errors,
+                                       const Currency& currency, uint32_t account_count, RowErrors& errors,
                                        const std::function<Status(RawRow)>& on_row) {
-  PayoutTable table(mapping, currency, errors, on_row);
+  PayoutTable table(mapping, currency, account_count, errors, on_row);
   return read_csv_table(path, table).and_then([&] { return table.check_header_notes(); }).map([&] {
     return table.finish_table();
   });

@@ -18,6 +18,8 @@ struct RowText {
   std::string label;
   /// Covers all such fields, untruncated and without their digits, and their column indexes.
   size_t label_digest = 0;
+  /// A field is empty, unlike in the previous row.
+  bool has_cleared_field = false;
 };
 
 struct RawRow {
@@ -53,7 +55,7 @@ class RowErrors {
 /// Streams the rows to `on_row`. Adds to `errors` the rows that are not in `currency`, those whose amount an
 /// unquoted comma may have split, and those with a second recipient or amount.
 Result<ExtraColumns> read_payout_table(const std::filesystem::path& path, const ColumnMapping& mapping,
-                                       const Currency& currency, RowErrors& errors,
+                                       const Currency& currency, uint32_t account_count, RowErrors& errors,
                                        const std::function<Status(RawRow)>& on_row);
 
 }  // namespace proofledger

@@ -118,4 +118,8 @@ Result<SpreadsheetAmount> parse_spreadsheet_amount(std::string_view text, const 
   return result;
 }
 
+bool is_spreadsheet_amount(std::string_view text, const Currency& currency) {
+  return parse_spreadsheet_amount(text, currency, '.') || parse_spreadsheet_amount(text, currency, ',');
+}
+
 }  // namespace proofledger

@@ -28,4 +28,7 @@ inline std::string_view get_currency_code(const Currency& currency) {
   return {currency.code.data(), currency.code.size()};
 }
 
+/// Returns true if `text` is valid with either decimal separator.
+bool is_spreadsheet_amount(std::string_view text, const Currency& currency);
+
 }  // namespace proofledger

@@ -14,6 +14,8 @@ namespace proofledger {
 namespace {
 
 constexpr size_t label_size_max = 40;
+/// Fewer round amounts often add up to the next one.
+constexpr uint64_t last_row_summand_count_min = 5;
 constexpr std::array<std::string_view, 7> plain_labels{"total", "totals", "subtotal", "grandtotal",
                                                        "sum",   "summe",  "gesamt"};
 
@@ -72,6 +74,7 @@ RowText RowTextReader::read_text(const CsvFields& fields, std::span<const size_t
     const size_t digest = std::hash<std::string>()(remove_digits(field));
     const bool has_changed = std::exchange(column_digests_[index], digest) != digest;
     boost::hash_combine(text.digest, digest);
+    text.has_cleared_field |= has_changed && field.empty();
     if (!may_be_total_label(field)) continue;
     boost::hash_combine(text.label_digest, std::pair(index, digest));
     // A supplier "Total Wine" in every row must not hide a "Subtotal" in another column.
@@ -89,18 +92,20 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
   const bool has_same_label = std::exchange(previous_label_digest_, text.label_digest) == text.label_digest;
   if (!follows_same_recipient) recipient_start_index_ = row_count_;
   const bool is_sum = (follows_same_recipient && run_row_count_ >= 2 && amount == run_sum_) ||
-                      ((follows_same_recipient || recipient == row_count_) && row_count_ >= 3 && amount == sum_);
+                      ((follows_same_recipient || recipient == row_count_ || recipient == recipient_id_sum_) &&
+                       row_count_ >= 3 && amount == sum_);
   const bool extends_run = follows_same_recipient && has_same_text;
   run_row_count_ = (extends_run ? run_row_count_ : 0) + 1;
   run_sum_ = (extends_run ? run_sum_ : 0) + amount;
 
   const bool is_payment = std::ranges::count(payment_lines_, line_number) != 0;
   const bool is_evident_total = is_sum && !has_same_text;
+  const LabelledRow row{line_number, amount, text.label, text.label_digest, row_count_, text.has_cleared_field};
+  last_row_total_.reset();
   if (is_payment || (text.label.empty() && !is_evident_total)) {
     group_headings_.clear();
     unsummed_rows_.emplace_back(recipient, amount);
   } else {
-    const LabelledRow row{line_number, amount, text.label, text.label_digest, row_count_};
     const bool ends_recipient_rows = follows_same_recipient && !has_same_label && is_plain_label(row.label);
     const bool is_total = is_evident_total || ends_recipient_rows || is_subtotal_label(row.label) ||
                           is_sum_of_rows_above(row, follows_same_recipient) || is_sum_of_recipient(row, recipient);
@@ -116,6 +121,9 @@ void TotalsRowCheck::add_row(uint64_t line_number, AccountId recipient, Amount a
     pending_headings_.emplace(sum_ + 2 * amount, row);
     if (row_count_ == 0) first_row_ = row;
   }
+  if (!is_payment && !has_same_text && row_count_ >= last_row_summand_count_min && amount == sum_)
+    last_row_total_ = row;
+  recipient_id_sum_ += recipient;
   start_sums_.push_back(sum_);
   ++row_count_;
   sum_ += amount;
@@ -126,12 +134,14 @@ bool TotalsRowCheck::is_sum_of_rows_above(const LabelledRow& row, bool follows_s
   if (row.amount == sum_ && is_plain_label(row.label)) return true;
   // A label that the previous payment has too, such as "Invoice total", does not distinguish this row from it.
   const auto last_index = last_label_indexes_.find(row.label_digest);
-  if (last_index != last_label_indexes_.end() && last_index->second + 1 == row.index) return false;
+  const bool repeats_label = last_index != last_label_indexes_.end() && last_index->second + 1 == row.index;
+  if (repeats_label && !(follows_same_recipient && row.has_cleared_field)) return false;
   if (row.amount == sum_ && row_count_ >= 2) return true;
   const auto start = std::ranges::lower_bound(start_sums_, sum_ - row.amount);
+  const size_t summand_count_min =
+      follows_same_recipient ? 1 + size_t{repeats_label} : get_summand_count_min(row.label);
   return row.amount <= sum_ && start != start_sums_.end() && *start == sum_ - row.amount &&
-         (follows_same_recipient ||
-          std::cmp_greater_equal(start_sums_.end() - start, get_summand_count_min(row.label)));
+         std::cmp_greater_equal(start_sums_.end() - start, summand_count_min);
 }
 
 bool TotalsRowCheck::is_sum_of_recipient(const LabelledRow& row, AccountId recipient) {
@@ -173,6 +183,7 @@ void TotalsRowCheck::finish_group() {
 
 void TotalsRowCheck::finish_file() {
   finish_group();
+  if (last_row_total_) report_row(*last_row_total_);
   if (first_row_ && is_plain_label(first_row_->label) && first_row_->amount == sum_ - first_row_->amount)
     report_row(*first_row_);
 }

@@ -22,7 +22,8 @@ class RowTextReader {
 };
 
 /// Finds, in any language, a row that sums the run or all rows above it, has another text than the previous row, and
-/// has that row's recipient or the row count as its own. A run is consecutive rows with one recipient and text.
+/// has that row's recipient, the row count or the sum of the recipients' ids as its own. The last of six or more rows
+/// may have any. A run is consecutive rows with one recipient and text.
 ///
 /// A row with a label may also be the sum of all other rows, of any number of rows directly above it, of its
 /// recipient's rows above it, or of a group. A group is any number of rows directly below it, none with the same label,
@@ -45,6 +46,7 @@ class TotalsRowCheck {
     size_t label_digest = 0;
     /// row_count_ before the row.
     uint64_t index = 0;
+    bool has_cleared_field = false;
   };
 
   struct LabelledPayments {
@@ -67,7 +69,10 @@ class TotalsRowCheck {
   std::span<const uint64_t> payment_lines_;
   uint64_t row_count_ = 0;
   Amount sum_ = 0;
+  uint64_t recipient_id_sum_ = 0;
   std::optional<LabelledRow> first_row_;
+  /// The previous row, if it is a total in case the file ends with it.
+  std::optional<LabelledRow> last_row_total_;
   /// The labelled rows, by the value of sum_ at which the rows below them add up to their amount.
   std::multimap<Amount, LabelledRow> pending_headings_;
   /// Those that are totals if their group ends with the previous row.
