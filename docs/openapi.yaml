@@ -410,14 +410,10 @@ paths:
           $ref: "#/components/responses/Problem"
           description: >-
             `pruned`: this node no longer keeps the header. Ask an archive.
-        "500":
-          $ref: "#/components/responses/Problem"
-          description: >-
-            `corrupt`: the stored header is damaged.
         "503":
           $ref: "#/components/responses/Problem"
           description: >-
-            `not_ready` or `overloaded`.
+            `not_ready`, `overloaded`, or `unavailable` if the header is lost or damaged at this node.
 
   /healthz:
     get:

@@ -14,5 +14,4 @@ the header that a reader needed last.
 
 **Test.** `LostHeadersAffectOnlyTheQueriesThatNeedThem`. The tester's script passes.
 
-**Cost.** While headers are lost, each start scans the timestamps after them again. A clock jump within the lost heights is unknown
-until they return.
+**Later.** The skip gave wrong dates, and was [replaced by a fetch](lost-headers-misdate-blocks.md).

@@ -10,6 +10,6 @@ headers, so their answers agreed. The producer stored them, and never fetches a 
 In the tester's script, the producer now answers `index_lagging` until the restore, and then agrees with the others. No release wrote this version of the file.
 
 **Cost.** If the headers are lost for good, a producer that needs the archives' timestamps never serves statements or outcome pages.
-[The archives' own dates](lost-headers-misdate-blocks.md) are still wrong during the loss.
+[The archives' own dates](lost-headers-misdate-blocks.md) were fixed later, which also lifts that limit while enough holders know the timestamps.
 
 **Test.** `TimestampIndexTest.ServesNoPrefixThatOmitsALostHeader`.

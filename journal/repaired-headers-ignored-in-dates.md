@@ -7,4 +7,6 @@ but dated payments 28 minutes early and listed them in a closed period (2 of 2 r
 
 **Cause**, by reading. `scan_through` rewinds `complete_prefix_` when a height leaves the gap of the index, and not when its header becomes readable.
 
-**Open.** No fix was tried, and there is no test yet.
+**Fix.** The scan [no longer skips headers](lost-headers-misdate-blocks.md), so there is nothing to rewind.
+
+**Test.** `RepairedHeadersCountWhileTheFirstBlockStaysLost`. In the tester's script, all holders agree without a restart.

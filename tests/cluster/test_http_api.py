@@ -10,9 +10,8 @@ from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_response
                         sign_transactions)
 from harness import DEFAULT_BALANCE, SMALL_CLUSTER, ClusterTestCase, wait_until
 
-# A node serves its recent headers from memory, so damage to their files is not visible here.
 # This cluster prunes nothing. test_retention.py requests a pruned header.
-UNREACHABLE_RESPONSES = {("getBlock", "500"), ("getBlock", "410")}
+UNREACHABLE_RESPONSES = {("getBlock", "410")}
 
 
 def format_time(time_ms):

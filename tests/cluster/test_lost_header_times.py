@@ -5,7 +5,6 @@ import shutil
 from unittest import mock
 
 from harness import BIN_DIRECTORY, ClusterTestCase, send_http_request, wait_until
-from known_failure import expect_known_failure
 from test_retention import SETTINGS
 
 HEADER_RETENTION_COUNT = 1024
@@ -44,5 +43,6 @@ class LostHeaderTimesTest(ClusterTestCase):
 
         expected = wait_until("a producer answers", lambda: fetch_time_ms(cluster.list_nodes("producer")))
         actual = wait_until("an archive answers", lambda: fetch_time_ms(archives))
-        with expect_known_failure("an archive ignores a fall of the timestamps within its lost headers"):
-            self.assertEqual(actual, expected)
+        self.assertEqual(actual, expected)
+        code, problem = send_http_request(archives[0]["url"] + "/v1/blocks/1")
+        self.assertEqual((code, problem["code"], problem["retryable"]), (503, "unavailable", True))

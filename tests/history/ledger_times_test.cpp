@@ -313,6 +313,33 @@ TEST(LedgerTimesTest, RangeContainsTheTrueTimeUnderAnyUncheckedClocksAndOutages)
   }
 }
 
+/// Appends a header, and stores its block with rules version 1, so that no timestamp up to it counts as checked.
+BlockHeader append_unchecked_block(const TestChain& chain, HeaderStore& store, BlockStore& blocks) {
+  BlockHeader header = store.get_last_header();
+  const std::array batches{hash_batch({.transactions = {Transaction()}})};
+  const auto ordered =
+      create_block({header.height, header.ordering_id}, header.timestamp_ms, batches, RulesVersion::version_1);
+  blocks.append_blocks({&ordered, 1});
+  header.parent_hash = hash_header(header);
+  ++header.height;
+  header.ordering_id = ordered->block->get_key().ordering_id;
+  store.append(chain.make_finality_proof({header}));
+  return header;
+}
+
+TEST(TimestampIndexTest, RefusesDatesWithoutAKnownRulesVersion) {
+  const TestChain chain;
+  SimulatedFileSystem disk;
+  const auto store = HeaderStore::open(disk, "data/headers", chain.get_context()).value();
+  const auto blocks = BlockStore::open(disk, "data/blocks", chain.get_context().chain_id).value();
+  store->append(chain.make_finality_proof(make_test_headers(store->get_last_header(), 3)));
+  TimestampIndex index(disk, "data/timestamps", chain.get_context(), *store, *blocks);
+  EXPECT_EQ(get_error_code(index.read_times(3, std::nullopt)), "unavailable");
+  EXPECT_EQ(get_error_code(index.read_prefix(3)), "unavailable");
+  EXPECT_TRUE(index.read_times(append_unchecked_block(chain, *store, *blocks).height, std::nullopt));
+  EXPECT_EQ(index.read_prefix(3).value().checked_height, UINT64_MAX);
+}
+
 TEST(TimestampIndexTest, ScansInBoundedStepsAndResumesFromItsFile) {
   const TestChain chain;
   SimulatedFileSystem file_system;
@@ -330,6 +357,7 @@ TEST(TimestampIndexTest, ScansInBoundedStepsAndResumesFromItsFile) {
     store->append(chain.make_finality_proof(std::move(headers)));
   }
   const auto blocks = BlockStore::open(file_system, "data/blocks", chain.get_context().chain_id).value();
+  header = append_unchecked_block(chain, *store, *blocks);
   const auto read_after_start = [&] {
     return TimestampIndex(file_system, "data/timestamps", chain.get_context(), *store, *blocks)
         .read_times(header.height, std::nullopt);
@@ -345,10 +373,7 @@ TEST(TimestampIndexTest, UnreadableFileIsRebuiltFromTheHeaders) {
   SimulatedFileSystem disk;
   const auto store = HeaderStore::open(disk, "data/headers", chain.get_context()).value();
   const auto blocks = BlockStore::open(disk, "data/blocks", chain.get_context().chain_id).value();
-  BlockHeader header = store->get_last_header();
-  header.parent_hash = hash_header(header);
-  ++header.height;
-  store->append(chain.make_finality_proof({header}));
+  const BlockHeader header = append_unchecked_block(chain, *store, *blocks);
   disk.open_file("data/timestamps", OpenMode::read_write_create)->write_at(0, Bytes(RecordLog::page_size));
   std::set<uint64_t> bad_offsets{0};
   DecoratedFileSystem file_system(disk, [&](std::unique_ptr<File> file, const std::filesystem::path&) {
@@ -375,15 +400,16 @@ TEST(TimestampIndexTest, ServesNoPrefixThatOmitsALostHeader) {
   store->append(chain.make_finality_proof({make_next_header(), make_next_header()}));
   const FinalityProof lost_proof = chain.make_finality_proof({make_next_header(), make_next_header()});
   store->append(chain.make_finality_proof({make_next_header(), make_next_header()}));
-  const IndexGap gap{.first_height = 3, .last_height = 4};
+  // The test stores no block from which to read a rules version.
+  write_pruned_timestamps(disk, "data", chain.get_context().chain_id, {.checked_height = 1});
   TimestampIndex index(disk, "data/timestamps", chain.get_context(), *store, *blocks);
-  ASSERT_TRUE(index.scan_through(6, gap));
+  EXPECT_EQ(get_error_code(index.read_times(6, std::nullopt)), "unavailable");
 
-  EXPECT_EQ(get_error_code(index.read_prefix(5, gap)), "unavailable");
-  EXPECT_EQ(index.read_prefix(2, gap).value().timestamps.runs.size(), 2);
+  EXPECT_EQ(get_error_code(index.read_prefix(5)), "unavailable");
+  EXPECT_EQ(index.read_prefix(2).value().timestamps.runs.size(), 2);
 
   ASSERT_EQ(store->repair_headers(lost_proof), 2);
-  EXPECT_EQ(index.read_prefix(5, {}).value().timestamps.runs.size(), 5);
+  EXPECT_EQ(index.read_prefix(5).value().timestamps.runs.size(), 5);
 }
 
 }  // namespace

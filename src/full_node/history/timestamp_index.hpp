@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "history/block_summary.hpp"
 #include "history/ledger_times.hpp"
 #include "history/pruned_timestamps.hpp"
 #include "history/remote_reads.hpp"
@@ -21,25 +20,31 @@ class TimestampIndex {
                  const HeaderStore& header_store, const BlockStore& block_store);
 
   /// Reads the next headers, up to `height`. Fails with "index_lagging" if more remain, or with "unavailable".
-  /// Skips unreadable headers within `gap`, whose heights no query may use. Reads nothing while the
-  /// PrunedTimestamps end below the pruned height.
-  Status scan_through(Height height, const IndexGap& gap);
+  /// Never skips a height: only the stored PrunedTimestamps can replace an unreadable header. Reads nothing while they
+  /// end below the pruned height.
+  Status scan_through(Height height);
   /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
-  /// `remote_reads` may be null. Fails like scan_through(), and with "index_lagging" while that reads nothing.
+  /// `remote_reads` may be null. Fails like scan_through(), with "index_lagging" while that reads nothing, and with
+  /// "unavailable" if the rules version at the end of a run is unknown.
   Result<std::shared_ptr<const LedgerTimes>> read_times(Height height, const std::optional<TimeRange>& clocks,
-                                                        RemoteReads* remote_reads = nullptr, const IndexGap& gap = {});
+                                                        RemoteReads* remote_reads = nullptr);
   /// Returns what a holder needs that has pruned through `last_height`. Fails like read_times() or read_header().
-  Result<PrunedTimestamps> read_prefix(Height last_height, const IndexGap& gap);
+  Result<PrunedTimestamps> read_prefix(Height last_height);
 
  private:
+  /// Updates unchecked_height_ and checked_height_ from the stored PrunedTimestamps, and returns their runs.
+  TimestampRuns load_stored_rules_versions();
+  /// Also extends timestamps_ to the end of the stored PrunedTimestamps, and returns their last height.
+  Height load_stored_prefix();
   /// Fails with "index_lagging" if the PrunedTimestamps end below the pruned height.
   Status load_pruned_timestamps();
-  /// Fails with "index_lagging" unless timestamps_ covers the heights from 1 to `height`.
-  Status check_indexed(Height height);
   /// Returns the last height of the first run that ends with a checked timestamp, or UINT64_MAX.
-  Height find_checked_height(const TimestampRuns& timestamps, RemoteReads* remote_reads);
-  /// Returns true if the block at `height` is known to have a rules version above 1, whose holders check timestamps.
-  bool is_timestamp_checked(Height height, RemoteReads* remote_reads);
+  Result<Height> find_checked_height(const TimestampRuns& timestamps, RemoteReads* remote_reads);
+  /// Returns true if the block at `height` has a rules version above 1, whose holders check timestamps.
+  Result<bool> is_timestamp_checked(Height height, RemoteReads* remote_reads);
+  bool is_rules_version_known(Height height) const { return height <= unchecked_height_ || height >= checked_height_; }
+  /// Updates unchecked_height_ or checked_height_ if the block at `height` is readable.
+  void read_rules_version(Height height, RemoteReads* remote_reads);
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
@@ -54,8 +59,6 @@ class TimestampIndex {
   /// The pruned height when the PrunedTimestamps were last read.
   Height pruned_height_ = 0;
   TimestampRuns timestamps_;
-  /// The runs before the first skipped header. The scan resumes from them once that height has left the gap.
-  std::optional<TimestampRuns> complete_prefix_;
   /// For undisputed clocks. Null if timestamps_ has changed since they were computed.
   std::shared_ptr<const LedgerTimes> times_;
 };

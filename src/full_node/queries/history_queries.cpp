@@ -317,8 +317,7 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
                   std::min(query.entry_count_max, entry_count_max)};
   PROOFLEDGER_RETURN_IF_ERROR(check_final(range.last_height, finalized_height));
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(range.first.height, range.last_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads(),
-                                                       reader.get_index().get_gap());
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   range.times = *times;
   auto page =
@@ -337,8 +336,7 @@ Result<OutcomesAnswer> read_outcomes(HistoryReader& reader, const TimeSource& ti
 Result<StatementAnswer> read_statement(HistoryReader& reader, const TimeSource& time_source,
                                        const StatementQuery& query, Height finalized_height, const Account& account) {
   PROOFLEDGER_RETURN_IF_ERROR(reader.check_heights(UINT64_MAX, finalized_height));
-  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads(),
-                                                       reader.get_index().get_gap());
+  const auto times = time_source.timestamps.read_times(finalized_height, time_source.clocks, reader.get_remote_reads());
   PROOFLEDGER_RETURN_IF_ERROR(times);
   auto answer = resolve_range(reader, **times, query, finalized_height);
   PROOFLEDGER_RETURN_IF_ERROR(answer);

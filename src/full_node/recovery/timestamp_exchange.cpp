@@ -1,5 +1,6 @@
 #include "recovery/timestamp_exchange.hpp"
 
+#include "chain/copy_guarantee.hpp"
 #include "recovery/message_limits.hpp"
 
 namespace proofledger {
@@ -21,48 +22,70 @@ TimestampExchange::TimestampExchange(const RecoveryContext& context, JobQueue& q
 
 void TimestampExchange::update() {
   const Height pruned_height = context_.header_store.get_pruned_height();
-  if (pruned_height == 0 || is_checking_) return;
+  const bool has_gap = context_.outcome_index.get_gap().first_height != 0;
+  if ((pruned_height == 0 && !has_gap) || is_checking_) return;
   if (pruned_height == pruned_height_ && context_.holder.get_time() < next_check_time_) return;
   pruned_height_ = pruned_height;
   is_checking_ = true;
   run_job(
       queue_,
-      [this] {
-        return read_pruned_timestamps(context_.holder.runtime.file_system, data_directory_, chain_id_)
-            .timestamps.last_height;
+      [this, pruned_height, has_gap, final_height = context_.pipeline.get_finalized_height(),
+       &index = context_.host.get_timestamp_index()]() -> std::optional<Fetch> {
+        const auto stored = read_pruned_timestamps(context_.holder.runtime.file_system, data_directory_, chain_id_);
+        if (stored.timestamps.last_height < pruned_height) return Fetch{pruned_height, Fetch::Cause::pruning};
+        if (!has_gap) return std::nullopt;
+        const auto prefix = index.read_prefix(final_height);
+        if (prefix || prefix.error().code != "unavailable") return std::nullopt;
+        return Fetch{final_height, Fetch::Cause::loss};
       },
-      [this](Height recorded_height) {
+      [this](const std::optional<Fetch>& fetch) {
         is_checking_ = false;
-        const bool is_complete = recorded_height >= pruned_height_;
-        next_check_time_ = context_.holder.get_time() + (is_complete ? check_interval : retry_interval);
-        if (!is_complete) request_timestamps(pruned_height_);
+        next_check_time_ = context_.holder.get_time() + (fetch ? retry_interval : check_interval);
+        if (fetch) return request_timestamps(*fetch);
+        fetch_.reset();
       });
 }
 
-void TimestampExchange::request_timestamps(Height last_height) {
-  if (std::exchange(requested_height_, last_height) != last_height) {
+std::set<uint32_t> TimestampExchange::list_sources(const Fetch& fetch) const {
+  if (fetch.cause == Fetch::Cause::loss) return context_.list_claiming_holders(fetch.last_height, 0);
+  std::set<uint32_t> indexes = context_.list_claiming_holders(1, fetch.last_height);
+  std::erase_if(indexes, [&](uint32_t index) { return !context_.get_holder(index).is_archive; });
+  return indexes;
+}
+
+void TimestampExchange::request_timestamps(Fetch fetch) {
+  const bool is_loss = fetch.cause == Fetch::Cause::loss;
+  const bool is_same_loss = is_loss && fetch_ && fetch_->cause == fetch.cause;
+  // Only responses for one height can agree, so the height stays until a source prunes it.
+  if (is_same_loss && list_sources(*fetch_) == list_sources(fetch)) fetch = *fetch_;
+  if (std::exchange(fetch_, fetch) != fetch) {
     votes_.clear();
-    context_.holder.runtime.logger.info("fetching the timestamps up to height {} from archives in {} failure domains",
-                                        last_height, domain_count_min_);
+    if (!is_same_loss) {
+      context_.holder.runtime.logger.info("fetching the timestamps up to height {} from {} in {} failure domains",
+                                          fetch.last_height, is_loss ? "holders" : "archives", domain_count_min_);
+    }
   }
-  for (const uint32_t index : context_.list_claiming_holders(1, last_height)) {
-    if (context_.get_holder(index).is_archive) context_.send(index, TimestampsRequest{last_height});
-  }
+  for (const uint32_t index : list_sources(fetch)) context_.send(index, TimestampsRequest{fetch.last_height});
 }
 
 void TimestampExchange::handle_response(uint32_t sender_index, TimestampsResponse response) {
-  if (requested_height_ != response.pruned.timestamps.last_height || !context_.list_sources().contains(sender_index) ||
-      !context_.get_holder(sender_index).is_archive) {
+  if (!fetch_ || fetch_->last_height != response.pruned.timestamps.last_height ||
+      !list_sources(*fetch_).contains(sender_index)) {
     return;
   }
   const Hash response_hash = hash_values(HashDomain("proofledger pruned timestamps"), response);
   votes_[sender_index] = {context_.get_holder(sender_index).failure_domain, response_hash};
   std::set<uint32_t> failure_domains;
+  size_t vote_count = 0;
   for (const auto& [index, vote] : votes_) {
-    if (vote.response_hash == response_hash) failure_domains.insert(vote.failure_domain);
+    if (vote.response_hash != response_hash) continue;
+    failure_domains.insert(vote.failure_domain);
+    ++vote_count;
   }
   if (failure_domains.size() < domain_count_min_) return;
-  requested_height_.reset();
+  // Fewer than a third of the holders lie.
+  if (fetch_->cause == Fetch::Cause::loss && 3 * vote_count < count_holders(context_.holder.chain->membership)) return;
+  fetch_.reset();
   queue_.submit(
       [this, pruned = std::move(response.pruned)] {
         write_pruned_timestamps(context_.holder.runtime.file_system, data_directory_, chain_id_, pruned);
@@ -71,15 +94,12 @@ void TimestampExchange::handle_response(uint32_t sender_index, TimestampsRespons
 }
 
 void TimestampExchange::handle_request(uint32_t sender_index, const TimestampsRequest& request) {
-  if (!context_.get_holder(context_.holder.self_index).is_archive ||
-      context_.get_queued_size(sender_index) > queued_size_max || !served_indexes_.insert(sender_index).second) {
+  if (context_.get_queued_size(sender_index) > queued_size_max || !served_indexes_.insert(sender_index).second) {
     return;
   }
   run_job(
       queue_,
-      [this, request, &index = context_.host.get_timestamp_index()] {
-        return index.read_prefix(request.last_height, context_.outcome_index.get_gap());
-      },
+      [request, &index = context_.host.get_timestamp_index()] { return index.read_prefix(request.last_height); },
       [this, sender_index](Result<PrunedTimestamps> pruned) {
         served_indexes_.erase(sender_index);
         if (!pruned || pruned->timestamps.runs.size() > transferred_run_count_max) return;

@@ -15,14 +15,13 @@ HttpResponse make_not_final_response(Height height) {
   return make_problem_response(404, {"not_found", fmt::format("height {} is not final at this node", height)}, true);
 }
 
-HttpResponse make_block_response(Height height, const Result<BlockHeader>& header, bool is_restoring_history) {
+HttpResponse make_block_response(Height height, const Result<BlockHeader>& header) {
   if (!header && header.error().code == "not_found") return make_not_final_response(height);
   if (!header && header.error().code == "pruned") return make_problem_response(410, header.error(), true);
-  if (!header && is_restoring_history) {
+  if (!header) {
     const Error error{"unavailable", fmt::format("this node has not restored the header of height {} yet", height)};
     return make_problem_response(503, error, true);
   }
-  if (!header) return make_problem_response(500, header.error(), true);
   const boost::json::object object{{"epoch", header->epoch},
                                    {"height", header->height},
                                    {"timestamp_ms", header->timestamp_ms},
@@ -96,11 +95,8 @@ void NodeEndpoints::read_block(std::string_view height_text, bool allows_stale, 
     return respond(make_problem_response(503, {"overloaded", "too many header reads are in progress"}, true));
   }
   ++queued_read_count_;
-  read_queue_.submit(
-      [=, is_restoring = status.is_restoring_history] {
-        respond(make_block_response(*height, header_store->read_header(*height), is_restoring));
-      },
-      [this] { --queued_read_count_; });
+  read_queue_.submit([=] { respond(make_block_response(*height, header_store->read_header(*height))); },
+                     [this] { --queued_read_count_; });
 }
 
 }  // namespace proofledger

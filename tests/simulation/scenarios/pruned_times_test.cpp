@@ -2,6 +2,7 @@
 
 #include "history/timestamp_index.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
+#include "storage/segment_scan.hpp"
 
 namespace proofledger {
 namespace {
@@ -15,7 +16,7 @@ ClusterOptions make_options() {
 
 class PrunedTimesTest : public RetentionTest {
  protected:
-  PrunedTimesTest() : RetentionTest(make_options()) {
+  explicit PrunedTimesTest(const ClusterOptions& options = make_options()) : RetentionTest(options) {
     for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = -10min;
     cluster.run_for(10s);
     wait_for_progress(60s);
@@ -59,6 +60,28 @@ class PrunedTimesTest : public RetentionTest {
     FileSystem& disk = producer.host.get_file_system();
     disk.remove_file("/data/pruned-timestamps");
     disk.sync_directory("/data");
+  }
+
+  void erase_archives() {
+    for (uint32_t index = first_archive_index; index < 8; ++index)
+      cluster.get_member(make_producer_id(index)).restore_disk({});
+    for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  }
+
+  /// Returns the times of the first outcome from `height` on that the running `member` reports, or its error code.
+  std::string query_time(ClusterMember& member, Height height) {
+    const Answer answer = send_query(cluster, member, OutcomesQuery{.first_position = {height, 0}});
+    if (const auto* error = std::get_if<QueryError>(&answer)) return fmt::format("{}", error->code);
+    const OutcomeEntry& entry = std::get<OutcomesAnswer>(answer).entries.at(0);
+    const TimeRange range = entry.time_range.value_or(TimeRange());
+    return fmt::format("{} in [{}, {}]", entry.ledger_time_ms, range.earliest_ms, range.latest_ms);
+  }
+
+  void expect_archive_to_date_like_producer() {
+    const Height height = cluster.get_finalized_height() - 10;
+    const std::string expected = query_time(producer, height);
+    ASSERT_TRUE(std::isdigit(expected.front())) << expected;
+    EXPECT_EQ(query_time(archive, height), expected);
   }
 
   Height step_height = 0;
@@ -118,6 +141,56 @@ TEST_F(PrunedTimesTest, DeletedFileIsFetchedWithoutARestartOrPruning) {
   remove_pruned_timestamps();
   const std::pair times_ms = read_recent_times_ms();
   EXPECT_EQ(times_ms.first, times_ms.second);
+}
+
+TEST_F(PrunedTimesTest, ArchiveWithLostHeadersRefusesUntilThreeHoldersAgree) {
+  wait_until_pruned(producer, step_height + 100);
+  for (const uint32_t index : {0, 1}) cluster.get_member(make_producer_id(index)).restart("forge-results");
+  erase_archives();
+  cluster.run_for(30s);
+  EXPECT_EQ(query_time(archive, cluster.get_finalized_height() - 10), "unavailable");
+  cluster.get_member(make_producer_id(1)).restart();
+  // The archive has banned that producer for its forged results.
+  archive.restart();
+  cluster.run_for(10s);
+  expect_archive_to_date_like_producer();
+}
+
+TEST_F(PrunedTimesTest, RepairedHeadersCountWhileTheFirstBlockStaysLost) {
+  wait_until_pruned(producer, step_height + 100);
+  DiskBackup backup = archive.back_up_disk();
+  backup.indexed_height = 0;
+  erase_archives();
+  cluster.run_for(30s);
+  query_time(archive, cluster.get_finalized_height() - 10);
+  ClusterMember& restored_archive = cluster.get_member(make_producer_id(first_archive_index + 1));
+  restored_archive.restore_disk(backup);
+  restored_archive.host.get_file_system().flip_bit("/data/blocks/00000000000000000001/00000000000000000001.blocks",
+                                                   1600);
+  restored_archive.restart();
+  cluster.run_for(40s);
+  ASSERT_TRUE(archive.get_header_store()->read_header(1));
+  ASSERT_GT(archive.get_number("lost_blocks"), 0);
+  expect_archive_to_date_like_producer();
+}
+
+TEST_F(PrunedTimesTest, ArchiveThatLostTheBlocksBeforeAClockStepDatesLikeAProducer) {
+  for (uint32_t index = first_archive_index; index < 8; ++index) {
+    ClusterMember& member = cluster.get_member(make_producer_id(index));
+    DiskBackup backup = member.back_up_disk();
+    backup.indexed_height = 0;
+    member.restore_disk(backup);
+    FileSystem& disk = member.host.get_file_system();
+    for (const char* extension : {".blocks", ".offsets"}) {
+      for (const auto& [first_height, path] : list_segment_files(disk, "/data/blocks", extension)) {
+        if (first_height <= step_height) disk.remove_file(path);
+      }
+    }
+  }
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.run_for(30s);
+  ASSERT_GT(archive.get_number("lost_blocks"), 0);
+  expect_archive_to_date_like_producer();
 }
 
 }  // namespace
