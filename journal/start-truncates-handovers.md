@@ -7,6 +7,8 @@ peers ran, it was ready in epoch 3. A producer with the same fault regained epoc
 **Cause.** `HandoverStore::load_records()` drops the first damaged record and all later ones, because peers have them. That deletes intact
 records, which matters if no other copy is left.
 
-**Open.** No fix was attempted. It would keep the later records, and write the fetched one in place.
+**Fix.** A start truncates only after the last intact record, and logs the gap. Once the corrupt hand-over is fetched, the retained ones are
+verified against it and appended again, so nothing is overwritten and the file has the chain as a subsequence.
 
-**Test.** `HandoverStoreTest.IntactRecordsSurviveACorruptPredecessor` is expected to fail.
+**Tests.** `IntactRecordsSurviveACorruptPredecessor`, `RetainedRecordsDoNotFollowAnotherPredecessor`, and on real processes
+`test_nodes_combine_the_intact_records_of_their_damaged_files`.

@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
-from harness import ClusterTestCase, send_http_request, wait_until
+from harness import ClusterTestCase, flip_bit, send_http_request, wait_until
+
+PAGE_SIZE = 4096
 
 
 class HandoverRepairTest(ClusterTestCase):
@@ -24,6 +26,30 @@ class HandoverRepairTest(ClusterTestCase):
         code, problem = send_http_request(url)
         self.assertEqual((code, problem.get("code")), (503, "unavailable"))
         self.assertEqual(wait_until("the hand-over is repaired", fetch_deltas), deltas)
+
+    def test_nodes_combine_the_intact_records_of_their_damaged_files(self) -> None:
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        for _ in range(2):
+            cluster.run_command("cluster", "add", "prover")
+        names = [node["name"] for node in cluster.list_nodes()]
+
+        def is_last_epoch_everywhere() -> bool:
+            return all(cluster.fetch_node_status(name)["epoch"] == 2 for name in names)
+
+        wait_until("all nodes have both hand-overs", is_last_epoch_everywhere)
+        cluster.stop()
+        paths = {name: Path(cluster.get_node(name)["data_directory"]) / "handovers" for name in names}
+        content = paths["producer-1"].read_bytes()
+        # Only producer-1 has the second record, and only the others have the first.
+        for path in paths.values():
+            path.write_bytes(content[:PAGE_SIZE])
+        paths["producer-1"].write_bytes(content)
+        flip_bit(paths["producer-1"], 200)
+        cluster.start()
+        wait_until("all nodes have both hand-overs again", is_last_epoch_everywhere)
+        self.assertEqual(paths["producer-1"].read_bytes()[PAGE_SIZE:len(content)], content[PAGE_SIZE:])
+        self.assertIn("hand-over of epoch 0 is corrupt", Path(cluster.get_node("producer-1")["log_file"]).read_text())
+        self.assert_payment_applies(cluster)
 
     def test_scrub_restores_a_deleted_file_and_an_unread_corrupt_record(self):
         cluster = self.workspace.start_cluster(validators=4, provers=1)

@@ -65,7 +65,17 @@ TEST_F(HandoverStoreTest, IntactRecordsSurviveACorruptPredecessor) {
   disk.flip_bit("/data/handovers", 8 * (RecordLog::page_size + 50));
   ASSERT_TRUE(open_store()->append(std::span(handovers).subspan(1, 1)));
   const Epoch epoch = open_store()->get_chain()->membership.epoch;
-  expect_known_failure("a start truncates the file at its first corrupt hand-over", [&] { EXPECT_EQ(epoch, 4); });
+  EXPECT_EQ(epoch, 4);
+  EXPECT_EQ(encode(open_store()->read_handovers(0, SIZE_MAX)), encode(handovers));
+}
+
+TEST_F(HandoverStoreTest, RetainedRecordsDoNotFollowAnotherPredecessor) {
+  for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
+  disk.flip_bit("/data/handovers", 8 * (RecordLog::page_size + 50));
+  const Handover other = chains[1].make_handover(chains[1].get_context().base_header,
+                                                 {.epoch = 1, .validators = {{5, make_test_validator(20)}}});
+  ASSERT_TRUE(open_store()->append({&other, 1}));
+  EXPECT_EQ(open_store()->get_chain()->membership_hash, chains[1].make_next_chain(other).get_context().membership_hash);
 }
 
 TEST_F(HandoverStoreTest, BadSectorOfAHandoverIsNotFatal) {

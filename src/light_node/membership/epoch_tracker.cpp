@@ -39,6 +39,10 @@ EpochTracker::EpochTracker(Dependencies dependencies)
       running_epoch_(chain_->membership.epoch),
       stored_epoch_(running_epoch_) {
   dependencies_.runtime.transport.set_membership(chain_);
+  if (dependencies_.store.has_retained_handovers()) {
+    dependencies_.runtime.logger.warn(
+        "the stored hand-over of epoch {} is corrupt; the later ones apply once a peer sends it", stored_epoch_);
+  }
   bootstrap_.update_attempt(false);
   dependencies_.runtime.scheduler.schedule_periodic(tick_interval, [this] { run_tick(); });
   dependencies_.runtime.scheduler.schedule_periodic(record_scrub_interval, [this] {
@@ -153,7 +157,13 @@ void EpochTracker::append_next_batch() {
         append_queue_,
         [&store = dependencies_.store, batch, replacement = std::move(replacement)]() -> Status {
           if (replacement) PROOFLEDGER_RETURN_IF_ERROR(store.repair_record(*replacement));
-          return batch->handovers.empty() ? Status() : store.append(batch->handovers);
+          if (batch->handovers.empty()) return {};
+          PROOFLEDGER_RETURN_IF_ERROR(store.append(batch->handovers));
+          const std::vector<Handover> retained = store.take_retained_handovers();
+          if (!retained.empty() && store.append(retained)) {
+            batch->handovers.insert(batch->handovers.end(), retained.begin(), retained.end());
+          }
+          return {};
         },
         [this, batch](const Status& status) {
           is_appending_ = false;

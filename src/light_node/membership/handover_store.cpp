@@ -28,6 +28,9 @@ Result<std::unique_ptr<HandoverStore>> HandoverStore::open(FileSystem& file_syst
   if (file_system.exists(store->directory_ / file_name)) {
     PROOFLEDGER_RETURN_IF_ERROR(store->open_log());
     PROOFLEDGER_RETURN_IF_ERROR(store->load_records());
+    if (const std::vector<Handover> handovers = store->take_retained_handovers(); !handovers.empty()) {
+      PROOFLEDGER_RETURN_IF_ERROR(store->append(handovers));
+    }
   }
   return store;
 }
@@ -63,11 +66,13 @@ Status HandoverStore::load_records() {
   uint64_t end_offset = RecordLog::first_record_offset;
   while (const auto record = log_->find_next_record(end_offset)) {
     const auto handover = decode<Handover>(record->payload);
-    if (!handover || handover->delta.epoch != membership.epoch || handover->finality.headers.size() != 1) break;
+    end_offset = record->end_offset;
+    if (!handover || handover->finality.headers.size() != 1) continue;
+    if (handover->delta.epoch > membership.epoch) retained_offsets_[handover->delta.epoch] = record->offset;
+    if (handover->delta.epoch != membership.epoch) continue;
     PROOFLEDGER_RETURN_IF_ERROR(apply_slot_updates(membership, handover->delta));
     base_header = handover->finality.headers.front();
     records_.push_back({record->offset, hash_content(*handover)});
-    end_offset = record->end_offset;
   }
   log_->truncate(std::min(end_offset, log_->get_end_offset()));
   log_->pad_to_page_boundary();
@@ -76,6 +81,25 @@ Status HandoverStore::load_records() {
   return create_epoch_context(*genesis_chain_, std::move(membership), *base_header).map([this](auto chain) {
     chain_ = std::move(chain);
   });
+}
+
+std::vector<Handover> HandoverStore::take_retained_handovers() {
+  std::vector<Handover> handovers;
+  std::shared_ptr<const ChainContext> chain = get_chain();
+  while (const auto entry = retained_offsets_.extract(chain->membership.epoch)) {
+    auto handover = read_value<Handover>(*log_, entry.mapped());
+    if (!handover) break;
+    // After a restore of the cluster, the record may follow another hand-over than the fetched one.
+    auto next_chain = verify_handover(*chain, *handover);
+    if (!next_chain) break;
+    chain = std::move(*next_chain);
+    handovers.push_back(std::move(*handover));
+  }
+  return handovers;
+}
+
+bool HandoverStore::has_retained_handovers() const {
+  return retained_offsets_.upper_bound(get_chain()->membership.epoch) != retained_offsets_.end();
 }
 
 Status HandoverStore::append(std::span<const Handover> handovers) {

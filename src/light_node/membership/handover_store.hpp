@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -10,7 +11,8 @@ namespace proofledger {
 
 /// The file `handovers` of a node: every hand-over from the genesis on, one record each. Blocking and thread-safe.
 ///
-/// Every record can be fetched again from peers, so open() drops the first damaged one and all that follow it.
+/// open() stops at the epoch of the first damaged record, and retains the intact ones after it. Once that hand-over is
+/// appended again, they are appended again too, so the file always has the chain as a subsequence.
 class HandoverStore final : public EpochSource {
  public:
   /// Makes what it finds durable. `genesis_chain` is the context of epoch 0, and must outlive the store.
@@ -20,6 +22,10 @@ class HandoverStore final : public EpochSource {
   /// Verifies `handovers`, of which the first must end the latest epoch, and stores them durably. Stores none if one is
   /// invalid. One call at a time.
   Status append(std::span<const Handover> handovers);
+  /// Returns the valid retained hand-overs that continue the chain, for append(). Not concurrent with append().
+  std::vector<Handover> take_retained_handovers();
+  /// Returns true if a damaged record hides intact ones of later epochs. Not concurrent with append().
+  bool has_retained_handovers() const;
   /// Verifies `handover`, whose epoch has ended, and durably rewrites its record. Not concurrent with append().
   Status repair_record(const Handover& handover);
   /// Restores a deleted file, and reads the next record in cyclic order to find damage. Not concurrent with append().
@@ -54,6 +60,8 @@ class HandoverStore final : public EpochSource {
   /// The file is created with its first record. Readers copy the pointer under `mutex_`.
   std::shared_ptr<RecordLog> log_;
   uint64_t scrubbed_record_count_ = 0;
+  /// The intact records that open() found after a damaged one, by the epoch that they end.
+  std::map<Epoch, uint64_t> retained_offsets_;
 
   /// Never held during I/O.
   mutable std::mutex mutex_;
