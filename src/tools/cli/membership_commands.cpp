@@ -110,8 +110,9 @@ Status query_status_urls(const MembershipOptions& options, ChangeDraft& draft) {
     urls = load_cluster(directory).value_or(Cluster()).list_reachable_urls(NodeRole::producer);
   }
   if (urls.empty()) return {};
-  const Status status = record_offline_members(draft, urls);
-  return options.status_urls.empty() ? Status() : status;
+  const auto result = record_offline_members(draft, urls);
+  if (!options.status_urls.empty()) PROOFLEDGER_RETURN_IF_ERROR(result);
+  return {};
 }
 
 Result<CommandOutput> run_draft(const MembershipOptions& options) {

@@ -148,7 +148,7 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
   };
   if (!check_custody_policy(membership, present)) {
     warnings.push_back({"custody_lost",
-                        "The holders that are online and not new do not satisfy the custody policy. Finality stops "
+                        "The holders that are ready and not new do not satisfy the custody policy. Finality stops "
                         "until more of them attest."});
   } else if (const auto holder = std::ranges::find_if(present, is_indispensable); holder != present.end()) {
     warnings.push_back({"custody_marginal",
@@ -157,7 +157,7 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
   }
   const size_t required_count = count_answering_holders_min(membership);
   const std::string fact =
-      fmt::format("Receipts and reads need {} holders, and {} are online and not new.", required_count, present.size());
+      fmt::format("Receipts and reads need {} holders, and {} are ready and not new.", required_count, present.size());
   if (present.size() < required_count) {
     warnings.push_back({"release_lost", fact + " Both stop until more of them run, and no change can undo that."});
   } else if (present.size() == required_count) {
@@ -165,13 +165,13 @@ void check_holders(const Membership& membership, const NameSet& absent_members, 
   }
   if (!has_endorsement_quorum(membership, endorsements)) {
     warnings.push_back({"restart_marginal",
-                        "The holders that are online and not new are no endorsement quorum. After a power loss or a "
+                        "The holders that are ready and not new are no endorsement quorum. After a power loss or a "
                         "restart of all nodes, finality stops until more of them run."});
   }
   if (std::ranges::all_of(present,
                           [&](const auto& holder) { return membership.producers[holder.producer_index].is_archive; })) {
     warnings.push_back(
-        {"leader_lost", "Every holder that is no archive is offline or new. Finality stops until one of them runs."});
+        {"leader_lost", "Every holder that is no archive is unready or new. Finality stops until one of them runs."});
   }
 }
 

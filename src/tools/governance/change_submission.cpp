@@ -49,6 +49,8 @@ Status check_epoch_open(const EpochSource& epochs, const MembershipDelta& delta)
 struct AbsenceReport {
   boost::json::object members;
   bool is_from_archive = false;
+  /// Those of `members` that are connected, but lack history.
+  std::set<std::string> unready_holders;
 };
 
 std::optional<AbsenceReport> fetch_absent_members(const ChainContext& chain, const std::string& url) {
@@ -66,10 +68,13 @@ std::optional<AbsenceReport> fetch_absent_members(const ChainContext& chain, con
   boost::json::value body = boost::json::parse(response->body, error);
   if (!body.is_object()) return std::nullopt;
   boost::json::object& members = body.get_object();
+  std::set<std::string> unready_holders;
   // A change must not rely on a holder that lacks history.
   for (const char* field_name : {"lagging_holders", "restoring_holders", "stalled_holders"}) {
     std::istringstream names(get_string_member(status, field_name));
-    for (std::string name; std::getline(names, name, ',');) members[name] = 0;
+    for (std::string name; std::getline(names, name, ',');) {
+      if (members.emplace(name, 0).second) unready_holders.insert(name);
+    }
   }
   // An archive has no link to any prover, and so cannot vouch for one.
   const bool is_archive = std::ranges::none_of(chain.leader_candidates, [&](uint32_t index) {
@@ -78,11 +83,15 @@ std::optional<AbsenceReport> fetch_absent_members(const ChainContext& chain, con
   for (uint32_t index = 0; is_archive && index < chain.membership.provers.size(); ++index) {
     members[format_node_id(make_prover_id(index))] = 0;
   }
-  return AbsenceReport{std::move(members), is_archive};
+  return AbsenceReport{std::move(members), is_archive, std::move(unready_holders)};
 }
 
-Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain,
-                                                       const std::vector<std::string>& urls) {
+struct OfflineMembers {
+  std::vector<std::string> names;
+  std::set<std::string> unready_holders;
+};
+
+Result<OfflineMembers> fetch_offline_members(const ChainContext& chain, const std::vector<std::string>& urls) {
   std::vector<std::optional<AbsenceReport>> answers(urls.size());
   run_in_parallel(urls.size(), static_cast<unsigned>(urls.size()),
                   [&](size_t index) { answers[index] = fetch_absent_members(chain, urls[index]); });
@@ -93,13 +102,16 @@ Result<std::vector<std::string>> fetch_offline_members(const ChainContext& chain
                       fmt::join(urls, ", "), chain.membership.epoch);
   }
   // A member needs to reach only one producer.
-  std::vector<std::string> names;
+  OfflineMembers offline;
   for (const auto& member : answers.front()->members) {
     if (std::ranges::all_of(answers, [&](const auto& answer) { return answer->members.contains(member.key()); })) {
-      names.emplace_back(member.key());
+      const std::string& name = offline.names.emplace_back(member.key());
+      if (std::ranges::any_of(answers, [&](const auto& answer) { return answer->unready_holders.contains(name); })) {
+        offline.unready_holders.insert(name);
+      }
     }
   }
-  return names;
+  return offline;
 }
 
 }  // namespace
@@ -136,13 +148,14 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft) {
   return wait_for_epoch(epochs, change.delta.epoch + 1).map([&] { return result->extract_receipt(); });
 }
 
-Status record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls) {
+Result<std::set<std::string>> record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls) {
   const auto deadline = std::chrono::steady_clock::now() + absence_confirmation_duration;
   while (true) {
-    const Status status = fetch_offline_members(*draft.chain, urls).map([&](std::vector<std::string> names) {
-      draft.file.offline_members = std::move(names);
+    auto unready_holders = fetch_offline_members(*draft.chain, urls).map([&](OfflineMembers offline) {
+      draft.file.offline_members = std::move(offline.names);
+      return std::move(offline.unready_holders);
     });
-    if (check_halt_warnings_accepted(draft, {}) || std::chrono::steady_clock::now() >= deadline) return status;
+    if (check_halt_warnings_accepted(draft, {}) || std::chrono::steady_clock::now() >= deadline) return unready_holders;
     std::this_thread::sleep_for(absence_poll_interval);
   }
 }

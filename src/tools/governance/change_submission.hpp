@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "governance/change_file.hpp"
 #include "wallet/wallet.hpp"
 
@@ -17,6 +19,7 @@ Result<Receipt> submit_change(Wallet& wallet, const ChangeDraft& draft);
 /// Sets draft.file.offline_members to the members that the serving producers at `urls` report as absent. Fails if no
 /// producer that is not an archive answers for the draft's epoch. Members look absent just after a start or a change,
 /// so it repeats the query for a few seconds while that would stop the signing.
-Status record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls);
+/// The list includes the running holders that lack history, whose names it returns.
+Result<std::set<std::string>> record_offline_members(ChangeDraft& draft, const std::vector<std::string>& urls);
 
 }  // namespace proofledger

@@ -29,17 +29,34 @@ bool has_release_quorum_with_new_holders(const ChangeDraft& draft) {
   return std::ranges::count(warnings, "release_lost", &ReviewWarning::code) == 0;
 }
 
+Status check_local_warnings(const ChangeDraft& draft, std::vector<std::string> accepted_warnings) {
+  if (has_release_quorum_with_new_holders(draft)) accepted_warnings.emplace_back("release_lost");
+  return check_halt_warnings_accepted(draft, accepted_warnings);
+}
+
+/// Fails with "not_ready" if only `unready_holders`, which `draft` lists as offline, cause the unaccepted warnings.
+Status check_draft(ChangeDraft draft, const std::vector<std::string>& accepted_warnings,
+                   const std::set<std::string>& unready_holders) {
+  Status status = check_local_warnings(draft, accepted_warnings);
+  if (status || unready_holders.empty()) return status;
+  std::erase_if(*draft.file.offline_members, [&](const std::string& name) { return unready_holders.contains(name); });
+  if (!check_local_warnings(draft, accepted_warnings)) return status;
+  return make_error("not_ready",
+                    "the change needs holders that run, but are catching up or restoring their history: {}. Repeat it "
+                    "once they are ready; until then it has the warning {}",
+                    fmt::join(unready_holders, ", "), status.error().code);
+}
+
 Result<ChangeDraft> sign_edit(const LocalGovernance& governance, MembershipEdit edit) {
   edit.is_development_cluster = true;
   auto draft = draft_change(governance.wallet.get_client().get_epochs(), edit);
   PROOFLEDGER_RETURN_IF_ERROR(draft);
+  std::set<std::string> unready_holders;
   // Without an answer, the draft has the warning offline_members_unknown.
   if (const auto urls = governance.cluster.list_reachable_urls(NodeRole::producer); !urls.empty()) {
-    std::ignore = record_offline_members(*draft, urls);
+    unready_holders = record_offline_members(*draft, urls).value_or(unready_holders);
   }
-  std::vector<std::string> accepted_warnings = governance.accepted_warnings;
-  if (has_release_quorum_with_new_holders(*draft)) accepted_warnings.emplace_back("release_lost");
-  PROOFLEDGER_RETURN_IF_ERROR(check_halt_warnings_accepted(*draft, accepted_warnings));
+  PROOFLEDGER_RETURN_IF_ERROR(check_draft(*draft, governance.accepted_warnings, unready_holders));
   for (const KeySeed& seed : governance.governance_keys)
     PROOFLEDGER_RETURN_IF_ERROR(draft->add_signature(SigningKey(seed)));
   PROOFLEDGER_RETURN_IF_ERROR(
