@@ -256,10 +256,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
 - [lost-certificates-stall-restoration](lost-certificates-stall-restoration.md): A lost certificate segment stalls the restoration of history
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
-- [lost-header-above-snapshot](lost-header-above-snapshot.md): Open: a corrupt header at or above the newest snapshot halts a restored cluster
+- [lost-header-above-snapshot](lost-header-above-snapshot.md): A corrupt header at or above the newest snapshot halted a restored cluster
+- [lost-header-answered-500](lost-header-answered-500.md): `getBlock` answered 500 for a lost header
 - [lost-header-blocks-catch-up](lost-header-blocks-catch-up.md): One header that no node had blocked every catch-up
 - [lost-header-lifts-removal-guard](lost-header-lifts-removal-guard.md): A damaged header allowed the removal of the only holder of final blocks
-- [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): Open: an archive with lost headers misdates later blocks
+- [lost-headers-misdate-blocks](lost-headers-misdate-blocks.md): An archive with lost headers misdated later blocks
 - [lost-headers-stop-statements](lost-headers-stop-statements.md): Lost headers stopped all later statements
 - [lost-start-id](lost-start-id.md): A lost start id voided intact voting records
 - [lying-validator-locks-order-tip](lying-validator-locks-order-tip.md): Open: one lying validator makes a recovery lock blocks that cannot be finalized

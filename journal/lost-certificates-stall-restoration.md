@@ -5,6 +5,12 @@
 **Symptom.** The only current holder lacked a `.certificates` segment. Four restored holders stayed unready for the 70 to 90 s observed (2 of 2 runs), although the
 validators had the certificates. Copying a validator's segment repaired it.
 
-**Likely cause.** The holder claims blocks that it cannot prove. It omits only those with a damaged header.
+**Cause.** Holders asked only holders for proofs, and the survivor claimed blocks that it could not prove.
 
-**Open.** No fix was tried, and there is no test yet.
+**Fix.** Holders [ask validators too](lost-header-above-snapshot.md). A holder omits from its claim every block without a readable finality proof,
+which replaces the rule for damaged headers. The removal guard still counts those blocks.
+
+**Failed attempt.** Omitting them at once made the restored holders of the tester's script ready in the middle of the repair, and then discard their indexes.
+The claim now stays until two consecutive checks find no progress.
+
+**Tests.** `LostCertificateSegmentDoesNotStallRestoredHolders` and `RestoredHoldersDoNotWaitForCertificatesThatNoNodeHas`.

@@ -1,4 +1,4 @@
-# Open: a corrupt header at or above the newest snapshot halts a restored cluster
+# A corrupt header at or above the newest snapshot halted a restored cluster
 
 **Found by.** A model tester of the node fixes, on real processes.
 
@@ -10,11 +10,11 @@ running holder had the blocks 8149 to 8299, although the survivor stored them.
 cannot pass it. Holders repair headers only from holders, and do not compute them again. A holder claims final blocks only as far as it has
 replayed or indexed them, and `diagnose` counts the claims.
 
-**Not attempted,** for lack of time. Holders could request the header from validators, or compute it from its block and check it against
-the next header.
+**Fix.** A holder whose repair is stalled sends each request to one of its subscribed validators too, and verifies the proof like any other.
+The holders without subscribers then get the header from it. A validator sends each holder at most two proofs a second, since its votes share the uplink.
 
-**Workaround.** [Copy a validator's segment](../docs/recovery.md#headers) to the stopped survivor. That resumed all three clusters.
+**Still open.** A header of a closed segment that no node has is not computed again from its block, and `diagnose` is unchanged then.
+`HeaderThatNoNodeHasIsComputedFromItsBlock` is expected to fail.
 
-**Test.** `CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster` has one expected failure for the halt and one for the wrong
-report. It also checks that a validator's copy of the header resumes the chain.
-It empties the survivor's index, because a run whose index covered the later blocks halted without the wrong report.
+**Tests.** `CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster` and `ValidatorsRepairTheHeaderOfAHolderWithAnIntactIndex`.
+`OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved` now has validators that prune, since they would repair its header.

@@ -20,4 +20,4 @@ waited for them indefinitely. A holder now omits those blocks from its claim whi
 
 **Cost.** While a header is lost, each node that repairs it receives one unused proof of 512 headers a second. The lost header is not
 computed again from its block. Copy counts omit the unclaimed blocks as they omit the lost header's. So did the guard of a removal,
-which [lost data](lost-header-lifts-removal-guard.md). A header [at or above the newest snapshot](lost-header-above-snapshot.md) still halts the chain.
+which [lost data](lost-header-lifts-removal-guard.md). A header [at or above the newest snapshot](lost-header-above-snapshot.md) halts the chain unless a validator has it.

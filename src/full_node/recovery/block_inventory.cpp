@@ -13,8 +13,22 @@ struct CheckResult {
   HeightSet missing_heights;
   /// The heights that have a block, but no readable header.
   HeightSet unverified_heights;
-  std::map<Height, uint64_t> unprovable_counts;
+  HeightSet unprovable_heights;
 };
+
+/// Returns those of `heights` whose finality proof needs a damaged header or certificate. Blocking.
+HeightSet find_unprovable_heights(const HeaderStore& store, const HeightSet& heights) {
+  HeightSet unprovable_heights;
+  if (!store.find_damaged_height(0)) return unprovable_heights;
+  for (const HeightInterval& interval : heights) {
+    for (Height height = interval.lower(); height < interval.upper();) {
+      const auto proof = store.read_finality_proof(height, 1);
+      if (!proof && proof.error().code == "corrupt") unprovable_heights += HeightInterval(height, height + 1);
+      height += proof ? proof->headers.size() : 1;
+    }
+  }
+  return unprovable_heights;
+}
 
 /// Checks from `first_height` to the last block of the next segment that has one, or to `height_max`. Blocking.
 CheckResult check_next_segment(const RecoveryContext& context, Height first_height, Height height_max) {
@@ -29,10 +43,8 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
       result.missing_heights -= HeightInterval(key.height, key.height + 1);
     }
   }
-  for (const HeightInterval& interval : result.missing_heights) {
-    if (const uint64_t count = count_unprovable_headers(context.header_store, interval.lower()); count != 0)
-      result.unprovable_counts.emplace(interval.lower(), count);
-  }
+  result.unprovable_heights = find_unprovable_heights(
+      context.header_store, HeightSet(HeightInterval(first_height, result.last_height + 1)) - result.missing_heights);
   return result;
 }
 
@@ -80,12 +92,19 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
         mark_missing(result.missing_heights - known_heights - HeightInterval(0, get_pruned_height() + 1));
         unverified_heights_ -= result.missing_heights;
         unverified_heights_ += result.unverified_heights;
-        unprovable_counts_.erase(unprovable_counts_.upper_bound(previous_height),
-                                 unprovable_counts_.upper_bound(result.last_height));
-        unprovable_counts_.insert(result.unprovable_counts.begin(), result.unprovable_counts.end());
+        update_unprovable_heights(HeightInterval(previous_height + 1, result.last_height + 1),
+                                  result.unprovable_heights);
         on_done(result.last_height);
         context_.holder.request_update();
       });
+}
+
+void BlockInventory::update_unprovable_heights(const HeightInterval& checked_heights, const HeightSet& heights) {
+  unprovable_heights_ -= HeightSet(checked_heights) - heights;
+  // Other holders take unclaimed blocks for lost, so the claim stays while the repair makes progress.
+  if ((unproven_heights_ & checked_heights) == heights) unprovable_heights_ += heights;
+  unproven_heights_ -= checked_heights;
+  unproven_heights_ += heights;
 }
 
 void BlockInventory::handle_finalized(Height height) {
@@ -133,11 +152,7 @@ std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
 }
 
 HeightSet BlockInventory::list_unprovable_heights() const {
-  HeightSet heights;
-  for (const auto& [height, count] : unprovable_counts_) {
-    if (is_height_damaged(context_.header_store, height)) heights += HeightInterval(height - count, height);
-  }
-  return heights;
+  return context_.header_store.find_damaged_height(0) ? unprovable_heights_ : HeightSet();
 }
 
 HeightRange BlockInventory::get_unprovable_range() const {

@@ -37,16 +37,20 @@ class BlockInventory {
 
  private:
   Height get_pruned_height() const;
-  /// Returns the heights whose intact headers have no finality proof, because a later header is damaged.
+  /// Returns the heights whose intact headers have no finality proof, because a certificate or later header is damaged.
   HeightSet list_unprovable_heights() const;
+  /// `heights` are those of `checked_heights` that have a block, but no finality proof.
+  void update_unprovable_heights(const HeightInterval& checked_heights, const HeightSet& heights);
   /// Checks some heights from `previous_height` + 1, at most up to `height_max`, and passes the last one to `on_done`.
   void check_heights(Height previous_height, Height height_max, std::function<void(Height)> on_done);
 
   const RecoveryContext& context_;
   JobQueue& queue_;
   HeightSet missing_heights_;
-  /// The nonzero results of count_unprovable_headers(), by the height of the damaged header.
-  std::map<Height, uint64_t> unprovable_counts_;
+  /// The stored heights that had no finality proof at their last check.
+  HeightSet unproven_heights_;
+  /// Those of them whose segment had no repair between two consecutive checks.
+  HeightSet unprovable_heights_;
   /// The heights that have a block on disk, but were marked missing because their header was unreadable.
   HeightSet unverified_heights_;
   HeightSet omitted_heights_;

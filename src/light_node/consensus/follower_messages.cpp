@@ -112,6 +112,10 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           [&](FinalityRequest& request) {
             if (is_downstream && guard_.try_admit(peer))
               finality_.serve_finality(peer, request, /*skips_damage=*/header_repairer_.is_stalled());
+            if (is_upstream && !is_downstream && peer.role == NodeRole::producer &&
+                request.first_height > headers_.get_pruned_height() && guard_.try_admit_repair(peer)) {
+              finality_.serve_finality(peer, request, /*skips_damage=*/false);
+            }
             return Status();
           }},
       *message);

@@ -51,7 +51,8 @@ void HeaderRepairer::request_next_proof() {
     return;
   }
   if (upstreams.empty()) return;
-  std::erase_if(asked_peers_, [&](NodeId peer) { return !upstreams.contains(peer); });
+  std::erase_if(asked_peers_,
+                [&](NodeId peer) { return !upstreams.contains(peer) && !context_.links.is_downstream(peer); });
   if (useful_peer_ && upstreams.contains(*useful_peer_) && continuation_count_ < continuation_count_max &&
       is_height_damaged(store_, continuation_height_)) {
     ++continuation_count_;
@@ -96,6 +97,17 @@ void HeaderRepairer::send_request(NodeId peer, Height height) {
   ++unanswered_count_;
   deadline_ = context_.get_time() + request_timeout;
   context_.send(peer, FinalityRequest{height});
+  if (const auto validator = select_validator()) {
+    asked_peers_.insert(*validator);
+    context_.send(*validator, FinalityRequest{height});
+  }
+}
+
+std::optional<NodeId> HeaderRepairer::select_validator() const {
+  if (context_.self.role != NodeRole::producer) return std::nullopt;
+  const std::vector<NodeId> validators = context_.links.list_subscribers();
+  if (is_stalled() && !validators.empty()) return validators[context_.runtime.random.draw_uint64() % validators.size()];
+  return useful_peer_ && std::ranges::binary_search(validators, *useful_peer_) ? useful_peer_ : std::nullopt;
 }
 
 bool HeaderRepairer::is_expected(NodeId sender, const FinalityProof& proof) const {

@@ -45,6 +45,9 @@ class HeaderRepairer {
   /// Adds an upstream to `search.asked_peers`, which must lack one, and returns it.
   NodeId select_peer(Search& search);
   void send_request(NodeId peer, Height height);
+  /// Returns the subscriber that a holder asks in addition to an upstream: a random one while the repair is stalled,
+  /// and otherwise `useful_peer_`, if that is a subscriber.
+  std::optional<NodeId> select_validator() const;
 
   ConsensusContext& context_;
   HeaderStore& store_;

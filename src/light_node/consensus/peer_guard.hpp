@@ -15,6 +15,9 @@ class PeerGuard {
   /// Returns true if `peer` may have one more request answered, or one more signature checked that may be useless.
   bool try_admit(NodeId peer) { return peers_[peer].limiter.try_admit(scheduler_.get_time()); }
 
+  /// Returns true if a validator may send the holder `peer` one more finality proof. Its votes share that uplink.
+  bool try_admit_repair(NodeId peer) { return peers_[peer].repair_limiter.try_admit(scheduler_.get_time()); }
+
   /// For a peer that sent what no honest node sends.
   void ban_peer(NodeId peer) { peers_[peer].ban_end = scheduler_.get_time() + ban_duration; }
 
@@ -28,6 +31,7 @@ class PeerGuard {
 
   struct PeerState {
     RateLimiter limiter{5ms, 64};
+    RateLimiter repair_limiter{500ms, 4};
     TimePoint ban_end = TimePoint::min();
   };
 

@@ -1,6 +1,7 @@
 #include "overlay/links.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace proofledger {
 namespace {
@@ -91,6 +92,11 @@ Status Links::admit_fallback_subscriber(NodeId peer) {
 
 bool Links::is_downstream(NodeId peer) const {
   return subscribers_.contains(peer) || (self_.role == NodeRole::producer && peer.role == NodeRole::producer);
+}
+
+std::vector<NodeId> Links::list_subscribers() const {
+  const auto peers = std::views::keys(subscribers_);
+  return {peers.begin(), peers.end()};
 }
 
 void Links::send(NodeId peer, const SharedBytes& message) const {

@@ -44,6 +44,8 @@ class Links {
   bool is_upstream(NodeId peer) const { return upstreams_.contains(peer); }
   /// Returns true if `peer` may send votes, challenges and requests.
   bool is_downstream(NodeId peer) const;
+  /// Ascending.
+  std::vector<NodeId> list_subscribers() const;
   size_t get_subscriber_count() const { return subscribers_.size(); }
   size_t get_direct_subscriber_count() const { return direct_subscribers_.size(); }
 

@@ -15,8 +15,4 @@ std::optional<Height> find_damaged_range_start(const HeaderStore& store, Height 
 /// since the last call. Never waits for I/O.
 std::optional<Height> take_demanded_height(HeaderStore& store, Height previous_height);
 
-/// Returns the number of intact headers directly below `height` that have no finality proof because the header at
-/// `height` is damaged. Blocking.
-uint64_t count_unprovable_headers(const HeaderStore& store, Height height);
-
 }  // namespace proofledger

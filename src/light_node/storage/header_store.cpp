@@ -207,17 +207,6 @@ class SegmentedHeaderStore final : public HeaderStore {
     return taken_height_;
   }
 
-  uint64_t count_unprovable_headers(Height height) const {
-    Cursor cursor;
-    if (const auto entry = read_entry(height, cursor); entry || entry.error().code != "corrupt") return 0;
-    Height first_height = height;
-    for (; first_height > pruned_height_ + 1; --first_height) {
-      const auto entry = read_entry(first_height - 1, cursor);
-      if (!entry || entry->record.has_certificate()) break;
-    }
-    return height - first_height;
-  }
-
   bool is_height_damaged(Height height) const {
     const std::lock_guard lock(damage_mutex_);
     return damaged_heights_.contains(height) || height == taken_height_;
@@ -572,10 +561,6 @@ std::optional<Height> find_damaged_range_start(const HeaderStore& store, Height 
 
 std::optional<Height> take_demanded_height(HeaderStore& store, Height previous_height) {
   return dynamic_cast<SegmentedHeaderStore&>(store).take_demanded_height(previous_height);
-}
-
-uint64_t count_unprovable_headers(const HeaderStore& store, Height height) {
-  return dynamic_cast<const SegmentedHeaderStore&>(store).count_unprovable_headers(height);
 }
 
 std::optional<Height> take_uncertified_height(HeaderStore& store) {

@@ -7,11 +7,11 @@ namespace {
 constexpr Height segment_height_count = 256;
 constexpr size_t header_record_size = 256;
 
-ClusterOptions make_lost_header_options() {
+ClusterOptions make_lost_header_options(uint64_t header_retention_count = 32) {
   ClusterOptions options;
   options.settings.producer.snapshot_interval_transactions = 500;
   options.settings.consensus.header_segment_height_count = segment_height_count;
-  options.settings.consensus.header_retention_count = 32;
+  options.settings.consensus.header_retention_count = header_retention_count;
   return options;
 }
 
@@ -29,9 +29,10 @@ class LostHeaderTest : public LoadedClusterTest {
   explicit LostHeaderTest(const ClusterOptions& options = make_lost_header_options()) : LoadedClusterTest(options) {
     cluster.stop_load();
     cluster.start_load({.transactions_per_second = 40});
+    const Height height_min = std::max<Height>(HeaderStore::recent_header_count + segment_height_count,
+                                               options.settings.consensus.header_segment_height_count);
     cluster.wait_until(
-        "the first segment has no recent header",
-        [&] { return cluster.get_finalized_height() > HeaderStore::recent_header_count + segment_height_count + 16; },
+        "the first segment has no recent header", [&] { return cluster.get_finalized_height() > height_min + 16; },
         240s);
     cluster.stop_load();
     cluster.run_for(2s);
@@ -117,23 +118,70 @@ TEST_F(LostHeaderTest, LostRangeDoesNotDelayTheRepairOfALowerHeader) {
   wait_for_headers(first_holder, 20, 30);
 }
 
-/// One holder has every final block and one corrupt header, which only the validators have. The other holders are
-/// restored from `old_backup`.
+/// All holders are restored from `old_backup`, except `first_holder`, which loses its first certificate segment.
+class LostCertificatesTest : public LostHeaderTest {
+ protected:
+  /// No proof of 512 headers from one of the 1,024 tracked damaged heights may end in the next segment.
+  static constexpr Height lost_height_count = 2048;
+
+  explicit LostCertificatesTest(uint64_t header_retention_count = 32)
+      : LostHeaderTest(make_options(header_retention_count)) {
+    for (ClusterMember* holder : holders)
+      holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
+    first_holder.host.get_file_system().remove_file(
+        "/data/headers/00000000000000000001/00000000000000000001.certificates");
+    // The restored holders have skipped that segment, as they do once the repair of `first_holder` has stalled.
+    const auto open_store = [&](ClusterMember& member) {
+      return HeaderStore::open(member.host.get_file_system(), "/data/headers", cluster.get_chain(), lost_height_count)
+          .value();
+    };
+    const FinalityProof proof = open_store(first_holder)->read_finality_proof(lost_height_count + 1, 1).value();
+    for (ClusterMember* holder : holders) {
+      if (holder != &first_holder) open_store(*holder)->append(proof);
+    }
+    start_holders();
+  }
+
+  static ClusterOptions make_options(uint64_t header_retention_count) {
+    ClusterOptions options = make_lost_header_options(header_retention_count);
+    options.settings.consensus.header_segment_height_count = lost_height_count;
+    return options;
+  }
+};
+
+TEST_F(LostCertificatesTest, RestoredHoldersDoNotWaitForCertificatesThatNoNodeHas) {
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+}
+
+/// The validators keep all headers.
+class ValidatorOnlyCertificatesTest : public LostCertificatesTest {
+ protected:
+  ValidatorOnlyCertificatesTest() : LostCertificatesTest(0) {}
+};
+
+TEST_F(ValidatorOnlyCertificatesTest, LostCertificateSegmentDoesNotStallRestoredHolders) {
+  cluster.wait_until_ready(60s);
+  cluster.run_for(30s);
+  for (ClusterMember* holder : holders) expect_complete_history(cluster, *holder);
+}
+
+/// One holder has every final block and one corrupt header, which only the validators have, unless they prune. The
+/// other holders are restored from `old_backup`.
 class ValidatorOnlyHeaderTest : public LostHeaderTest {
  protected:
   static constexpr Height corrupt_height = 200;
 
-  explicit ValidatorOnlyHeaderTest(uint64_t snapshot_interval_transactions = 500)
-      : LostHeaderTest(make_options(snapshot_interval_transactions)) {
+  explicit ValidatorOnlyHeaderTest(uint64_t snapshot_interval_transactions = 500, uint64_t header_retention_count = 0)
+      : LostHeaderTest(make_options(snapshot_interval_transactions, header_retention_count)) {
     for (ClusterMember* holder : holders)
       holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
     corrupt_headers(first_holder, corrupt_height, corrupt_height);
   }
 
-  static ClusterOptions make_options(uint64_t snapshot_interval_transactions) {
-    ClusterOptions options = make_lost_header_options();
+  static ClusterOptions make_options(uint64_t snapshot_interval_transactions, uint64_t header_retention_count) {
+    ClusterOptions options = make_lost_header_options(header_retention_count);
     options.settings.producer.snapshot_interval_transactions = snapshot_interval_transactions;
-    options.settings.consensus.header_retention_count = 0;
     options.chain.governance_key_count = 1;
     return options;
   }
@@ -146,15 +194,21 @@ class ValidatorOnlyHeaderTest : public LostHeaderTest {
     replacement.start_if_stopped();
   }
 
-  /// Stops `first_holder`, and repairs its header at `corrupt_height` with a validator's proof.
-  void copy_validator_header() {
-    const FinalityProof proof = get_validator(0).get_header_store()->read_finality_proof(corrupt_height, 30).value();
+  /// Stops `first_holder`, and repairs its header at `corrupt_height` with `intact_proof`.
+  void restore_header() {
     first_holder.restore_disk(first_holder.back_up_disk());
-    ASSERT_EQ(open_header_store(first_holder)->repair_headers(proof), 1);
+    ASSERT_EQ(open_header_store(first_holder)->repair_headers(intact_proof), 1);
   }
+
+  const FinalityProof intact_proof = first_holder.get_header_store()->read_finality_proof(corrupt_height, 30).value();
 };
 
-TEST_F(ValidatorOnlyHeaderTest, OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved) {
+class PrunedValidatorHeaderTest : public ValidatorOnlyHeaderTest {
+ protected:
+  PrunedValidatorHeaderTest() : ValidatorOnlyHeaderTest(500, 32) {}
+};
+
+TEST_F(PrunedValidatorHeaderTest, OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved) {
   start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
@@ -170,7 +224,7 @@ TEST_F(ValidatorOnlyHeaderTest, OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved
   wait_for_progress();
   ASSERT_EQ(cluster.get_final_epoch(), 1);
 
-  copy_validator_header();
+  restore_header();
   first_holder.start_if_stopped();
   cluster.wait_until("the removal is final", [&] { return cluster.get_final_epoch() == 2; }, 60s);
   for (const uint32_t index : {1, 2, 3})
@@ -194,11 +248,32 @@ TEST_F(HeaderAboveSnapshotTest, CorruptHeaderAboveTheNewestSnapshotDoesNotHaltAR
   const bool is_ready = first_holder.get_status().is_ready;
   const Height last_unavailable_height = first_holder.get_number("last_unavailable_height");
   ASSERT_EQ(count_stored_blocks(cluster, first_holder, final_height), final_height);
-  expect_known_failure("replay stops at the corrupt header", [&] { EXPECT_TRUE(is_ready); });
-  expect_known_failure("stored blocks above the corrupt header are reported as unavailable",
-                       [&] { EXPECT_LE(last_unavailable_height, corrupt_height); });
+  EXPECT_TRUE(is_ready);
+  EXPECT_LE(last_unavailable_height, corrupt_height);
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+}
 
-  copy_validator_header();
+TEST_F(HeaderAboveSnapshotTest, ValidatorsRepairTheHeaderOfAHolderWithAnIntactIndex) {
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  cluster.run_for(30s);
+  for (ClusterMember* holder : holders) expect_complete_history(cluster, *holder);
+}
+
+class LostHeaderAboveSnapshotTest : public ValidatorOnlyHeaderTest {
+ protected:
+  LostHeaderAboveSnapshotTest() : ValidatorOnlyHeaderTest(1'000'000, 32) {}
+};
+
+TEST_F(LostHeaderAboveSnapshotTest, HeaderThatNoNodeHasIsComputedFromItsBlock) {
+  start_holders();
+  cluster.run_for(60s);
+  const bool is_ready = first_holder.get_status().is_ready;
+  expect_known_failure("replay stops at a header that no node has", [&] { EXPECT_TRUE(is_ready); });
+
+  restore_header();
   start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
