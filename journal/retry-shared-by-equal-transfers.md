@@ -26,5 +26,8 @@ whose retry executed if both first attempts were lost.
 `possible_duplicate`, which names the outcome. Two retries can have equal bytes, and the second then prints no notice of a repeat.
 
 **After the fix.** A model tester of the retries found that `transfer --legs` without a cosigner printed no attempt id, because it was taken for a deal
-(`test_uncosigned_legs_print_an_attempt_id`). The tester also showed the cost of a rotated key with `supply issue`. No fix was tried for that; the error now names it
-(`test_retry_recognizes_an_earlier_retry_after_a_key_rotation`, an expected failure).
+(`test_uncosigned_legs_print_an_attempt_id`). The tester also showed the cost of a rotated key with `supply issue`. The command tested only the wallet's current key.
+It now tests all that it has, so the unchanged command succeeds (`test_retry_recognizes_an_earlier_retry_after_a_key_rotation`, which fails without that).
+
+**Open.** Without the old key, a salted signature looks random. A public mark needs bits that a transaction with a caller's reference lacks, and a short one would at times report
+another payment as the caller's (`test_retry_with_only_the_new_key_recognizes_an_earlier_retry`, an expected failure).

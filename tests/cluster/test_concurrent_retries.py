@@ -81,6 +81,18 @@ class ConcurrentRetryTest(CurrencyCase):
         self.run_command("key", "rotate", wallet=8, new_key_file=self.get_path("8.key"))
         output = self.cluster.start_command(*retry).wait_for_result()
         self.assertEqual(self.get_balance(9), "1000001.00")
+        self.assertEqual(output.get("outcome"), "applied", output)
+        self.assertEqual(self.run_command(*retry, key_file=self.get_path("8.key"))["outcome"], "applied")
+        self.assert_error(self.cluster.run_command(*retry[:-1], "cd" * 8, expected_exit_code=1), "possible_duplicate")
+
+    def test_retry_with_only_the_new_key_recognizes_an_earlier_retry(self):
+        retry = ("transfer", "--from", 10, "--to", 11, "--amount", 1, "--reference", "top-up", "--nonce", 50,
+                 "--attempt", "ab" * 8)
+        self.run_command(*retry)
+        self.run_command("key", "rotate", wallet=10, new_key_file=self.get_path("10.key"))
+        self.assertEqual(self.run_command(*retry)["outcome"], "applied")
+        output = self.cluster.start_command(*retry, key_file=self.get_path("10.key")).wait_for_result()
+        self.assertEqual(self.get_balance(10), "999999.00")
         with expect_known_failure("only the key of a retry can recognize its attempt id"):
             self.assertNotEqual(output.get("error", {}).get("code"), "possible_duplicate")
 

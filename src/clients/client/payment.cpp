@@ -94,12 +94,13 @@ Result<SubmissionResult> resolve_given_nonce(const Transaction& transaction, Sub
 
 Result<SubmissionResult> check_attempt_id(const std::optional<AttemptId>& attempt_id, SubmissionResult result) {
   if (!attempt_id || !result.is_repeat || get_attempt_id(result.transaction) == *attempt_id) return result;
-  return make_error("possible_duplicate",
-                    "an equal transaction that is not attempt {} used nonce {} of wallet {}, and has the outcome {} at "
-                    "height {}; this one had no effect. That is another payment only if this attempt id is the last "
-                    "that the first command printed, every retry had that id, and the key has not been rotated since",
-                    format_hex(*attempt_id), result.transaction.nonce, result.transaction.sender,
-                    get_outcome_name(result.get_record().outcome), result.get_height());
+  return make_error(
+      "possible_duplicate",
+      "an equal transaction that is not attempt {} used nonce {} of wallet {}, and has the outcome {} at "
+      "height {}; this one had no effect. That is another payment only if this attempt id is the last "
+      "that the first command printed, every retry had that id, and none was signed with a key that this command lacks",
+      format_hex(*attempt_id), result.transaction.nonce, result.transaction.sender,
+      get_outcome_name(result.get_record().outcome), result.get_height());
 }
 
 Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& key, const OperationRequest& request) {
@@ -123,9 +124,8 @@ Result<SubmissionResult> send_operation_once(Client& client, const SigningKey& k
     return send(*request.nonce, NonceOrigin::caller)
         .and_then(std::bind_front(resolve_given_nonce, std::cref(transaction)))
         .and_then([&](SubmissionResult result) -> Result<SubmissionResult> {
-          const bool is_own_retry = request.attempt_id && result.transaction == sign_retry(result.transaction, chain_id,
-                                                                                           key, *request.attempt_id);
-          if (is_own_retry) return result;
+          if (request.attempt_id && is_signed_retry(result.transaction, chain_id, key, *request.attempt_id))
+            return result;
           return check_attempt_id(request.attempt_id, std::move(result));
         });
   }

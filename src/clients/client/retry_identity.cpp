@@ -81,4 +81,9 @@ Transaction sign_retry(Transaction retry, const Hash& chain_id, const SigningKey
   return retry;
 }
 
+bool is_signed_retry(const Transaction& transaction, const Hash& chain_id, const SigningKey& key,
+                     const AttemptId& attempt_id) {
+  return transaction == sign_retry(transaction, chain_id, key, attempt_id);
+}
+
 }  // namespace proofledger

@@ -33,5 +33,8 @@ using AttemptId = FixedBytes<8, struct AttemptIdTag>;
 AttemptId get_attempt_id(const Transaction& first_attempt);
 /// Returns `retry` with a signature whose salt is `attempt_id`.
 Transaction sign_retry(Transaction retry, const Hash& chain_id, const SigningKey& key, const AttemptId& attempt_id);
+/// Returns true if sign_retry() has made `transaction` with these arguments. No other key can test that.
+bool is_signed_retry(const Transaction& transaction, const Hash& chain_id, const SigningKey& key,
+                     const AttemptId& attempt_id);
 
 }  // namespace proofledger

@@ -56,12 +56,26 @@ Result<KeySeed> find_signer_key(const WalletConnection& connection, const Operat
                     format_hex(state->account.key), account_id);
 }
 
+/// Tests every key of the command, because the one that signed `transaction` may have been rotated since.
+bool is_own_retry(const WalletConnection& connection, const OperationOptions& options, const Transaction& transaction) {
+  const auto is_signer = [&](const Result<KeySeed>& seed) {
+    return seed && options.attempt_id &&
+           is_signed_retry(transaction, connection.client->get_chain().chain_id, SigningKey(*seed),
+                           *options.attempt_id);
+  };
+  return std::ranges::any_of(options.key_files, is_signer, read_key_file) ||
+         is_signer(load_wallet_key({.connection = options.wallet.connection, .account_id = transaction.sender}));
+}
+
 Result<SubmissionResult> sign_and_send(const OperationOptions& options, const WalletConnection& connection,
                                        OperationRequest request) {
   const auto find_original = [&](const Error& refusal) {
     Wallet sender = connection.make_wallet(request.sender);
     return find_earlier_result(sender, {request.sender, request.nonce.value(), 0, request.operation}, refusal)
-        .and_then(std::bind_front(check_attempt_id, request.attempt_id));
+        .and_then([&](const SubmissionResult& result) {
+          return is_own_retry(connection, options, result.transaction) ? result
+                                                                       : check_attempt_id(request.attempt_id, result);
+        });
   };
   std::vector<AccountId> signers = list_cosigners(request.sender, request.operation);
   signers.insert(signers.begin(), request.sender);
