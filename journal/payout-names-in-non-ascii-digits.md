@@ -9,5 +9,10 @@
 **Failed attempt.** A separator was kept between any two Unicode numerals. A model tester of the payouts showed that version 0.2.0 then
 missed the key of every such name, even `۱۴۰۵/۱۰`, and paid the file again. A second payment cannot be undone and an omitted one can, so the change was reverted.
 
-**Open.** A fix needs a second hash of the name in the log. `DifferentlyGroupedNonAsciiDigitsAreDistinct` has the expected failure,
+**Fix.** The key stays, and the entry's expiry height, which 0.2.0 does not read, has a digest of the grouping. Only a second name with the same key and another
+digest gets a key of its own. Version 0.2.0 takes that name for the first, as it always did.
+
+**Test.** `test_names_with_differently_grouped_non_ascii_digits_are_two_payouts` fails without the fix. `EntriesKeepEachGroupingDistinctInEverySpelling` covers the encoding.
+
+**Open.** Version 0.2.0 wrote the same entry for both names, so nothing can separate its payouts. `FindsTheKeyOfVersion020ForNonAsciiDigits` has the expected failure,
 and `NormalizationIsFixed` holds the key of version 0.2.0.

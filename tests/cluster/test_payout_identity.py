@@ -167,6 +167,17 @@ class PayoutIdentityTest(PayoutTestCase):
         with expect_known_failure("an unnamed file with two edited fields in every row counts as new payments"):
             self.assertEqual(received_amount, 100)
 
+    def test_names_with_differently_grouped_non_ascii_digits_are_two_payouts(self):
+        file = self.write_rows(SALARIES)
+        first, second = "\u06f1/\u06f1\u06f1", "\u06f1\u06f1/\u06f1"
+        self.run_payout(file, name=first)
+        self.assert_error(self.run_payout(file, 1, name=second), "payout_repeated")
+        self.run_payout(file, name=second, after=first)
+        for name in first, second, second.replace("/", "-"):
+            options = {"name": name, "cache_directory": self.get_path(f"cache-{self.sender}")}
+            self.assertTrue(self.run_payout(file, **options)["is_already_paid"])
+        self.assert_paid_exactly(2 * SALARIES)
+
     def test_amendment_never_selects_a_payout_without_evidence(self):
         rows = [(1, 100, ""), (2, 200, "")]
         self.run_payout(self.write_rows(rows))

@@ -173,8 +173,7 @@ class PayoutPeriodTest(PayoutTestCase):
         file = self.write_rows(SALARIES)
         self.run_payout(file, name="۱/۱۱")
         result = json.loads(self.start_payout(file, name="۱۱/۱").process.communicate()[0])
-        with expect_known_failure("a key does not show how non-ASCII digits were grouped"):
-            self.assertFalse(result.get("is_already_paid"))
+        self.assertFalse(result.get("is_already_paid"))
         self.assert_paid_exactly(SALARIES)
 
     def test_row_is_not_paid_beside_a_transfer_that_a_producer_withholds(self):

@@ -406,6 +406,8 @@ MUTATIONS = [
     Mutation("short-row-against-longest-record", "src/clients/csv/short_row_check.cpp",
              "record_size_max_ = std::max(record_size_max_, fields.size());", "",
              [Test("payout_tests", "PayoutFile.RefusesAShortRowIfOnlyTheRowsEndInADelimiter")]),
+    Mutation("name-keeps-numeral-grouping", "src/clients/payout/payout_name.cpp", "batch.numeral_grouping == grouping",
+             "true", [Test("payout_tests", "PayoutNameTest.DifferentlyGroupedNonAsciiDigitsAreDistinct")]),
     Mutation("totals-row-needs-no-label", "src/clients/payout/totals_row.cpp", "is_sum && !has_same_text",
              "is_sum && false", [Test("payout_tests", "PayoutFile.RefusesATotalWithoutAKnownLabel")]),
     Mutation("totals-row-heads-labelled-rows", "src/clients/payout/totals_row.cpp",

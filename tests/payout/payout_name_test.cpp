@@ -22,7 +22,9 @@ TEST(PayoutNameTest, FindsVerbatimKeysOfEarlierVersions) {
 
 PayoutLog make_log(std::initializer_list<const char*> names) {
   PayoutLog log;
-  for (const char* name : names) log.batches.push_back({.file = {compute_name_key(normalize_payout_name(name))}});
+  for (const char* name : names)
+    log.batches.push_back(
+        {.file = {compute_name_key(normalize_payout_name(name))}, .numeral_grouping = compute_numeral_grouping(name)});
   return log;
 }
 
@@ -63,7 +65,31 @@ TEST(PayoutNameTest, DifferentlyGroupedNonAsciiDigitsAreDistinct) {
     const bool is_distinct =
         resolve_name_key(log, second) != log.batches[0].file.key &&
         resolve_name_key(make_log({second}), first) != compute_name_key(normalize_payout_name(second));
-    expect_known_failure("a key does not show how non-ASCII digits were grouped", [&] { EXPECT_TRUE(is_distinct); });
+    EXPECT_TRUE(is_distinct) << first;
+  }
+}
+
+TEST(PayoutNameTest, EntriesKeepEachGroupingDistinctInEverySpelling) {
+  const std::array<std::array<const char*, 3>, 3> spellings{{{"Rent ۱/۱۱", "rent-۱-۱۱", "Rent: ۱:۱۱"},
+                                                             {"Rent ۱۱/۱", "RENT ۱۱.۱", "Rent ۱۱–۱"},
+                                                             {"Rent ۱۱۱", "rent۱۱۱", "Rent (۱۱۱)"}}};
+  PayoutLog log;
+  for (const auto& names : spellings) {
+    const PayoutBatch batch{.entry_nonce = log.next_entry_nonce,
+                            .payout_nonce = log.next_entry_nonce,
+                            .file = {resolve_name_key(log, names[0])},
+                            .first_row_nonce = payout_row_nonces.first,
+                            .checked_height = 7,
+                            .numeral_grouping = compute_numeral_grouping(names[0])};
+    EXPECT_TRUE(log.find_payout(batch.file.key).empty()) << names[0];
+    log.add_transaction({0, batch.entry_nonce, encode_entry_expiry(batch), encode_log_entry(batch).value()}, 100);
+    EXPECT_TRUE(log.batches.back() == batch);
+  }
+  // Version 0.2.0 must find the first.
+  EXPECT_EQ(log.batches[0].file.key, compute_name_key("rent۱۱۱"));
+  for (size_t index = 0; index < spellings.size(); ++index) {
+    for (const char* name : spellings[index])
+      EXPECT_EQ(resolve_name_key(log, name), log.batches[index].file.key) << name;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "ledger/amount.hpp"
 #include "payout/log_cache.hpp"
+#include "payout/payout_name.hpp"
 #include "payout/repeat_check.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
@@ -255,12 +256,13 @@ class PayoutRun {
           return choose_first_row_nonce(unused, match_.unpaid_row_count);
         });
     PROOFLEDGER_RETURN_IF_ERROR(first_row_nonce);
-    const PayoutBatch batch{entry_nonce,
-                            selection_.payout.empty() ? entry_nonce : selection_.payout.front().payout_nonce,
-                            identity,
-                            *first_row_nonce,
-                            match_.unpaid_row_count,
-                            repeat_check_.get_checked_height()};
+    PayoutBatch batch{entry_nonce,
+                      selection_.payout.empty() ? entry_nonce : selection_.payout.front().payout_nonce,
+                      identity,
+                      *first_row_nonce,
+                      match_.unpaid_row_count,
+                      repeat_check_.get_checked_height()};
+    batch.numeral_grouping = compute_numeral_grouping(options_.name);
     return send_batch(batch, NonceSet(make_nonce_interval(batch.get_row_nonces())),
                       [&] { return record_batch(batch); });
   }

@@ -15,6 +15,9 @@ constexpr Amount row_count_mask = (Amount{1} << row_count_bit_count) - 1;
 constexpr Nonce row_nonce_origin = payout_row_nonces.first - 1;
 /// Above every expiry height that an earlier version has chosen, and exact as a double.
 constexpr Height expiry_origin = Height{1} << 48;
+/// Replaces expiry_origin if a 12-bit numeral_grouping precedes the checked height. The sum is exact as a double too.
+constexpr Height grouped_expiry_origin = Height{1} << 52;
+constexpr Height grouping_unit = Height{1} << 40;
 /// Earlier versions added it to the executed height.
 constexpr Height old_validity_block_count = 12'001;
 
@@ -62,7 +65,9 @@ Result<Transfer> encode_log_entry(const PayoutBatch& batch) {
 }
 
 Height encode_entry_expiry(const PayoutBatch& batch) {
-  return expiry_origin + batch.checked_height;
+  if (batch.numeral_grouping == 0) return expiry_origin + batch.checked_height;
+  return grouped_expiry_origin + (batch.numeral_grouping * grouping_unit) +
+         std::min(batch.checked_height, grouping_unit - 1);
 }
 
 Transfer encode_skip_entry(const SkipEntry& entry) {
@@ -80,14 +85,20 @@ std::optional<PayoutBatch> decode_log_entry(const Transaction& transaction) {
   const auto* transfer = &std::get<Transfer>(transaction.operation);
   const EntryReference reference = decode<EntryReference>(transfer->reference.bytes).value();
   const bool records_skips = transaction.expiry_height >= expiry_origin;
-  const Height expiry_offset = records_skips ? expiry_origin : old_validity_block_count;
+  Height expiry_offset = records_skips ? expiry_origin : old_validity_block_count;
+  uint16_t numeral_grouping = 0;
+  if (transaction.expiry_height / grouped_expiry_origin == 1) {
+    numeral_grouping = static_cast<uint16_t>((transaction.expiry_height - grouped_expiry_origin) / grouping_unit);
+    expiry_offset = grouped_expiry_origin + (numeral_grouping * grouping_unit);
+  }
   const PayoutBatch batch{.entry_nonce = transaction.nonce,
                           .payout_nonce = transaction.nonce - reference.payout_distance,
                           .file = reference.file,
                           .first_row_nonce = row_nonce_origin + (transfer->amount >> row_count_bit_count),
                           .row_count = static_cast<uint32_t>(transfer->amount & row_count_mask),
                           .checked_height = std::max(transaction.expiry_height, expiry_offset) - expiry_offset,
-                          .records_skips = records_skips};
+                          .records_skips = records_skips,
+                          .numeral_grouping = numeral_grouping};
   return encode_log_entry(batch) ? std::optional(batch) : std::nullopt;
 }
 

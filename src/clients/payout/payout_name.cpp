@@ -5,6 +5,7 @@
 #include <unicode/uchar.h>
 
 #include <locale>
+#include <map>
 #include <set>
 
 #include "base/assert.hpp"
@@ -79,9 +80,14 @@ std::vector<std::string> append_each(const std::vector<std::string>& prefixes, c
   return results;
 }
 
+/// Normalization removes the space, so no other name has this key.
+PayoutKey compute_grouped_key(const std::string& normalized_name, uint16_t grouping) {
+  return compute_name_key(fmt::format("{} \n{}", normalized_name, grouping));
+}
+
 // The log has only hashes, and their definition cannot change, or an earlier version would miss a payout. So the other
 // spellings of `name` are enumerated.
-std::set<PayoutKey> compute_spelling_keys(const std::string& name) {
+std::set<PayoutKey> compute_spelling_keys(const std::string& name, uint16_t grouping) {
   UErrorCode error = U_ZERO_ERROR;
   const std::array normalizers{icu::Normalizer2::getNFCInstance(error), icu::Normalizer2::getNFDInstance(error)};
   PROOFLEDGER_ASSERT(U_SUCCESS(error), "ICU has no normalization data: {}", u_errorName(error));
@@ -99,7 +105,8 @@ std::set<PayoutKey> compute_spelling_keys(const std::string& name) {
     }
   }
   std::set<PayoutKey> keys;
-  for (const std::string& spelling : spellings) keys.insert(compute_name_key(spelling));
+  for (const std::string& spelling : spellings)
+    keys.insert({compute_name_key(spelling), compute_grouped_key(spelling, grouping)});
   return keys;
 }
 
@@ -120,21 +127,51 @@ std::string normalize_payout_name(const std::string& name) {
   return normalized.empty() ? name : normalized;
 }
 
+uint16_t compute_numeral_grouping(const std::string& name) {
+  constexpr unsigned modulus = 4093;
+  const auto is_numeral = [](UChar32 character) {
+    return u_getIntPropertyValue(character, UCHAR_NUMERIC_TYPE) != U_NT_NONE;
+  };
+  // One bit for each numeral, which is set if such a separator precedes it.
+  unsigned residue = 0;
+  bool has_separator = false;
+  UChar32 previous = 0;
+  for (const icu::UnicodeString& word : split_name(name)) {
+    for (int32_t offset = 0; offset < word.length(); offset = word.moveIndex32(offset, 1)) {
+      const UChar32 character = word.char32At(offset);
+      if (is_numeral(character)) {
+        const bool follows_separator = offset == 0 && is_numeral(previous) && std::max(previous, character) >= 0x80;
+        has_separator |= follows_separator;
+        residue = (2 * residue + (follows_separator ? 1 : 0)) % modulus;
+      }
+      previous = character;
+    }
+  }
+  return static_cast<uint16_t>(has_separator ? residue + 1 : 0);
+}
+
 PayoutKey compute_name_key(const std::string& name) {
   return truncate_hash<PayoutKey>(hash_values(name_domain, name));
 }
 
 PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name) {
-  const PayoutKey verbatim_key = compute_name_key(name);
-  if (!log.find_payout(verbatim_key).empty()) return verbatim_key;
-  const PayoutKey key = compute_name_key(normalize_payout_name(name));
-  if (log.batches.empty() || !log.find_payout(key).empty()) return key;
-  const std::set<PayoutKey> spelling_keys = compute_spelling_keys(name);
-  std::set<PayoutKey> recorded_keys;
-  for (const PayoutBatch& batch : log.batches) {
-    if (spelling_keys.contains(batch.file.key)) recorded_keys.insert(batch.file.key);
+  const uint16_t grouping = compute_numeral_grouping(name);
+  // By key: whether its first batch may have `grouping`.
+  std::map<PayoutKey, bool> is_compatible;
+  for (const PayoutBatch& batch : log.batches)
+    is_compatible.try_emplace(batch.file.key, !batch.records_skips || batch.numeral_grouping == grouping);
+  const auto is_recorded = [&](const PayoutKey& key) { return is_compatible.contains(key) && is_compatible.at(key); };
+  const std::string normalized_name = normalize_payout_name(name);
+  const PayoutKey normalized_key = compute_name_key(normalized_name);
+  const PayoutKey grouped_key = compute_grouped_key(normalized_name, grouping);
+  if (log.batches.empty()) return normalized_key;
+  for (const PayoutKey& key : {compute_name_key(name), normalized_key, grouped_key}) {
+    if (is_recorded(key)) return key;
   }
-  return recorded_keys.size() == 1 ? *recorded_keys.begin() : key;
+  std::vector<PayoutKey> recorded_keys;
+  std::ranges::copy_if(compute_spelling_keys(name, grouping), std::back_inserter(recorded_keys), is_recorded);
+  if (recorded_keys.size() == 1) return recorded_keys.front();
+  return is_compatible.contains(normalized_key) ? grouped_key : normalized_key;
 }
 
 }  // namespace proofledger
