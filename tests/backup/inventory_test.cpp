@@ -57,5 +57,15 @@ TEST_F(BackupInventoryTest, CorruptFinalBlockIsReported) {
   EXPECT_THAT(inventory.corrupt_paths, testing::ElementsAre("data/" + block_path));
 }
 
+TEST_F(BackupInventoryTest, HeadersWithoutARoleAreIncomplete) {
+  std::filesystem::remove_all(source_directory / "blocks");
+  const BackupInventory inventory =
+      create_backup({.data_directory = source_directory, .output_directory = directory.get_path() / "backup"})
+          .value()
+          .inventory;
+  EXPECT_EQ(inventory.final_height, 1);
+  EXPECT_FALSE(inventory.is_complete());
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from harness import ClusterTestCase
+from harness import ClusterTestCase, run_command
 
 
 class BackupWithoutHistoryTest(ClusterTestCase):
@@ -35,6 +35,23 @@ class BackupWithoutHistoryTest(ClusterTestCase):
         for name in ("blocks", "index", "snapshots"):
             shutil.rmtree(self.data_directory / name)
         self.assertFalse(self.create_next_backup()["complete"])
+
+    def test_holder_with_only_headers_and_no_identity_is_incomplete(self) -> None:
+        for name in ("blocks", "index", "snapshots"):
+            shutil.rmtree(self.data_directory / name)
+        (self.data_directory / "identity").unlink()
+        for report in (self.create_next_backup(), run_command("restore", self.get_path("next"), verify_only=True)):
+            self.assertFalse(report["complete"])
+            self.assertTrue(report["unknown_role"])
+
+    def test_validator_is_complete_with_and_without_identity(self) -> None:
+        # Versions up to 0.2.0 write no identity file.
+        (Path(self.cluster.get_node("validator-0")["data_directory"]) / "identity").unlink()
+        for name in ("validator-0", "validator-1"):
+            for report in (self.cluster.run_command("backup", node=name, output=self.get_path(name)),
+                           run_command("restore", self.get_path(name), verify_only=True)):
+                self.assertFalse(report["unknown_role"])
+                self.assertTrue(report["complete"], report)
 
     def test_holder_with_empty_mount_points_is_incomplete(self) -> None:
         for name in ("blocks", "headers", "snapshots"):

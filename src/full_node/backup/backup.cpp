@@ -13,6 +13,7 @@
 #include "history/snapshot.hpp"
 #include "net/host.hpp"
 #include "node/data_directory_monitor.hpp"
+#include "node/directory_identity.hpp"
 #include "storage/pruned_height_file.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/stored_finality.hpp"
@@ -104,6 +105,7 @@ class BackupWriter {
     std::erase_if(report_.manifest, [&](const auto& entry) {
       return !current_paths_.contains(entry.first) && fs::remove(options_.output_directory / entry.first);
     });
+    add_validator_identity();
     if (!options_.key_file.empty()) copy_key();
     for (const std::string& path : copied_paths_) {
       if (!report_.manifest.contains(path)) continue;
@@ -308,6 +310,20 @@ class BackupWriter {
     file_system_.sync_directory(link.parent_path());
     report_.manifest[backup_path] = previous->second;
     return true;
+  }
+
+  /// In a directory of version 0.2.0 or earlier, only the voting record shows a validator's role, and it is not copied.
+  void add_validator_identity() {
+    const std::string backup_path = get_backup_path("identity");
+    if (report_.manifest.contains(backup_path) || !fs::exists(options_.data_directory / "voting-record")) return;
+    const fs::path directory = options_.output_directory / backup_data_name;
+    const auto header_paths = list_segment_files(file_system_, directory / "headers", ".headers");
+    if (header_paths.empty()) return;
+    const auto identity =
+        read_file_identity(*file_system_.open_file(header_paths.begin()->second, OpenMode::read_only));
+    if (!identity) return;
+    store_directory_identity(file_system_, directory, identity->chain_id, NodeRole::validator);
+    report_.manifest[backup_path] = hash_backup_file(options_.output_directory / backup_path);
   }
 
   void copy_key() {

@@ -184,9 +184,11 @@ class InventoryReader {
 
   void check_heights() {
     constexpr uint64_t segment_height_count = BlockStore::default_segment_height_count;
-    const bool is_holder = read_directory_role(file_system_, data_directory_) == NodeRole::producer ||
+    const std::optional<NodeRole> role = read_directory_role(file_system_, data_directory_);
+    const bool is_holder = role == NodeRole::producer ||
                            std::ranges::any_of(std::array{"blocks", "index", "snapshots"},
                                                [this](const char* name) { return fs::exists(data_directory_ / name); });
+    inventory_.is_role_unknown = !is_holder && role != NodeRole::validator;
     SegmentKeys headers{list_segment_files(file_system_, data_directory_ / "headers", header_file_kind.extension),
                         std::bind_front(&InventoryReader::read_header_keys, this)};
     SegmentKeys blocks{list_segment_files(file_system_, data_directory_ / "blocks", block_file_kind.extension),

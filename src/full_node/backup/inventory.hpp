@@ -26,6 +26,8 @@ struct BackupInventory {
   Height snapshot_height = 0;
   /// A replay from snapshot_height needs pruned blocks; false for a validator.
   bool is_snapshot_missing = false;
+  /// Neither `identity` nor a holder's store exists, so the source may be a holder that has lost every block.
+  bool is_role_unknown = false;
   /// Files whose source was corrupt. A node repairs them from its peers.
   std::vector<std::string> corrupt_paths;
 
@@ -33,7 +35,7 @@ struct BackupInventory {
   /// without any final height cannot be told from one whose volumes are not mounted.
   bool is_complete() const {
     return final_height != 0 && missing_handover_count == 0 && missing_header_count == 0 && missing_block_count == 0 &&
-           !is_snapshot_missing && corrupt_paths.empty();
+           !is_snapshot_missing && !is_role_unknown && corrupt_paths.empty();
   }
 };
 

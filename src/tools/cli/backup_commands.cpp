@@ -55,6 +55,9 @@ CommandOutput summarize_backup(const BackupReport& report) {
   const BackupInventory& inventory = report.inventory;
   if (inventory.final_height == 0) {
     print_progress("the backup is incomplete: it has no final height; were all volumes of its source mounted?");
+  } else if (inventory.is_role_unknown) {
+    print_progress(
+        "the backup is incomplete: it has no blocks, and no identity file to show that its source is a validator");
   } else if (!inventory.is_complete()) {
     print_progress(
         fmt::format("the backup is incomplete: it lacks {} final blocks, {} headers, {} hand-overs and {} snapshots, "
@@ -71,6 +74,7 @@ CommandOutput summarize_backup(const BackupReport& report) {
                {"epoch", inventory.epoch},
                {"pruned_height", inventory.pruned_height},
                {"snapshot_height", inventory.snapshot_height},
+               {"unknown_role", inventory.is_role_unknown},
                {"missing_snapshot", inventory.is_snapshot_missing},
                {"missing_handovers", inventory.missing_handover_count},
                {"missing_headers", inventory.missing_header_count},
