@@ -44,5 +44,30 @@ TEST(PinnedClientTest, ResubmissionEndsOnceTwoProducersShowAnEarlierReceipt) {
             2);
 }
 
+/// Only attempt number `refused_attempt`, counted from 1, is refused. The others get an untrusted receipt.
+SubmissionStatus submit_with_one_refusal(std::vector<uint32_t> producer_indexes, size_t refused_attempt) {
+  size_t attempt_count = 0;
+  ClientSettings settings{.producer_indexes = std::move(producer_indexes), .submission_timeout = 5s};
+  settings.checkpoint = PinnedCheckpoint{1, make_test_hash(1)};
+  SimulatedClient client(settings);
+  for (ProducerBehavior& behavior : client.behaviors) {
+    behavior.find_refusal = [&](const auto&...) -> std::optional<RefusalReason> {
+      if (++attempt_count != refused_attempt) return std::nullopt;
+      return RefusalReason::unauthenticated;
+    };
+  }
+  return client.submit_and_wait(client.make_transfer({})).status;
+}
+
+TEST(MixedClaimTest, ThirdProducerDecides) {
+  EXPECT_EQ(submit_with_one_refusal({0, 1, 2}, 1), SubmissionStatus::before_checkpoint);
+  EXPECT_EQ(submit_with_one_refusal({0, 1, 2}, 2), SubmissionStatus::before_checkpoint);
+}
+
+TEST(MixedClaimTest, RefusalAndUntrustedReceiptDoNotConfirmEachOther) {
+  EXPECT_EQ(submit_with_one_refusal({0, 1}, 1), SubmissionStatus::timed_out);
+  EXPECT_EQ(submit_with_one_refusal({0, 1}, 2), SubmissionStatus::timed_out);
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -425,6 +425,12 @@ MUTATIONS = [
     Mutation("header-rewritten-without-redo-file", "src/light_node/storage/header_store.cpp",
              "write_pending_records(file_system_, path_, chain_id_, records);", "",
              [Test("storage_tests", "HeaderStoreTest.CrashWhileCertificatesAreAddedKeepsEveryHeader")]),
+    Mutation("unknown-role-counts-as-validator", "src/full_node/backup/inventory.cpp",
+             "!is_holder && role != NodeRole::validator", "false",
+             [Test("backup_tests", "BackupInventoryTest.HeadersWithoutARoleAreIncomplete")]),
+    Mutation("any-claim-confirms-a-refusal", "src/clients/client/submission_tracker.cpp", "if (first_producer ||",
+             "if (entry.rejecting_producer || entry.untrusted_receipt_producer ||",
+             [Test("client_tests", "MixedClaimTest.ThirdProducerDecides")]),
     # Last, because a changed header file rebuilds the most.
     Mutation("commit-within-one-view", "src/light_node/chain/certificate.hpp",
              " && vote.justify_rank.view == vote.rank.view", "",

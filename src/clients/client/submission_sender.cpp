@@ -81,7 +81,7 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
     const size_t start = std::ranges::upper_bound(indexes, *entry.producer_index) - indexes.begin();
     for (size_t offset = 0; offset < indexes.size(); ++offset) {
       const uint32_t index = indexes[(start + offset) % indexes.size()];
-      if (index != entry.rejecting_producer && has_capacity(transaction.sender, index, now)) return index;
+      if (!entry.has_claim_from(index) && has_capacity(transaction.sender, index, now)) return index;
     }
     return std::nullopt;
   };
@@ -99,8 +99,8 @@ std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry&
   if (!entry.is_resent && routed != entry.producer_index) return routed;
   // A producer that holds other attempts of the sender gives it a share. Trying all others would only move the
   // overload.
-  if (entry.refusal == RefusalReason::overloaded && !entry.has_abandoned_attempt &&
-      routed != entry.rejecting_producer && throttles_.get_attempt_count(transaction.sender, routed) > 0) {
+  if (entry.refusal == RefusalReason::overloaded && !entry.has_abandoned_attempt && !entry.has_claim_from(routed) &&
+      throttles_.get_attempt_count(transaction.sender, routed) > 0) {
     return routed;
   }
   const std::optional<uint32_t> successor = find_successor(available);
@@ -166,7 +166,7 @@ std::optional<uint32_t> SubmissionSender::choose_outside_domain(const Submission
                                                                 TimePoint now) const {
   std::vector<uint32_t> others = pool_.list_healthy_outside_domain(producer_index);
   std::erase_if(others, [&](uint32_t index) {
-    return index == entry.rejecting_producer || links_[index].awaits_probe() ||
+    return entry.has_claim_from(index) || links_[index].awaits_probe() ||
            !has_capacity(entry.submission.transaction.sender, index, now);
   });
   if (others.empty()) return std::nullopt;

@@ -37,11 +37,18 @@ struct SubmissionEntry {
   Duration backoff{};
   /// The first producer that sent a refusal which retrying alone does not end.
   std::optional<uint32_t> rejecting_producer;
+  /// The first producer that sent a receipt from before the pinned checkpoint.
+  std::optional<uint32_t> untrusted_receipt_producer;
 
   SubmissionEntry* next_with_same_key = nullptr;
   int64_t queue_key = 0;
   boost::intrusive::set_member_hook<AutoUnlink> queue_hook;
   boost::intrusive::list_member_hook<AutoUnlink> age_hook;
+
+  /// Returns true if the producer with `index` has claimed a result that another producer must confirm.
+  bool has_claim_from(uint32_t index) const {
+    return index == rejecting_producer || index == untrusted_receipt_producer;
+  }
 };
 
 /// Entries ordered by an integer key. It owns none of them, and an entry is in at most one queue.

@@ -149,11 +149,13 @@ void SubmissionTracker::handle_refusal(SubmissionEntry& entry, const Refusal& re
 }
 
 void SubmissionTracker::finish_if_confirmed(SubmissionEntry& entry, SubmissionStatus status) {
-  if (entry.rejecting_producer || dependencies_.pool.get_indexes().size() == 1) {
+  std::optional<uint32_t>& first_producer =
+      status == SubmissionStatus::rejected ? entry.rejecting_producer : entry.untrusted_receipt_producer;
+  if (first_producer || dependencies_.pool.get_indexes().size() == 1) {
     finish_entry(entry, status);
   } else {
     // No later attempt goes to this producer, so the next such claim is an independent one.
-    entry.rejecting_producer = entry.producer_index;
+    first_producer = entry.producer_index;
     sender_.enqueue_entry(entry);
   }
 }

@@ -41,7 +41,7 @@ class SubmissionTracker {
 
   /// The records have a certificate from before the pinned checkpoint, and so are only the producer's claim.
   void handle_untrusted_records(uint32_t producer_index, std::span<const OutcomeRecord> records);
-  /// Ends `entry` on its producer's claim if another producer has made one too, and otherwise sends it to another.
+  /// Ends `entry` with `status` if another producer has claimed the same one, and otherwise sends it to another.
   void finish_if_confirmed(SubmissionEntry& entry, SubmissionStatus status);
   void handle_refusal(SubmissionEntry& entry, const Refusal& refusal);
   /// Destroys `entry`, and returns its result for the caller to complete before deliver_results().
