@@ -134,7 +134,8 @@ paths:
         "413":
           $ref: "#/components/responses/Problem"
           description: >-
-            `batch_too_large` or `body_too_large`: over 15,000 rows or 16 MiB. No row was processed.
+            `batch_too_large` or `body_too_large`: over 15,000 rows or 16 MiB, or more rows than the token's query
+            quota admits before the request times out. No row was processed.
         "503":
           $ref: "#/components/responses/Problem"
           description: >-

@@ -1,6 +1,7 @@
 """Requests within the documented limits succeed, and the limits hold."""
 
 import json
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +9,10 @@ from api_client import sign_transactions
 from failure_case import read_process_status
 from harness import SMALL_CLUSTER, ClusterTestCase, send_http_request, wait_until
 from test_access import AccessTestCase
+
+
+def format_status_request(row_count: int) -> str:
+    return json.dumps({"transactions": [{"sender": 7, "nonce": str(nonce)} for nonce in range(row_count)]})
 
 
 class RequestLimitTest(AccessTestCase):
@@ -53,17 +58,49 @@ class RequestLimitTest(AccessTestCase):
             self.cluster.transfer(10, 12, "1")
             self.assertEqual(len(page.result()["results"]), 1)
 
+    def test_empty_poll_is_not_charged_as_a_page(self) -> None:
+        for timeout_ms in (0, 100):
+            with self.subTest(timeout_ms=timeout_ms):
+                token_file, _ = self.issue_loaded_token(f"idle-{timeout_ms}", accounts=13, queries_per_second=20)
+                path = f"/v1/outcomes?account=13&receipts=true&limit=1000&timeout_ms={timeout_ms}"
+                self.assertEqual([self.get_status_code(path, token_file) for _ in range(4)], [200] * 4)
+
+    def test_status_request_that_the_quota_cannot_serve_in_time_is_refused(self) -> None:
+        token_file, _ = self.issue_loaded_token("oversized", queries_per_second=100)
+        status_code, problem = self.send_request("/v1/transactions/status", token_file,
+                                                 body=format_status_request(12_289))
+        self.assertEqual((status_code, problem["code"], problem["retryable"]), (413, "batch_too_large", False))
+        self.assertIn("at most 12288", problem["detail"])
+
+    def wait_for_session_count(self, count: int) -> None:
+        wait_until(f"the producer has {count} sessions",
+                   lambda: self.cluster.fetch_node_status("producer-0")["ingress_sessions"] == count)
+
+    def test_disconnection_ends_a_request_under_a_quota(self) -> None:
+        host, port = self.get_address().split(":")
+        # These would take 101 s and 25 s.
+        for method, path, body, expected_status in (
+                ("POST", "/v1/transactions/status", format_status_request(2048), "429"),
+                ("GET", "/v1/outcomes?account=7&timeout_ms=25000", "", "200")):
+            with self.subTest(path):
+                token_file, _ = self.issue_loaded_token(f"disconnected-{expected_status}", queries_per_second=10)
+                self.wait_for_session_count(0)
+                with socket.create_connection((host, int(port)), timeout=20) as connection:
+                    connection.sendall(f"{method} {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {len(body)}\r\n"
+                                       f"Authorization: Bearer {token_file.read_text().strip()}\r\n\r\n{body}".encode())
+                    self.wait_for_session_count(1)
+                    # The server receives the same FIN as after close(), and the test can still read the response.
+                    connection.shutdown(socket.SHUT_WR)
+                    with connection.makefile() as response:
+                        self.assertEqual(response.readline().split()[1], expected_status)
+                self.wait_for_session_count(0)
+
     def test_revocation_ends_a_long_poll(self):
         token_file, token_id = self.issue_loaded_token("poller")
-
-        def wait_for_session_count(count):
-            wait_until(f"the producer has {count} sessions",
-                       lambda: self.cluster.fetch_node_status("producer-0")["ingress_sessions"] == count)
-
-        wait_for_session_count(0)
+        self.wait_for_session_count(0)
         with ThreadPoolExecutor() as executor:
             response = executor.submit(self.get_status_code, "/v1/outcomes?account=7&timeout_ms=15000", token_file)
-            wait_for_session_count(1)
+            self.wait_for_session_count(1)
             self.cluster.run_command("token", "revoke", token_id)
             status_code = response.result()
         self.assertEqual(status_code, 401)

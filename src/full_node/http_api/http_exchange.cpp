@@ -68,7 +68,10 @@ void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on
     on_answer_ = [this, query, on_answer = std::move(on_answer)](const Answer& answer) {
       const auto* error = std::get_if<QueryError>(&answer);
       if (error == nullptr || error->code != "quota_exceeded") return on_answer(answer);
-      schedule(quota_retry_interval, [this, query, on_answer] { send_query(query, on_answer); });
+      schedule(quota_retry_interval, [this, query, on_answer, refusal = *error] {
+        if (is_cancelled()) return finish([refusal] { return make_query_error_response(refusal); });
+        send_query(query, on_answer);
+      });
     };
   }
   schedule(query_timeout, [this, query_count = ++query_count_] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/http_cancellation.hpp"
 #include "net/memory_quota.hpp"
 #include "sessions/client_service.hpp"
 
@@ -32,6 +33,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   ClientService& get_service() const { return dependencies_.service; }
   const AccessGrant& get_grant() const { return *dependencies_.grant; }
   TimePoint get_time() const { return dependencies_.scheduler.get_time(); }
+  bool is_cancelled() const { return is_request_cancelled(dependencies_.responder); }
   size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
 
   /// Runs `parse` on a worker, and passes its value to `on_parsed` or responds with its error.
@@ -53,7 +55,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
   /// Sends the query, and passes its answer or QueryError to `on_answer`, which may send the next one. Responds with
   /// "timeout" if a query takes too long. Only the first query can fail with "quota_exceeded": later ones wait for the
-  /// quota.
+  /// quota. If the request is cancelled meanwhile, it responds with that error.
   void send_query(Query query, std::function<void(const Answer&)> on_answer);
 
   /// Closes the session, and responds with what `format_response` returns on a worker.

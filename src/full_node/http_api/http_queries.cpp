@@ -52,6 +52,21 @@ void continue_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>
   });
 }
 
+/// Refuses a look-up whose last query could not start before the server's timeout, even with the token's whole quota.
+void start_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>& state) {
+  if (const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second) {
+    const auto timeout_seconds = static_cast<size_t>(HttpLimits().handler_timeout / 1s);
+    const size_t row_count_max = (*quota * timeout_seconds / lookup_key_count_max + 1) * lookup_key_count_max;
+    if (state->requests.size() > row_count_max) {
+      return exchange.reject_request(
+          {"batch_too_large",
+           fmt::format("transactions has {} rows, expected at most {} with the token's quota of {} queries a second",
+                       state->requests.size(), row_count_max, *quota)});
+    }
+  }
+  continue_lookup(exchange, state);
+}
+
 struct StreamPoll {
   OutcomesQuery query;
   TimePoint deadline;
@@ -68,6 +83,7 @@ void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_prob
 
 /// Queries again only once there is a new block.
 void wait_for_block(HttpExchange& exchange, const StreamPollPtr& poll) {
+  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, *poll->empty_page);
   if (exchange.get_service().get_heights().finalized_height >= poll->query.first_position.height ||
       exchange.get_time() >= poll->deadline) {
     return poll_stream(exchange, poll, /*is_probe=*/exchange.get_grant().queries_per_second.has_value());
@@ -117,7 +133,7 @@ Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters&
     return parse_status_requests_json(text).map(
         [](std::vector<StatusRequest> requests) { return std::make_shared<StatusLookup>(std::move(requests)); });
   };
-  exchange->parse_body(body, parse, std::bind_front(continue_lookup, std::ref(*exchange)));
+  exchange->parse_body(body, parse, std::bind_front(start_lookup, std::ref(*exchange)));
   return {};
 }
 
@@ -160,7 +176,7 @@ Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters,
   const Duration timeout = parameters.take_timeout(0s);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   poll_stream(*exchange, std::make_shared<StreamPoll>(StreamPoll{query, exchange->get_time() + timeout}),
-              /*is_probe=*/false);
+              /*is_probe=*/exchange->get_grant().queries_per_second.has_value());
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "net/http_session.hpp"
 
+#include <poll.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
@@ -10,6 +12,7 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 
 #include "net/address.hpp"
+#include "net/http_cancellation.hpp"
 #include "net/http_target.hpp"
 
 namespace proofledger {
@@ -24,6 +27,7 @@ constexpr size_t read_buffer_size_max = size_t{64} << 10;
 constexpr size_t small_body_size_max = size_t{64} << 10;
 constexpr Duration close_timeout = 2s;
 constexpr Duration activity_report_interval = 1s;
+constexpr Duration disconnection_check_interval = 250ms;
 /// The first byte of a TLS connection (RFC 8446, section 5.1). No HTTP method starts with it.
 constexpr uint8_t tls_handshake_type = 22;
 constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -54,6 +58,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!socket_.is_open()) return;
     close_socket(socket_);
     timer_.cancel();
+    request_stop_source_.request_stop();
     dispatched_request_.reset();
     reservation_.reset();
     events_.on_closed();
@@ -74,9 +79,15 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   }
 
   void set_timeout(Duration timeout, Callback on_timeout) {
+    ++step_;
+    start_timer(timeout, std::move(on_timeout));
+  }
+
+  /// Calls `on_timeout` after `timeout`, unless the current step has ended.
+  void start_timer(Duration timeout, Callback on_timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait(
-        [this, self = shared_from_this(), step = ++step_, on_timeout = std::move(on_timeout)](SystemErrorCode) {
+        [this, self = shared_from_this(), step = step_, on_timeout = std::move(on_timeout)](SystemErrorCode) {
           if (step == step_ && socket_.is_open()) on_timeout();
         });
   }
@@ -224,13 +235,13 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (!request) return write_response(make_problem_response(400, request.error(), false));
     request->body = std::move(message.body());
     report_activity();
-    set_timeout(context_.limits.handler_timeout, [this] {
-      write_response(make_problem_response(504, {"timeout", "the node did not complete the request in time"}, true));
+    ++step_;
+    request_stop_source_ = std::stop_source();
+    monitor_request(std::chrono::steady_clock::now() + context_.limits.handler_timeout);
+    auto send_response = bind_to_step<HttpResponse>([this, owner = get_quota_owner(*request)](HttpResponse response) {
+      write_response_within_quota(owner, std::move(response));
     });
-    HttpResponder responder =
-        bind_to_step<HttpResponse>([this, owner = get_quota_owner(*request)](HttpResponse response) {
-          write_response_within_quota(owner, std::move(response));
-        });
+    HttpResponder responder = CancellableResponder{std::move(send_response), request_stop_source_.get_token()};
     auto on_authenticated = is_authenticated_ ? nullptr : bind_to_step<bool>([this](bool) { report_authentication(); });
     dispatch_request(
         std::move(*request), [&context = context_, responder = std::move(responder),
@@ -241,6 +252,23 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
           const Error error{"path_unknown", fmt::format("there is no endpoint {} {}", received.method, received.path)};
           responder(make_problem_response(404, error, false));
         });
+  }
+
+  /// Cancels the dispatched request when its client disconnects, or at `deadline`, when it also responds with 504.
+  void monitor_request(std::chrono::steady_clock::time_point deadline) {
+    const auto remaining_time = std::chrono::ceil<Duration>(deadline - std::chrono::steady_clock::now());
+    start_timer(std::min(remaining_time, disconnection_check_interval), [this, deadline] {
+      const bool is_timed_out = std::chrono::steady_clock::now() >= deadline;
+      if (is_timed_out || has_peer_closed()) request_stop_source_.request_stop();
+      if (!is_timed_out) return monitor_request(deadline);
+      write_response(make_problem_response(504, {"timeout", "the node did not complete the request in time"}, true));
+    });
+  }
+
+  /// Unlike a read, POLLRDHUP also detects a FIN behind unread input, such as a TLS close_notify.
+  bool has_peer_closed() {
+    pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+    return ::poll(&descriptor, 1, 0) > 0;
   }
 
   void report_authentication() {
@@ -328,6 +356,7 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
   std::optional<http::request_parser<http::string_body>> parser_;
   /// Owned here, so that the limit on connections bounds the requests that await the dispatcher.
   std::shared_ptr<HttpRequest> dispatched_request_;
+  std::stop_source request_stop_source_{std::nostopstate};
   http::response<http::string_body> response_;
   /// Counts reads, handler calls and writes, so that a late timer or responder has no effect on a later one.
   uint64_t step_ = 0;
