@@ -132,6 +132,30 @@ void describe("the explorer's answers", () => {
     assert.match(addressResult, /check digits/);
   });
 
+  test("the filter reads several pages under a query quota", async (context) => {
+    const payments = Array.from({ length: 700 }, (_, index) => ({
+      idempotencyKey: `key-${index}`,
+      recipient: 3,
+      minorUnits: 1n,
+      reference: `INV-${index}-X`,
+    }));
+    await (await cluster.createWallet(80)).payBatch(payments);
+    await cluster.waitForProducers();
+    // A page costs 21 units, so the next one is refused for over a second.
+    const token = await cluster.issueToken("80", "--queries-per-second", "10");
+    // With a Via header, a development cluster requires a token.
+    const headers = { via: "1.1 proxy" };
+    const authorizedHeaders = { ...headers, authorization: `Bearer ${token}` };
+    await waitUntil(
+      async () => (await fetch(`${cluster.listUrls()[0]}/v1/registry`, { headers: authorizedHeaders })).ok,
+    );
+    const page = await openRoute(context, "account/80///INV-5-X", { extraHTTPHeaders: headers });
+    await page.getByLabel("API token").fill(token);
+    await page.getByRole("button", { name: "Use token" }).click();
+    await waitForResult(page, "entries match");
+    assert.match(await page.locator("#result").innerText(), /1 of 701 entries match/);
+  });
+
   test("an account opens at its current balance on a phone", async (context) => {
     for (let count = 0; count < 8; count++) await sendTransfer(12);
     const viewport = { width: 390, height: 664 };

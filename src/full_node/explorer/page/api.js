@@ -2,14 +2,26 @@ export class ApiError extends Error {
   /**
    * @param {string} message
    * @param {number} status
+   * @param {string} code
    */
-  constructor(message, status) {
+  constructor(message, status, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
+const quotaRetryIntervalMs = 250;
+const quotaTimeoutMs = 60_000;
+
 let token = "";
+let lookupController = new AbortController();
+
+/** Fails the unfinished calls of `fetchPaymentData`, so that a replaced look-up stops using the token's quota. */
+export function abortLookups() {
+  lookupController.abort();
+  lookupController = new AbortController();
+}
 
 /** @param {string} value */
 export function setToken(value) {
@@ -28,14 +40,30 @@ export async function fetchJson(path, headers = {}) {
     throw new Error("The producer did not respond.");
   });
   const json = await response.json();
-  if (!response.ok) throw new ApiError(`${json.title}: ${json.detail}`, response.status);
+  if (!response.ok) throw new ApiError(`${json.title}: ${json.detail}`, response.status, json.code);
   return json;
 }
 
 /**
+ * Retries after `quota_exceeded` for up to `quotaTimeoutMs`, because one look-up can cost more than the quota's burst.
+ *
  * @param {string} path
  * @param {Record<string, string>} query
  */
-export function fetchPaymentData(path, query = {}) {
-  return fetchJson(`${path}?${new URLSearchParams(query)}`, token === "" ? {} : { Authorization: `Bearer ${token}` });
+export async function fetchPaymentData(path, query = {}) {
+  const { signal } = lookupController;
+  const url = `${path}?${new URLSearchParams(query)}`;
+  const deadlineMs = performance.now() + quotaTimeoutMs;
+  for (;;) {
+    try {
+      const json = await fetchJson(url, token === "" ? {} : { Authorization: `Bearer ${token}` });
+      signal.throwIfAborted();
+      return json;
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "quota_exceeded") || performance.now() >= deadlineMs)
+        throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, quotaRetryIntervalMs));
+    signal.throwIfAborted();
+  }
 }

@@ -1,6 +1,6 @@
 // Routes "#/KIND/ARGUMENT/..." to a look-up. The token is never part of a URL.
 
-import { ApiError, setToken } from "./api.js";
+import { abortLookups, ApiError, setToken } from "./api.js";
 import { runDashboard } from "./dashboard.js";
 import { createElement, formatRoute, getElement, replaceChangedChildren } from "./dom.js";
 import { lookUpAccount, lookUpBlock, lookUpTransfer, refreshRequest } from "./lookups.js";
@@ -36,6 +36,7 @@ async function runLookup([kind, ...segments], parent) {
 }
 
 async function renderRoute() {
+  abortLookups();
   const route = location.hash.split("/").slice(1);
   // A look-up that is still running keeps the replaced element, so its late results never appear.
   const result = /** @type {HTMLElement} */ (getElement("result").cloneNode());
