@@ -90,6 +90,7 @@ present.
 - [payout-csv](payout-csv.md): Reading spreadsheets without guessing
 - [payout-exactly-once](payout-exactly-once.md): A payout log in the wallet's own nonces
 - [payout-repeats](payout-repeats.md): Telling a new payment from an edited repeat
+- [refusal-confirmed-by-receipt](refusal-confirmed-by-receipt.md): One refusal made a paid transfer `rejected`
 - [sdk-idempotency-store](sdk-idempotency-store.md): Binding a caller's key to a nonce, and fencing other stores
 - [sdk-verification](sdk-verification.md): The cost of verifying receipts in JavaScript
 
@@ -162,6 +163,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [cluster-addresses-pinned](cluster-addresses-pinned.md): `--cluster` pinned each holder's index to an outdated address
 - [command-repeats-brokered-deal](command-repeats-brokered-deal.md): `transfer --legs` repeated a deal that a broker had applied
 - [compiler-hardening](compiler-hardening.md): The programs had no stack protector
+- [complete-backup-of-unknown-role](complete-backup-of-unknown-role.md): A holder's backup with only headers was complete
 - [complete-backup-of-unmounted-volumes](complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
 - [complete-backup-without-certificates](complete-backup-without-certificates.md): A backup without certificates or a needed snapshot was complete
 - [complete-backup-without-history](complete-backup-without-history.md): A backup without any block was complete
@@ -197,10 +199,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [dual-stack-listener](dual-stack-listener.md): A dual-stack listener refused a local proxy
 - [earlier-rules-version](earlier-rules-version.md): A faulty leader could order blocks under the rules of version 1
 - [empty-option-value-pays](empty-option-value-pays.md): An empty option value paid
+- [empty-poll-charged-as-page](empty-poll-charged-as-page.md): An idle stream took its token's whole query quota
 - [empty-stream-page](empty-stream-page.md): The stream returned an empty page before its end
 - [endorsers-that-cannot-acknowledge](endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
 - [explorer-failed-issuance](explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
 - [explorer-filter-misses](explorer-filter-misses.md): The filter reported false misses
+- [explorer-filter-under-quota](explorer-filter-under-quota.md): The explorer's filter never finished under a quota
 - [explorer-frozen-blocks](explorer-frozen-blocks.md): The latest blocks froze under the pointer
 - [explorer-leg-currency](explorer-leg-currency.md): The explorer showed a failed leg in the wrong currency
 - [explorer-old-balance](explorer-old-balance.md): The explorer kept an old balance
@@ -374,6 +378,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [statement-leap-seconds](statement-leap-seconds.md): Leap seconds in `TZ` shifted a statement's times
 - [statement-on-slow-link](statement-on-slow-link.md): A long statement timed out on a slow link
 - [statement-skips-proof](statement-skips-proof.md): A lying producer bypassed a statement's proof
+- [status-request-outlives-connection](status-request-outlives-connection.md): A status request could never succeed, and outlived its connection
 - [status-response-exhausts-memory](status-response-exhausts-memory.md): One status request exhausted a producer's memory
 - [stop-signal-during-start](stop-signal-during-start.md): SIGTERM during a start was not a graceful stop
 - [stopping-a-copied-cluster](stopping-a-copied-cluster.md): `cluster down` on a copy stopped the original
