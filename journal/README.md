@@ -273,7 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [member-occupies-protocol-thread](member-occupies-protocol-thread.md): One member's backlog delayed all other members
 - [merged-report-finality-gap](merged-report-finality-gap.md): A merged report understated the finality gap
 - [misled-holder-unready](misled-holder-unready.md): A lying leader kept one holder unready
-- [missing-votes-lift-removal-guard](missing-votes-lift-removal-guard.md): Open: views without validators' votes lift the removal guard
+- [missing-votes-lift-removal-guard](missing-votes-lift-removal-guard.md): Views without validators' votes lifted the removal guard
 - [more-spellings-of-units-and-senders](more-spellings-of-units-and-senders.md): Split amounts, units and senders in further spellings were paid
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
 - [new-transfer-adopts-another](new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing

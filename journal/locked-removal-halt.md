@@ -12,3 +12,5 @@ certificate, as the check of timestamps does. Other holders still refuse for eve
 **Cost.** A change that governance has signed and a faulty leader has ordered can skip the count of copies, if all holders restart and f + 1 views then fail.
 
 **Test.** `HandoverRollbackTest.PowerLossWhileTheChangeIsLockedNeedsNoOperator`.
+
+[Lock proofs](missing-votes-lift-removal-guard.md) have since replaced the count of failed views.

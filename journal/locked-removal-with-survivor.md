@@ -16,3 +16,5 @@ The tester's case now finalizes in under 5 s.
 **Test.** `LockedRemovalTest.HolderThatOutlivesThePowerLossAttestsTheChange`.
 
 **Review.** A model reviewer who did not write the change found no fault, and no changed test. Up to f liars count as catching up, so one restarted honest holder can complete that third.
+
+[Lock proofs](missing-votes-lift-removal-guard.md) have since replaced the count of failed views.

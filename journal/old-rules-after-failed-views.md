@@ -11,3 +11,5 @@ core saw that f counted vacant slots; it now counts holders.
 **Test.** `RulesVersionTest.FailedViewsAdmitNoNewBlockOfVersion1`.
 
 **Cost.** During an upgrade from 0.1.0, a block on which validators are locked needs f + 1 holders that still have it.
+
+[Lock proofs](missing-votes-lift-removal-guard.md) have since replaced the count of failed views.

@@ -17,3 +17,5 @@ below the last verified proposal is not part of that quorum. Refusals count, bec
 **Found again** by a model tester of retention, on a build without this fix and with no faulty leader. One of four holders froze, and another's removal was ordered. All were
 killed, three returned, and one's syncs stalled for 12 s. The removal became final, and the chain halted. In reruns of the tester's script, that happened in 11 of 14 runs of
 that build, and in 0 of 28 with the fix. Nor did it happen in six runs with a paused or late holder, or with restarted validators or a restarted prover, instead of the stall.
+
+[Lock proofs](missing-votes-lift-removal-guard.md) have since replaced the count of failed views.

@@ -11,3 +11,5 @@ also fails while no release quorum runs. The checks of timestamps and of the rul
 **Not covered.** Holders that send heartbeats but cannot sync still made views fail and count, until [a later fix](stalled-disk-lifted-removal-guard.md).
 
 **Test.** `ArchiveRemovalTest.RemovalStaysRefusedThroughViewsWithoutAReleaseQuorum`.
+
+[Lock proofs](missing-votes-lift-removal-guard.md) have since replaced the count of failed views.

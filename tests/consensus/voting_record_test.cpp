@@ -23,6 +23,12 @@ class VotingRecordTest : public testing::Test {
             .lock = make_genesis_certificate(chain.get_context())};
   }
 
+  VotingRecord make_locked_record(View view, size_t signer_count) const {
+    VotingRecord record = make_record(view);
+    record.lock_proof = {record.lock, {{view, make_test_hash(view)}}, std::vector<CustodyAttestation>(signer_count)};
+    return record;
+  }
+
   TestChain chain;
   SimulatedFileSystem file_system{1};
 };
@@ -86,6 +92,53 @@ TEST_F(VotingRecordTest, LinksAreOmittedOnlyIfTheyDoNotFit) {
   EXPECT_EQ(open_file()->get_loaded_record(), record);
   record.locked_links.assign(64, BlockDescriptor());
   open_file()->write_record(record);
+  EXPECT_EQ(open_file()->get_loaded_record(), make_record(1));
+}
+
+TEST_F(VotingRecordTest, LockProofOfFourThousandValidatorsAndSixteenHoldersCostsNoExtraSync) {
+  VotingRecord record = make_locked_record(1, 16);
+  record.lock.aggregate.signers = SignerSet::create_empty(4000);
+  record.locked_links.assign(16, make_test_hash(1));
+  record.lock_proof->justify = record.lock;
+  record.lock_proof->block.links = record.locked_links;
+  const auto file = open_file();
+  file->write_record(make_record(1));
+  const uint64_t sync_count = file_system.get_sync_count();
+  file->write_record(record);
+  EXPECT_EQ(file_system.get_sync_count(), sync_count + 1);
+  EXPECT_EQ(open_file()->get_loaded_record(), record);
+}
+
+TEST_F(VotingRecordTest, PowerLossNeverSeparatesALockFromItsOversizedProof) {
+  const auto make_oversized_record = [&](View view) {
+    VotingRecord record = make_locked_record(view, producer_count_max);
+    record.lock_proof->justify.aggregate.signers = SignerSet::create_empty(member_count_max);
+    record.lock_proof->block.links.assign(locked_link_count_max, BlockDescriptor());
+    return record;
+  };
+  open_file()->write_record(make_oversized_record(1));
+  View completed_view = 1;
+  for (View view = 2; view < 200; ++view) {
+    const auto file = open_file();
+    const VotingRecord loaded = file->get_loaded_record().value();
+    ASSERT_GE(loaded.view, completed_view);
+    ASSERT_EQ(loaded, make_oversized_record(loaded.view));
+    file_system.arm_crash(view % 9);
+    try {
+      file->write_record(make_oversized_record(view));
+      completed_view = view;
+    } catch (const SimulatedCrash&) {
+      ASSERT_LT(completed_view, view);
+    }
+    file_system.lose_power();
+  }
+  EXPECT_GT(completed_view, 1);
+}
+
+TEST_F(VotingRecordTest, CorruptOverflowAreaLosesOnlyTheLockProof) {
+  open_file()->write_record(make_locked_record(1, producer_count_max));
+  constexpr uint64_t second_area_offset = 16384 + 65536;
+  file_system.flip_bit(record_path, 8 * (second_area_offset + 2000));
   EXPECT_EQ(open_file()->get_loaded_record(), make_record(1));
 }
 

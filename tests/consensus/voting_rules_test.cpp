@@ -33,7 +33,7 @@ class VotingRulesTest : public testing::Test {
       header.ordering_id = compute_ordering_id(descriptor);
       descriptors[header.ordering_id] = descriptor;
       headers.add_header(header, is_verified);
-      if (is_verified) headers.add_custody({header.height, header.ordering_id});
+      if (is_verified) headers.add_custody({.block = {header.height, header.ordering_id}});
       tips.push_back(make_reference(header));
     }
     return tips;
@@ -185,7 +185,7 @@ TEST_F(VotingRulesTest, EveryBlockAfterTheJustifyIsVerified) {
   EXPECT_EQ(vote({1, 1}, other_data, genesis), "range_unverified");
   const QuorumCertificate justify = make_order_certificate({1, 1}, unverified[1], unverified[3]);
   EXPECT_EQ(vote({1, 2}, unverified[2], justify, unverified[3]), "custody_missing");
-  headers.add_custody(get_block_key(unverified[3]));
+  headers.add_custody({.block = get_block_key(unverified[3])});
   EXPECT_EQ(vote({1, 2}, unverified[3], justify), "range_unverified");
   EXPECT_EQ(vote({1, 2}, unverified[2], justify, unverified[3]), "ok");
 }

@@ -59,12 +59,14 @@ class FakeProducer final : public Node, private ConsensusHost {
   std::function<void(std::optional<ChainExtension>&)> alter_extension;
   std::vector<ActiveView> started_views;
   std::optional<Height> covered_height;
+  std::vector<BlockKey> locked_blocks;
 
  private:
   void on_epoch_started(std::shared_ptr<const ChainContext> chain) override;
   void on_view_started(const ActiveView& view) override;
   void on_block_certified(const Vote& vote) override;
   void set_inherited_tips(std::vector<BlockKey>) override {}
+  void set_locked_blocks(std::vector<BlockKey> blocks) override { locked_blocks = std::move(blocks); }
   bool is_proving_inherited_blocks() const override { return false; }
   void on_challenge_joined() override {}
   std::vector<BlockDescriptor> list_ordered_blocks(const BlockKey& parent, Height) const override {

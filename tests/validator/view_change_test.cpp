@@ -201,6 +201,73 @@ TEST_F(ViewChangeTest, EquivocationIsKeptAsEvidence) {
   EXPECT_NE(proposals[0].proposal.challenge_root, proposals[1].proposal.challenge_root);
 }
 
+/// The highest certificate orders two blocks, and `proof` is valid for the first.
+class LockProofTest : public ViewChangeTest {
+ protected:
+  void SetUp() override {
+    ViewChangeTest::SetUp();
+    for (uint32_t index = 0; index < 4; ++index) cluster.get_validator_host(index).crash();
+    cluster.add_blocks(2);
+    const BlockDescriptor tip = cluster.ledger.list_descriptors(2, 0).back();
+    const std::vector links{make_block_link(tip)};
+    keys = list_linked_keys({3, tip.parent_ordering_id}, links);
+    const Vote vote{.rank = {2, 1},
+                    .tip = {keys.back().height, {}, keys.back().ordering_id},
+                    .justify_tip = make_reference(cluster.ledger.get_headers().at(2))};
+    proof = {cluster.chain.make_quorum_certificate(vote),
+             {keys.front(), links},
+             cluster.chain.make_custody_certificate(keys.back()).attestations};
+    for (uint32_t index = 0; index < 4; ++index) ASSERT_EQ(deliver_message(index, proof.justify), "ok");
+    cluster.simulator.run_for(100ms);
+  }
+
+  std::string deliver_message(uint32_t receiver_index, const ConsensusMessage& message) {
+    return get_error_code(cluster.get_producer(receiver_index)
+                              .on_message(make_producer_id((receiver_index + 1) % 4), Channel::consensus,
+                                          *encode_consensus_message(message)));
+  }
+
+  /// Returns the number of producers that have evidence for the first block after 1 s.
+  size_t count_informed_producers() {
+    cluster.simulator.run_for(1s);
+    size_t count = 0;
+    for (uint32_t index = 0; index < 4; ++index) {
+      if (std::ranges::count(cluster.get_producer(index).locked_blocks, keys.front()) != 0) ++count;
+    }
+    return count;
+  }
+
+  std::vector<BlockKey> keys;
+  LockProof proof;
+};
+
+TEST_F(LockProofTest, LongestProofReachesAllProducers) {
+  const LockProof shorter{proof.justify, {keys.back()}, proof.attestations};
+  ASSERT_EQ(deliver_message(0, shorter), "ok");
+  EXPECT_EQ(count_informed_producers(), 0);
+  ASSERT_EQ(deliver_message(0, proof), "ok");
+  ASSERT_EQ(deliver_message(0, shorter), "ok");
+  EXPECT_EQ(count_informed_producers(), 4);
+}
+
+TEST_F(LockProofTest, LinksMustEndAtTheOrderTip) {
+  proof.block.links = {make_test_hash(3)};
+  EXPECT_EQ(deliver_message(0, proof), "custody_block_mismatch");
+  EXPECT_EQ(count_informed_producers(), 0);
+}
+
+TEST_F(LockProofTest, AttestationsMustCertifyTheOrderTip) {
+  proof.attestations = cluster.chain.make_custody_certificate(keys.front()).attestations;
+  EXPECT_EQ(deliver_message(0, proof), "custody_signature_invalid");
+  EXPECT_EQ(count_informed_producers(), 0);
+}
+
+TEST_F(LockProofTest, JustifyMustBeSigned) {
+  proof.justify.vote.challenge_root = make_test_hash(4);
+  EXPECT_EQ(deliver_message(0, proof), "ok");
+  EXPECT_EQ(count_informed_producers(), 0);
+}
+
 TEST_F(ViewChangeTest, NewLeaderRetriesWithTheValidatorsLock) {
   // Only the validators see what the first leader certifies from now on. It does not wait for true acknowledgements.
   Acknowledgement forged;

@@ -2,8 +2,6 @@
 
 #include "availability/certified_forks.hpp"
 #include "base/overloaded.hpp"
-#include "chain/copy_guarantee.hpp"
-#include "chain/release_quorum.hpp"
 
 namespace proofledger {
 namespace {
@@ -32,15 +30,6 @@ std::vector<uint32_t> list_replaced_holders(const Membership& previous, const Me
     if (previous.producers[index].identity_key != next.producers[index].identity_key) indexes.push_back(index);
   }
   return indexes;
-}
-
-bool has_live_release_quorum(const HolderContext& holder, std::span<const uint32_t> excluded_indexes) {
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < holder.peers.get_count(); ++index) {
-    if (std::ranges::count(excluded_indexes, index) != 0) continue;
-    if (holder.chain->is_member(make_producer_id(index)) && holder.peers.is_live(index)) indexes.push_back(index);
-  }
-  return has_release_quorum(holder.chain->membership, indexes);
 }
 
 }  // namespace
@@ -93,6 +82,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
 void OrderingService::start_epoch(const ChainContext& previous) {
   view_.reset();
   inherited_tips_.clear();
+  locked_blocks_.clear();
   leader_.reset();
   monitor_.reset();
   pool_.set_producer_count(holder_.peers.get_count());
@@ -105,9 +95,6 @@ void OrderingService::start_epoch(const ChainContext& previous) {
 
 void OrderingService::start_view(const ActiveView& view) {
   const bool has_view_failed = view_ && !inherited_tips_.empty();
-  // Without a release quorum that syncs its acknowledgements every view fails, which is no evidence of a lock.
-  if (has_view_failed && has_live_release_quorum(holder_, view.undecided_holder_indexes)) ++failed_view_count_;
-  if (!has_view_failed) failed_view_count_ = 0;
   const bool follows_working_view = monitor_ && !has_view_failed;
   view_ = view;
   leader_.reset();
@@ -128,25 +115,12 @@ std::optional<BlockKey> OrderingService::find_leader_head() const {
 }
 
 Height OrderingService::find_certified_height() const {
-  return std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
-}
-
-Height OrderingService::find_settled_height() const {
-  // If even an honest leader gets no quorum without the inherited blocks, validators are locked on them. Their
-  // timestamps were then accepted for a custody certificate that has been lost since.
-  const size_t faulty_count_max = (holder_.chain->leader_candidates.size() - 1) / 3;
-  return std::max(find_certified_height(), failed_view_count_ > faulty_count_max ? find_inherited_tip_height() : 0);
-}
-
-// The copies of a restarted holder are not counted before the chain finalizes, and the custody certificate of a
-// locked change is lost. A refusal would then halt the chain permanently.
-Height OrderingService::find_unguarded_height() const {
-  size_t restarted_count = 0;
-  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
-    if (holder_.peers.is_live(index) && !holder_.peers.has_current_state(index)) ++restarted_count;
+  Height height = std::max(custody_.get_available_height(), view_ ? view_->base.height : 0);
+  // After a restart of all holders, only the voting records have the custody certificate of a locked block.
+  for (const BlockKey& block : locked_blocks_) {
+    if (tree_.is_on_chain(block)) height = std::max(height, block.height);
   }
-  const size_t faulty_count_max = (count_holders(holder_.chain->membership) - 1) / 3;
-  return is_recovered_ && restarted_count <= faulty_count_max ? find_certified_height() : find_settled_height();
+  return height;
 }
 
 Height OrderingService::find_inherited_tip_height() const {
@@ -189,14 +163,12 @@ void OrderingService::update_tip() {
     if (!is_leading()) return;
     recovered_blocks_.clear();
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
-    const Height settled_height = find_settled_height();
-    const std::optional<Height> height =
-        clock_.find_acceptable_height(find_certified_height(), settled_height, is_leading());
+    const std::optional<Height> height = clock_.find_acceptable_height(find_certified_height(), is_leading());
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
-    const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_unguarded_height(), view_->view);
+    const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
     if (const auto change_height = change_guard_.find_suspended_height();
-        change_height && *change_height > settled_height) {
+        change_height && *change_height > find_certified_height()) {
       tree_.select_tip(tree_.get_key(*change_height - 1));
     }
     return;
@@ -218,12 +190,11 @@ void OrderingService::update_tip() {
 void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
-  const std::optional<Height> timely_height =
-      clock_.find_acceptable_height(find_certified_height(), find_settled_height(), is_leading());
+  const std::optional<Height> timely_height = clock_.find_acceptable_height(find_certified_height(), is_leading());
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
                   missing_manifest_);
   const Height accepted_height =
-      change_guard_.check_chain(find_unguarded_height(), view_ ? view_->view : 0).accepted_height;
+      change_guard_.check_chain(find_certified_height(), view_ ? view_->view : 0).accepted_height;
   custody_.set_attested_height_max(std::min(accepted_height, timely_height.value_or(0)));
   custody_.update();
   releases_.update_stored_height();

@@ -36,8 +36,6 @@ class OrderingService {
   void start_view(const ActiveView& view);
   /// Moves the tip of the tree's chain to the leader's head. The chain must end with all blocks known to be final.
   void update_tip();
-  /// Notes that the chain has finalized since this process started.
-  void mark_recovered() { is_recovered_ = true; }
   /// Fetches the data of the blocks that follow the executed ones, and attests those that are durable.
   void update_data();
   /// As leader, orders the next block if one is due. Returns true if it did.
@@ -47,6 +45,7 @@ class OrderingService {
   const LeaderRole* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   /// See ConsensusHost.
   void set_inherited_tips(std::vector<BlockKey> tips) { inherited_tips_ = std::move(tips); }
+  void set_locked_blocks(std::vector<BlockKey> blocks) { locked_blocks_ = std::move(blocks); }
   /// Returns the height of the highest inherited block on the chain whose data is here or in custody, or 0.
   Height get_inherited_height() const;
   /// Returns why the leader should be replaced, if it should.
@@ -107,11 +106,7 @@ class OrderingService {
   bool is_fork_limit_exceeded();
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
-  /// Returns the height up to which blocks are certified, or validators seem locked on them.
-  Height find_settled_height() const;
-  /// Returns the height above which the ChangeGuard checks blocks.
-  Height find_unguarded_height() const;
-  /// Returns the height up to which the chain has custody, or lies below the view's base.
+  /// Returns the height up to which the chain has had custody, or lies below the view's base.
   Height find_certified_height() const;
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
@@ -143,9 +138,7 @@ class OrderingService {
 
   std::optional<ActiveView> view_;
   std::vector<BlockKey> inherited_tips_;
-  /// Consecutive earlier views that started with inherited blocks, and got no quorum certificate.
-  size_t failed_view_count_ = 0;
-  bool is_recovered_ = false;
+  std::vector<BlockKey> locked_blocks_;
   /// At most one of these two exists.
   std::optional<LeaderRole> leader_;
   std::optional<LeaderMonitor> monitor_;

@@ -220,6 +220,11 @@ void ProducerNode::set_inherited_tips(std::vector<BlockKey> tips) {
   request_update();
 }
 
+void ProducerNode::set_locked_blocks(std::vector<BlockKey> blocks) {
+  ordering_.set_locked_blocks(std::move(blocks));
+  request_update();
+}
+
 bool ProducerNode::has_intact_chain(BlockKey tip, Height base_height) const {
   while (tip.height > base_height) {
     const Result<OrderedBlockPtr> block = block_store_->read_block(tip);
@@ -256,7 +261,6 @@ void ProducerNode::on_finalized(const FinalityProof& proof) {
 
 void ProducerNode::on_challenge_covered(Height height) {
   catch_up_height_ = height;
-  ordering_.mark_recovered();
   request_update();
 }
 

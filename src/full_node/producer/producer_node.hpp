@@ -43,6 +43,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_view_started(const ActiveView& view) override;
   void on_block_certified(const Vote& vote) override;
   void set_inherited_tips(std::vector<BlockKey> tips) override;
+  void set_locked_blocks(std::vector<BlockKey> blocks) override;
   bool is_selecting_tail() const override;
   bool is_proving_inherited_blocks() const override;
   void on_challenge_joined() override;

@@ -8,6 +8,8 @@ namespace proofledger {
 struct CustodyAttestation {
   uint32_t producer_index = 0;
   Signature signature;
+
+  bool operator==(const CustodyAttestation&) const = default;
 };
 
 struct CustodyCertificate {

@@ -28,12 +28,4 @@ bool AcknowledgementTable::is_acknowledged(const Hash& digest, bool needs_endors
          (!needs_endorsement_quorum || has_endorsement_quorum(membership_, endorsements));
 }
 
-std::vector<uint32_t> AcknowledgementTable::list_undecided_holders(const Rank& rank) const {
-  std::vector<uint32_t> holder_indexes;
-  for (uint32_t index = 0; index < acknowledgements_.size(); ++index) {
-    if (acknowledgements_[index].synced_rank < rank) holder_indexes.push_back(index);
-  }
-  return holder_indexes;
-}
-
 }  // namespace proofledger

@@ -15,8 +15,6 @@ class AcknowledgementTable {
   /// Returns true if a release quorum has acknowledged `digest`. With `needs_endorsement_quorum`, those holders must
   /// also include one with an intact disk from every earlier release quorum.
   bool is_acknowledged(const Hash& digest, bool needs_endorsement_quorum) const;
-  /// Returns the indexes of the holders whose synced_rank is below `rank`.
-  std::vector<uint32_t> list_undecided_holders(const Rank& rank) const;
 
  private:
   const Membership& membership_;

@@ -38,11 +38,7 @@ bool Acknowledger::needs_write() const {
 }
 
 void Acknowledger::write_record() {
-  if (is_writing_) return;
-  if (unwritten_digests_.empty()) {
-    synced_rank_ = decided_rank_;
-    return;
-  }
+  if (is_writing_ || unwritten_digests_.empty()) return;
   is_writing_ = true;
   std::optional<VotingRecord> record;
   if (needs_write()) record = queued_record_ = rules_.get_record();
@@ -50,9 +46,8 @@ void Acknowledger::write_record() {
       [this, record = std::move(record)] {
         if (record) record_file_.write_record(*record);
       },
-      [this, digests = std::exchange(unwritten_digests_, {}), rank = decided_rank_] {
+      [this, digests = std::exchange(unwritten_digests_, {})] {
         is_writing_ = false;
-        synced_rank_ = rank;
         digests_.insert(digests_.end(), digests.begin(), digests.end());
         if (digests_.size() > acknowledged_ballot_count_max) {
           digests_.erase(digests_.begin(), digests_.end() - acknowledged_ballot_count_max);

@@ -21,8 +21,6 @@ class Acknowledger {
   void release_lost_block(const HaltRecovery& recovery) { rules_.release_lost_block(recovery); }
   /// Returns the latest ballots whose view and locked block are in the durable record.
   const std::vector<Hash>& get_digests() const { return digests_; }
-  /// See Acknowledgement::synced_rank.
-  Rank get_synced_rank() const { return synced_rank_; }
   /// Returns the highest view in which this holder has acknowledged a proposal or adopted a certificate.
   View get_view() const { return rules_.get_record().view; }
 
@@ -39,7 +37,6 @@ class Acknowledger {
   std::optional<VotingRecord> queued_record_;
   /// Proposals up to this rank are accepted or refused.
   Rank decided_rank_;
-  Rank synced_rank_;
   /// Accepted, but not covered by a running or finished write.
   std::vector<Hash> unwritten_digests_;
   std::vector<Hash> digests_;

@@ -112,6 +112,7 @@ void Follower::run_maintenance() {
   context_.hub_selector.measure_round_trips();
   if (restart_.is_report_due()) restart_.report_challenge(get_pending_join().has_value());
   finality_.advance();
+  lock_proofs_.run_maintenance();
   header_repairer_.run_maintenance();
   update_state();
 }
@@ -268,6 +269,8 @@ std::optional<Status> Follower::apply_voting_rules(VotingRules& rules, const Pro
     return std::nullopt;
   }
   context_.links.send_to_upstreams(encode_consensus_message(LockReport{record.lock}));
+  if (record.lock_proof) lock_proofs_.add_proof(*record.lock_proof);
+  lock_proofs_.request_forwarding();
   return status;
 }
 

@@ -10,6 +10,7 @@
 #include "consensus/earlier_epoch_verifier.hpp"
 #include "consensus/header_repairer.hpp"
 #include "consensus/join_tracker.hpp"
+#include "consensus/lock_proof_pool.hpp"
 #include "consensus/peer_guard.hpp"
 #include "consensus/proposal_pool.hpp"
 #include "consensus/restart_tracker.hpp"
@@ -96,6 +97,7 @@ class Follower {
   TimePoint get_finality_time() const { return certificates_.get_finality_time(); }
   const HeaderRepairer& get_header_repairer() const { return header_repairer_; }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
+  const LockProofPool& get_lock_proofs() const { return lock_proofs_; }
   const HeaderTree& get_headers() const { return headers_; }
   const RestartChallenge& get_challenge() const { return restart_.get_challenge(); }
   /// Returns a recent quorum certificate with `challenge_root`, or null.
@@ -128,6 +130,7 @@ class Follower {
   Status handle_join_request(NodeId peer, JoinRequest request);
   Status handle_join_refusal(NodeId peer, const JoinRefusal& refusal);
   Status handle_lock_report(NodeId peer, const LockReport& report);
+  Status handle_lock_proof(NodeId peer, const LockProof& proof);
   Status handle_view_report(NodeId peer, const ViewReport& report);
   Status handle_view_certificate(NodeId peer, const ViewCertificate& certificate);
   Status handle_heartbeat(NodeId peer, const SignedHeartbeat& signed_heartbeat);
@@ -162,6 +165,7 @@ class Follower {
   ChallengeRouter challenge_router_;
   RestartTracker restart_{context_, challenge_router_};
   CertificateTracker certificates_{context_};
+  LockProofPool lock_proofs_{context_, certificates_};
   CertificateForwarder forwarder_{context_};
   JoinTracker joins_{context_, certificates_, aggregator_};
   EarlierEpochVerifier earlier_epochs_{context_};

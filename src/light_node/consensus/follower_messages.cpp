@@ -100,6 +100,7 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
           [&](LockReport& report) { return is_downstream ? handle_lock_report(peer, report) : Status(); },
+          [&](LockProof& proof) { return is_downstream ? handle_lock_proof(peer, proof) : Status(); },
           [&](ViewReport& report) { return is_downstream ? handle_view_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);
@@ -215,6 +216,19 @@ Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
     if (peer.role == NodeRole::producer || context_.get_time() < next_lock_report_time_) return;
     next_lock_report_time_ = context_.get_time() + lock_report_interval_min;
     context_.links.send_to_upstreams(encode_consensus_message(LockReport{*verified}));
+  });
+  return {};
+}
+
+Status Follower::handle_lock_proof(NodeId peer, const LockProof& proof) {
+  // Producers are upstreams of each other, so they repeat only what a validator has repeated.
+  if (peer.role == NodeRole::validator) lock_proofs_.request_forwarding();
+  if (!lock_proofs_.is_new(proof) || !guard_.try_admit(peer)) return {};
+  PROOFLEDGER_RETURN_IF_ERROR(verify_lock_proof(context_.chain, proof));
+  verify_certificate(proof.justify, [this, peer, proof](const QuorumCertificate* verified) {
+    if (verified == nullptr) return guard_.ban_peer(peer);
+    adopt_certificate(*verified);
+    lock_proofs_.add_proof({*verified, proof.block, proof.attestations});
   });
   return {};
 }

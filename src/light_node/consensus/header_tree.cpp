@@ -20,13 +20,14 @@ void HeaderTree::add_header(const BlockHeader& header, bool is_verified) {
   entry.is_verified = entry.is_verified || is_verified;
 }
 
-void HeaderTree::add_custody(const BlockKey& block) {
-  if (custody_blocks_.size() == custody_block_count_max) custody_blocks_.pop_front();
-  custody_blocks_.push_back(block);
+void HeaderTree::add_custody(const CustodyCertificate& certificate) {
+  if (custody_certificates_.size() == custody_block_count_max) custody_certificates_.pop_front();
+  custody_certificates_.push_back(certificate);
 }
 
-bool HeaderTree::has_custody(const BlockKey& block) const {
-  return std::ranges::count(custody_blocks_, block) != 0;
+const CustodyCertificate* HeaderTree::find_custody(const BlockKey& block) const {
+  const auto found = std::ranges::find(custody_certificates_, block, &CustodyCertificate::block);
+  return found == custody_certificates_.end() ? nullptr : &*found;
 }
 
 void HeaderTree::copy_headers(const HeaderTree& previous) {

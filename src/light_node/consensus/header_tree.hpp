@@ -28,7 +28,7 @@ class HeaderTree : public ChainEvidence {
   /// `is_verified` says that a valid proof leads from its parent to `header`, and that its data is in custody.
   void add_header(const BlockHeader& header, bool is_verified);
   /// Notes a verified custody certificate. Only the latest few are kept.
-  void add_custody(const BlockKey& block);
+  void add_custody(const CustodyCertificate& certificate);
   /// Adds the cached headers of the previous epoch's tree, as unverified.
   void copy_headers(const HeaderTree& previous);
   /// Drops the cached headers up to `header`, which the store now holds.
@@ -46,7 +46,7 @@ class HeaderTree : public ChainEvidence {
 
   bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const override;
   bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const override;
-  bool has_custody(const BlockKey& block) const override;
+  const CustodyCertificate* find_custody(const BlockKey& block) const override;
 
  private:
   struct Entry {
@@ -60,7 +60,7 @@ class HeaderTree : public ChainEvidence {
   const HeaderStore& store_;
   BlockHeader final_header_;
   std::map<Key, Entry> cache_;
-  std::deque<BlockKey> custody_blocks_;
+  std::deque<CustodyCertificate> custody_certificates_;
 };
 
 }  // namespace proofledger

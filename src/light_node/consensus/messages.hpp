@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "chain/block_link.hpp"
+#include "chain/lock_proof.hpp"
 #include "chain/vote_tips.hpp"
 #include "consensus/join_endorsement.hpp"
 #include "overlay/messages.hpp"
@@ -165,8 +166,6 @@ struct Acknowledgement {
   std::vector<Hash> digests;
   /// As in JoinEndorsement.
   bool is_recovered = false;
-  /// The holder has refused or acknowledged the proposal of this rank, and has no pending write for an earlier one.
-  Rank synced_rank;
 };
 
 /// Every producer sends this to every other producer, periodically and when it changes.
@@ -215,7 +214,7 @@ using ConsensusMessage =
     std::variant<SignedProposal, QuorumCertificate, VoteBatch, JoinRequest, JoinRefusal, ViewCertificate,
                  SignedHeartbeat, ProducerStatus, SyncRequest, ChallengeReport, ChallengePaths, HeaderRequest,
                  HeaderResponse, FinalityRequest, FinalityProof, ProposalAnnouncement, Ping, Pong, RoundTripReport,
-                 LockReport, ViewReport, Acknowledgement>;
+                 LockReport, ViewReport, Acknowledgement, LockProof>;
 
 inline SharedBytes encode_consensus_message(const ConsensusMessage& message) {
   return encode_shared(message);

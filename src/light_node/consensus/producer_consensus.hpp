@@ -25,8 +25,6 @@ struct ActiveView {
   uint32_t leader = 0;
   /// Every proposal of the view extends this block.
   BlockReference base;
-  /// The holders that have neither refused nor acknowledged the last proposal that was verified here before this view.
-  std::vector<uint32_t> undecided_holder_indexes;
 };
 
 /// The producer's block pipeline, as consensus sees it. Called on the protocol thread; it may call back.
@@ -46,6 +44,9 @@ class ConsensusHost {
   /// certificate unless it commits those blocks. A tip may be withheld or unprovable; a locked block is neither. The
   /// list is empty from the view's first certificate on.
   virtual void set_inherited_tips(std::vector<BlockKey> tips) = 0;
+  /// Validators may be locked on `blocks`, and a verified LockProof or quorum certificate shows that each has had
+  /// custody. Holds until the next call or epoch.
+  virtual void set_locked_blocks(std::vector<BlockKey> blocks) = 0;
   /// Returns true while a new leader is about to know which blocks it can propose. That lasts a bounded time.
   virtual bool is_selecting_tail() const { return false; }
   /// Returns true while proofs are on their way for the inherited blocks on this producer's chain.

@@ -240,7 +240,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   }
 
   Acknowledgement make_acknowledgement() const {
-    return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value(), acknowledger_.get_synced_rank()};
+    return {acknowledger_.get_digests(), follower_.get_recovery_height().has_value()};
   }
 
   void send_acknowledgement() {
@@ -442,6 +442,17 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     return tips;
   }
 
+  std::vector<BlockKey> list_locked_blocks() const {
+    std::vector<BlockKey> blocks = follower_.get_lock_proofs().list_blocks();
+    // A lock on the commit tip of its justify has no LockProof, and a faulty leader's next round can commit less.
+    if (const auto& previous = follower_.get_previous_certificate();
+        previous &&
+        get_commit_tip(previous->vote).height > get_commit_tip(follower_.get_highest_certificate().vote).height) {
+      blocks.push_back(get_block_key(get_commit_tip(previous->vote)));
+    }
+    return blocks;
+  }
+
   bool is_challenge_joined() const {
     const RestartChallenge& challenge = follower_.get_challenge();
     const auto& certificate = follower_.get_view_certificate();
@@ -459,10 +470,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
         ++started_view_count_;
         context_.runtime.logger.info("view {} started: leader producer-{}, base height {}", view, leader,
                                      join.base_tip.height);
-        // A refusal changes the own synced_rank without a call of send_acknowledgement().
-        std::ignore = acknowledgements_.set_acknowledgement(context_.self.index, make_acknowledgement());
-        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip,
-                               acknowledgements_.list_undecided_holders(reported_proposal_rank_)});
+        host_.on_view_started({(context_.chain.membership.epoch << view_bit_count) + view, leader, join.base_tip});
       }
     }
     // A certificate from before the active view can be above its base, and yet be abandoned.
@@ -479,6 +487,10 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (std::vector<BlockKey> tips = list_inherited_tips(); tips != inherited_tips_) {
       inherited_tips_ = tips;
       host_.set_inherited_tips(std::move(tips));
+    }
+    if (std::vector<BlockKey> blocks = list_locked_blocks(); blocks != locked_blocks_) {
+      locked_blocks_ = blocks;
+      host_.set_locked_blocks(std::move(blocks));
     }
     if (!has_reported_join_ && is_challenge_joined()) {
       has_reported_join_ = true;
@@ -549,6 +561,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   Rank reported_rank_;
   Rank reported_proposal_rank_;
   std::vector<BlockKey> inherited_tips_;
+  std::vector<BlockKey> locked_blocks_;
   bool has_reported_join_ = false;
   bool has_reported_recovery_ = false;
   /// No Join names the incarnation of that view's leader, so only the first process of the epoch leads it, and once.

@@ -73,7 +73,7 @@ void ProposalPool::verify_entry_extension(const std::shared_ptr<Entry>& entry) {
           return;
         }
         for (const BlockHeader& header : extension.headers) dependencies_.headers.add_header(header, true);
-        dependencies_.headers.add_custody(extension.custody.block);
+        dependencies_.headers.add_custody(extension.custody);
         if (entry->stage != Stage::rejected) entry->stage = Stage::extension_verified;
         dependencies_.on_job_finished();
       });

@@ -14,6 +14,8 @@
 //
 // So does a restored copy: a record that does not name the SequenceMarker beside it, or is older than that marker.
 // And so does the record of a superseded directory, whose StartId is not the key's.
+//
+// A lock proof that does not fit into its slot is synced to that slot's overflow area first.
 
 namespace proofledger {
 namespace {
@@ -31,10 +33,15 @@ constexpr size_t slot_count = 2;
 constexpr size_t slot_size = copy_count * sectors_per_copy * sector_size;
 /// Upper bound of an encoded Payload without the lock's signer bitmap and the locked_links.
 constexpr size_t fixed_size_max = 1024;
+/// Of each slot's overflow area. The areas follow the slots.
+constexpr size_t overflow_size = 65536;
 
 using SectorData = std::array<uint8_t, sector_size - sizeof(Hash) - sizeof(uint32_t) - sizeof(uint64_t)>;
 
 static_assert(fixed_size_max + member_count_max / 8 <= sectors_per_copy * sizeof(SectorData));
+static_assert(fixed_size_max + member_count_max / 8 + locked_link_count_max * sizeof(BlockLink) +
+                  producer_count_max * sizeof(CustodyAttestation) <=
+              overflow_size);
 
 /// The framing that later format versions must keep.
 struct Sector {
@@ -50,6 +57,27 @@ struct Payload {
   VotingRecord record;
   /// Nothing in unmarked_format_version.
   std::optional<InodeIdentity> marker_identity;
+  // In records of version 0.2.0, the zero padding reads as empty values of the remaining fields.
+  std::vector<ViewRequest> view_requests;
+  /// Set instead of record.lock_proof if that is in the overflow area.
+  std::optional<Hash> overflow_checksum;
+};
+
+/// Calls `visit_field` for each field that `version` stores, in the order of the file.
+void visit_payload(auto& payload, uint32_t version, const auto& visit_field) {
+  const auto visit_fields = [&](auto&... fields) { (visit_field(fields), ...); };
+  auto& record = payload.record;
+  visit_fields(payload.chain_id, payload.identity_key, record.view, record.leader_incarnation, record.lock,
+               record.last_vote_rank, record.last_vote_tip);
+  if (version == unmarked_format_version) return;
+  visit_fields(record.locked_block, record.locked_rank, record.locked_links, payload.marker_identity,
+               payload.view_requests, record.lock_proof, payload.overflow_checksum);
+}
+
+struct EncodedPayload {
+  Bytes data;
+  /// Empty if `data` has the lock proof, or there is none.
+  Bytes overflow;
 };
 
 struct Slot {
@@ -95,30 +123,61 @@ Result<Slot> decode_slot(ByteSpan bytes, const std::string& path) {
 std::optional<Payload> decode_payload(const Slot& slot) {
   Reader reader(*slot.data);
   Payload payload;
+  visit_payload(payload, slot.data_format_version, [&](auto& field) { reader.read(field); });
+  VotingRecord& record = payload.record;
   if (slot.data_format_version == unmarked_format_version) {
-    VotingRecord& record = payload.record;
-    reader.read(payload.chain_id);
-    reader.read(payload.identity_key);
-    reader.read(record.view);
-    reader.read(record.leader_incarnation);
-    reader.read(record.lock);
-    reader.read(record.last_vote_rank);
-    reader.read(record.last_vote_tip);
     record.locked_block = record.lock.vote.tip;
     record.locked_rank = record.lock.vote.rank;
-  } else {
-    reader.read(payload);
   }
+  if (record.lock_proof && record.lock_proof->justify == QuorumCertificate{}) record.lock_proof->justify = record.lock;
   return reader.has_failed() ? std::nullopt : std::optional(std::move(payload));
 }
 
-/// They follow the payload, where the zero padding reads as an empty list.
-std::vector<ViewRequest> decode_view_requests(const Slot& slot) {
-  Reader reader(*slot.data);
-  reader.read<Payload>();
-  auto view_requests = reader.read<std::vector<ViewRequest>>();
-  if (reader.has_failed() || slot.data_format_version == unmarked_format_version) return {};
-  return view_requests;
+EncodedPayload encode_payload(Payload payload) {
+  constexpr size_t size_max = sectors_per_copy * sizeof(SectorData);
+  const auto encode_fields = [](const Payload& value) {
+    Writer writer;
+    visit_payload(value, format_version, [&](const auto& field) { writer.write(field); });
+    return std::move(writer).take_bytes();
+  };
+  // The links and the view requests have no overflow area, so they get the space first.
+  const std::optional<LockProof> proof = std::exchange(payload.record.lock_proof, std::nullopt);
+  if (proof) payload.overflow_checksum = hash_values(checksum_domain, *proof);
+  if (encode_fields(payload).size() > size_max) payload.view_requests.clear();
+  if (encode_fields(payload).size() > size_max) payload.record.locked_links.clear();
+  EncodedPayload encoded{.data = encode_fields(payload)};
+  PROOFLEDGER_ASSERT(encoded.data.size() <= size_max, "voting record of {} bytes exceeds {}", encoded.data.size(),
+                     size_max);
+  if (proof) {
+    payload.overflow_checksum.reset();
+    payload.record.lock_proof = proof;
+    if (proof->justify == payload.record.lock) payload.record.lock_proof->justify = {};
+    if (Bytes data = encode_fields(payload); data.size() <= size_max) {
+      encoded.data = std::move(data);
+    } else {
+      encoded.overflow = encode(*proof);
+    }
+  }
+  encoded.data.resize(size_max);
+  return encoded;
+}
+
+size_t get_overflow_offset(size_t slot_index) {
+  return slot_count * slot_size + slot_index * overflow_size;
+}
+
+/// Returns nothing if the area is damaged. The record is safe without its proof, and other signers have one too.
+std::optional<LockProof> read_overflow(const File& file, size_t slot_index, const Hash& checksum) {
+  Bytes bytes(overflow_size);
+  try {
+    file.read_at(get_overflow_offset(slot_index), bytes);
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+  Reader reader(bytes);
+  auto proof = reader.read<LockProof>();
+  if (reader.has_failed() || hash_values(checksum_domain, proof) != checksum) return std::nullopt;
+  return proof;
 }
 
 void append_slot(Writer& writer, ByteSpan data, uint64_t sequence) {
@@ -204,6 +263,8 @@ Status VotingRecordFile::load_record() {
                         format_hex(identity_key_));
     }
     if (!is_newest(slots[index], slots[1 - index])) continue;
+    if (const auto& checksum = payload->overflow_checksum)
+      payload->record.lock_proof = read_overflow(*file_, index, *checksum);
     if (slots[index].get_sequence() < marker_.get_sequence() ||
         (payload->marker_identity && payload->marker_identity != marker_.get_identity())) {
       restored_record_ = std::move(payload->record);
@@ -214,7 +275,7 @@ Status VotingRecordFile::load_record() {
       continue;
     }
     loaded_record_ = std::move(payload->record);
-    view_requests_ = decode_view_requests(slots[index]);
+    view_requests_ = std::move(payload->view_requests);
     newest_slot_index_ = index;
     loaded_slot_bytes_ = std::move(slot_bytes[index]);
   }
@@ -238,6 +299,12 @@ void VotingRecordFile::write_slot(size_t index, ByteSpan bytes) {
   file_->sync();
 }
 
+void VotingRecordFile::write_overflow(size_t slot_index, ByteSpan bytes) {
+  if (bytes.empty()) return;
+  file_->write_at(get_overflow_offset(slot_index), bytes);
+  file_->sync();
+}
+
 void VotingRecordFile::write_record(const VotingRecord& record, const std::vector<ViewRequest>& view_requests) {
   written_record_ = record;
   view_requests_ = view_requests;
@@ -245,28 +312,20 @@ void VotingRecordFile::write_record(const VotingRecord& record, const std::vecto
   // Only now, because a superseded record must be gone before its directory is current again.
   if (start_id_) std::exchange(start_id_, std::nullopt)->store_next_id();
   if (!marker_.get_identity()) marker_.create_marker();
-  Payload payload{chain_id_, identity_key_, record, marker_.get_identity()};
-  Bytes data = encode(payload);
-  const size_t size_max = sectors_per_copy * sizeof(SectorData);
-  if (data.size() > size_max) {
-    payload.record.locked_links.clear();
-    data = encode(payload);
-  }
-  PROOFLEDGER_ASSERT(data.size() <= size_max, "voting record of {} bytes exceeds {}", data.size(), size_max);
-  if (const Bytes suffix = encode(view_requests); data.size() + suffix.size() <= size_max) {
-    data.insert(data.end(), suffix.begin(), suffix.end());
-  }
-  data.resize(size_max);
+  const auto [data, overflow] =
+      encode_payload({chain_id_, identity_key_, record, marker_.get_identity(), view_requests});
   Writer writer(slot_size);
   append_slot(writer, data, ++sequence_);
   if (newest_slot_index_) {
     // After a failed sync, Linux serves the lost write from its cache, and a later sync does not retry it. The other
     // slot then has the newest record on the disk, and must not be overwritten before the loaded one is durable.
     if (!loaded_slot_bytes_.empty()) write_slot(*newest_slot_index_, std::exchange(loaded_slot_bytes_, {}));
+    write_overflow(1 - *newest_slot_index_, overflow);
     newest_slot_index_ = 1 - *newest_slot_index_;
     write_slot(*newest_slot_index_, writer.get_bytes());
   } else {
     append_slot(writer, data, ++sequence_);
+    write_overflow(1, overflow);
     write_slot(0, writer.get_bytes());
     file_system_.sync_directory(directory_);
     newest_slot_index_ = 1;

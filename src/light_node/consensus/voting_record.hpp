@@ -25,6 +25,8 @@ struct VotingRecord {
   /// From `locked_block` to the order tip of that vote. Only a halt recovery reads them, and it is safe without them,
   /// so the file omits them if they do not fit.
   std::vector<BlockLink> locked_links;
+  /// Of the last vote that locked a block above the commit tip of its justify. Records of version 0.2.0 have none.
+  std::optional<LockProof> lock_proof;
 
   /// The other fields describe this epoch.
   Epoch get_epoch() const { return lock.vote.epoch; }
@@ -64,6 +66,7 @@ class VotingRecordFile {
   Status load_record();
   void discard_file();
   void write_slot(size_t index, ByteSpan bytes);
+  void write_overflow(size_t slot_index, ByteSpan bytes);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;

@@ -20,16 +20,27 @@ Status check_proof_and_custody(const Vote& vote, const Vote& justify, const Chai
                     get_commit_tip(justify).height, vote.justify_tip.height);
 }
 
+bool locks_new_block(const Vote& vote, const Vote& justify) {
+  return justify.rank.view == vote.rank.view && vote.justify_tip != get_commit_tip(justify);
+}
+
 // A new leader finds the locked block by fetching the chain down from that order tip.
 Status check_order_tip_custody(const Vote& vote, const Vote& justify, const ChainEvidence& evidence) {
-  const bool locks_new_block = justify.rank.view == vote.rank.view && vote.justify_tip != get_commit_tip(justify);
-  if (!locks_new_block || evidence.has_custody(get_block_key(justify.tip))) return {};
+  if (!locks_new_block(vote, justify) || evidence.find_custody(get_block_key(justify.tip)) != nullptr) return {};
   return make_error("custody_missing", "the justify's order tip at height {} has no verified custody certificate",
                     justify.tip.height);
 }
 
 bool contains_block(std::span<const BlockKey> keys, const BlockReference& block) {
   return std::ranges::count(keys, get_block_key(block)) != 0;
+}
+
+/// `proposal` must lock a new block, and have passed check_order().
+LockProof make_lock_proof(const Proposal& proposal, const QuorumCertificate& justify,
+                          const CustodyCertificate& custody) {
+  LockProof proof{justify, {get_block_key(proposal.commit_tip), proposal.links}, custody.attestations};
+  proof.block.links.resize(std::min<size_t>(proposal.links.size(), custody.block.height - proposal.commit_tip.height));
+  return proof;
 }
 
 }  // namespace
@@ -86,6 +97,12 @@ Status VotingRules::accept_vote(const Vote& vote, const Proposal& proposal, cons
   raise_view(vote.rank.view);
   raise_lock(justify);
   if (vote.justify_rank.view == vote.rank.view) lock_block(vote.justify_tip, vote.rank, proposal.links);
+  if (const CustodyCertificate* custody = evidence.find_custody(get_block_key(justify.vote.tip));
+      custody != nullptr && locks_new_block(vote, justify.vote)) {
+    record_.lock_proof = make_lock_proof(proposal, justify, *custody);
+  } else if (record_.lock_proof && record_.locked_block == get_commit_tip(record_.lock.vote)) {
+    record_.lock_proof.reset();
+  }
   record_.last_vote_rank = vote.rank;
   record_.last_vote_tip = vote.tip;
   return {};
@@ -130,8 +147,11 @@ bool VotingRules::rejoin_by_finality(const RestartChallenge& challenge, const Qu
 }
 
 // The view floor keeps every forgotten promise not to vote below a view, and the locks stand in for the forgotten ones.
-bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery) {
+bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery, const std::optional<VotingRecord>& restored_record) {
   if (!is_abstaining_ || is_epoch_left_) return false;
+  if (!has_record_ && restored_record && restored_record->get_epoch() == record_.get_epoch()) {
+    record_.lock_proof = restored_record->lock_proof;
+  }
   const Vote& lock = recovery.lock.vote;
   const auto& [key, links] = recovery.locked_block;
   if (record_.locked_rank <= lock.rank || record_.locked_block.height < key.height) {

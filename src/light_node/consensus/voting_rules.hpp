@@ -32,8 +32,8 @@ class ChainEvidence {
   virtual bool is_ancestor(const BlockReference& ancestor, const BlockReference& tip) const = 0;
   /// Returns true only if proof and custody are verified for every block after `ancestor` up to `tip`.
   virtual bool is_range_verified(const BlockReference& ancestor, const BlockReference& tip) const = 0;
-  /// Returns true only if a custody certificate for `block` is verified.
-  virtual bool has_custody(const BlockKey& block) const = 0;
+  /// Returns a verified custody certificate for `block`, or null.
+  virtual const CustodyCertificate* find_custody(const BlockKey& block) const = 0;
 };
 
 class VotingRules {
@@ -67,7 +67,8 @@ class VotingRules {
   /// For a holder, whose acknowledgements need no restart rule. Rule (a) still applies afterwards.
   void end_abstention() { is_abstaining_ = is_epoch_left_; }
   /// For a process that the verified `recovery` names. Returns true if it ended the abstention, and the record changed.
-  bool rejoin_by_recovery(const HaltRecovery& recovery);
+  /// The recovery may have its locked block from `restored_record`, so the lock proof of that record is kept.
+  bool rejoin_by_recovery(const HaltRecovery& recovery, const std::optional<VotingRecord>& restored_record = {});
   /// For a holder that lacks its locked block. Gives it up if it is above the lock of the verified `recovery`, unless
   /// the recovery is older than the record.
   void release_lost_block(const HaltRecovery& recovery);

@@ -68,7 +68,7 @@ void Voter::apply_restart_rules() {
 }
 
 void Voter::apply_recovery(const HaltRecovery& recovery) {
-  if (!rules_.rejoin_by_recovery(recovery)) return;
+  if (!rules_.rejoin_by_recovery(recovery, record_file_.get_restored_record())) return;
   dependencies_.context.runtime.logger.warn("voting above view {}, as a recovery authorizes", recovery.view_floor);
   write_and_sign(std::nullopt);
 }

@@ -1,6 +1,6 @@
+#include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/failed_views.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -130,9 +130,7 @@ TEST_F(ForgedTimeTest, FailedViewsAdmitNoBlockFromTheFuture) {
 TEST_F(ForgedTimeTest, FailedViewsAdmitNoBackdatedBlock) {
   forge_blocks(0h, 24h);
   fail_views(cluster);
-  const size_t count = count_misdated_blocks();
-  expect_known_failure("after failed views, a lying leader's block is dated within an outage",
-                       [&] { EXPECT_EQ(count, 0); });
+  EXPECT_EQ(count_misdated_blocks(), 0);
 }
 
 using StaleTailTest = LoadedClusterTest;
@@ -157,7 +155,8 @@ TEST_F(StaleTailTest, BlocksOrderedBeforeAnOutageBecomeFinalAfterIt) {
 /// The parameter is the number of holders.
 class LockedTailTest : public LoadedClusterTest, public testing::WithParamInterface<uint32_t> {
  protected:
-  LockedTailTest() : LoadedClusterTest({.chain = {.producer_count = GetParam()}}) {}
+  explicit LockedTailTest(const TestChainOptions& chain = {.producer_count = GetParam()})
+      : LoadedClusterTest({.chain = chain}) {}
 
   /// Stops all holders for a minute, while validators are locked on a block whose votes were lost.
   void stop_holders_before_finality() {
@@ -209,6 +208,73 @@ TEST_P(LockedTailTest, OneIntactHolderAmongRestoredOnesResumesTheChain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(HolderCounts, LockedTailTest, testing::Values(4, 7));
+
+class RelayedLockTest : public LockedTailTest {
+ protected:
+  RelayedLockTest()
+      : LockedTailTest(
+            {.producer_count = GetParam(), .validator_count = 7, .relay_indexes = {5, 6}, .governance_key_count = 1}) {}
+
+  /// Stops `node`, and rewrites its voting record as version 0.2.0 wrote it.
+  void erase_lock_proof(NodeId node) {
+    ClusterMember& member = cluster.get_member(node);
+    member.host.crash();
+    const ChainContext& chain = cluster.get_chain();
+    const bool is_holder = node.role == NodeRole::producer;
+    const auto file = VotingRecordFile::open(member.host.get_file_system(), is_holder ? "/data/consensus" : "/data",
+                                             chain, is_holder ? PublicKey() : chain.get_identity_key(node))
+                          .value();
+    VotingRecord record = file->get_loaded_record().value();
+    record.lock_proof.reset();
+    file->write_record(record);
+  }
+
+  /// Only holder 0 keeps its disk, and only the first `proof_count` validators keep their lock proofs.
+  void restart_after_outage(uint32_t proof_count) {
+    stop_holders_before_finality();
+    for (uint32_t index = proof_count; index < 7; ++index) erase_lock_proof(make_validator_id(index));
+    erase_lock_proof(make_producer_id(0));
+    for (uint32_t index = 1; index < GetParam(); ++index) cluster.get_member(make_producer_id(index)).restore_disk({});
+    for (ClusterMember& member : cluster.get_members()) member.restart();
+  }
+};
+
+TEST_P(RelayedLockTest, ProofOfOneValidatorBehindARelayResumesTheChain) {
+  restart_after_outage(1);
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, RecoveryKeepsTheProofOfARestoredRecord) {
+  restart_after_outage(1);
+  for (uint32_t index = 0; index < 7; ++index) {
+    ClusterMember& validator = get_validator(index);
+    validator.restore_disk({validator.host.get_file_system().copy_files()});
+    validator.restart();
+  }
+  expect_finality_halt(3s);
+  ASSERT_EQ(get_validator(0).get_number("has_voting_record"), 0);
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
+  restart_after_outage(0);
+  expect_finality_halt(30s);
+  const DiskBackup disk = cluster.get_member(make_producer_id(0)).back_up_disk();
+  const auto is_block_file = [](const auto& file) { return file.first.native().starts_with("/data/blocks/"); };
+  for (uint32_t index = 1; index <= (GetParam() - 1) / 3; ++index) {
+    DiskBackup copy = disk;
+    std::erase_if(copy.image.files, std::not_fn(is_block_file));
+    ClusterMember& holder = cluster.get_member(make_producer_id(index));
+    holder.restore_disk(copy);
+    holder.restart();
+  }
+  wait_for_progress(200s);
+}
+
+INSTANTIATE_TEST_SUITE_P(HolderCounts, RelayedLockTest, testing::Values(4, 7));
 
 using StoppedClockTest = LoadedClusterTest;
 

@@ -1,7 +1,6 @@
 // A removal that a faulty leader orders and the honest holders refuse, through their restart and failed views.
 
 #include "simulation/scenarios/failed_views.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -70,8 +69,7 @@ TEST_F(RefusedRemovalTest, MissingVotesDoNotLiftTheGuard) {
     fail_view_without_votes(cluster);
   }
   wait_for_change_height();
-  expect_known_failure("after a restart, views without validators' votes lift the removal guard",
-                       [&] { EXPECT_EQ(cluster.get_final_epoch(), 0); });
+  EXPECT_EQ(cluster.get_final_epoch(), 0);
 }
 
 }  // namespace
