@@ -223,6 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [foreign-currency-paid](foreign-currency-paid.md): A file in another currency was paid in the sender's
 - [foreign-snapshots](foreign-snapshots.md): Snapshots of another chain displaced a producer's own
 - [forged-timestamps-after-faults](forged-timestamps-after-faults.md): A lying leader misdated blocks after a restart or failed views
+- [fork-limit-reset-by-views](fork-limit-reset-by-views.md): Each view renewed a leader's allowance of abandoned forks
 - [frozen-recipient-is-visible](frozen-recipient-is-visible.md): A payer can learn that a recipient is frozen
 - [full-store-volume](full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [future-statement-is-final](future-statement-is-final.md): A statement that begins in the future was called final

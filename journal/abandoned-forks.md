@@ -17,10 +17,10 @@ view change, which one holder cannot cause, and it went on storing. The count al
 
 ## Decision
 
-Each follower adds up the estimated size of the blocks that it stored in this view and that are no longer on its chain. Each finalized
+Each follower adds up the estimated size of the blocks that it stored in a leader's views and that are no longer on its chain. Each finalized
 block subtracts its size, down to zero, so a leader cannot save up credit. While the sum is above 64 MiB, the follower ignores the
-leader's head and requests a view change. It still fetches final and certified blocks, so it keeps serving receipts. The sum starts at
-zero in each view, so a new leader is not charged for the tail that it inherits and drops.
+leader's head and requests a view change. It still fetches final and certified blocks, so it keeps serving receipts. Each leader has
+[its own sum](fork-limit-reset-by-views.md), so a new leader is not charged for the tail that it inherits and drops.
 
 Options that I did not build:
 
@@ -32,7 +32,7 @@ Options that I did not build:
 
 ## What remains
 
-- In each view that it leads, a faulty producer can waste 64 MiB, as many bytes as it finalizes, and two forks: the one that exceeds the
+- Between two resets of its sum, a faulty producer can waste 64 MiB, as many bytes as the chain finalizes, and two forks: the one that exceeds the
   limit and the one that replaces it. `unproven_transfers_max` bounds a fork, at about 1 GB by default. None of it is reclaimed.
 - It can still finalize blocks of transactions that are all skipped, as fast as they are proven.
 - An honest leader that drops over 400,000 transactions because of an invalid signature is replaced.

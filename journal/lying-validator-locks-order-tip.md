@@ -11,4 +11,7 @@ Nothing is reverted.
 **Not attempted.** The one exact option, a [proof and custody certificate in each report](halt-recovery.md#ordered-blocks), makes every vote sync
 up to 1 MiB.
 
+Requiring a [lock proof](missing-votes-lift-removal-guard.md) in each report would pass the test, but is no fix. Custody does not show that a block is provable or still stored, and every
+validator receives the certificates of order tips above its lock. It would also discard honest locks that have no proof, from 0.2.0 or an earlier recovery, and so risk a fork to avoid a halt.
+
 **Test.** `LyingValidatorDoesNotLockLostBlocks` is expected to fail.

@@ -370,6 +370,10 @@ MUTATIONS = [
     Mutation("store-accepted-timestamps", "src/full_node/availability/block_fetcher.cpp",
              "key.height <= accepted_height_ && tree_.is_on_chain(key)", "tree_.is_on_chain(key)",
              [make_scenario("ForgedTimeTest.RestartedHolderAttestsNoBackdatedBlock")]),
+    *(Mutation(f"fork-limit-{name}", "src/full_node/availability/fork_meter.cpp", ">= faulty_count_max",
+               f">= faulty_count_max {suffix}", [make_scenario(f"AbandonedForkTest.{test_name}")])
+      for name, suffix, test_name in (("kept", "|| true", "LimitHoldsAcrossTheViewsOfOneLeader"),
+                                      ("cleared", "&& false", "ChainContinuesAfterEveryLeaderHasExceededTheLimit"))),
     Mutation("unusable-key", "src/state_machine/ledger/segment.cpp", "= find_unprovable_transactions(",
              "= find_invalid_signatures(", [Test("ledger_tests", "SegmentTest.RejectsAnUnusableAccountKey")]),
     Mutation("quorum-continuity", "src/full_node/availability/quorum_continuity.cpp",

@@ -15,31 +15,45 @@ uint64_t estimate_stored_size(const OrderedBlock& block) {
 
 }  // namespace
 
+void ForkMeter::start_view(uint32_t leader_index, size_t faulty_count_max) {
+  leader_index_ = leader_index;
+  LeaderUsage& usage = usage_by_leader_[leader_index];
+  if (stalled_view_count_ >= faulty_count_max) usage = {};
+  ++stalled_view_count_;
+}
+
 void ForkMeter::record_stored(const OrderedBlock& block) {
+  if (!leader_index_) return;
+  LeaderUsage& usage = usage_by_leader_.at(*leader_index_);
   const uint64_t size = estimate_stored_size(block);
-  const bool is_first_copy = pending_sizes_.emplace(block.block->get_key(), size).second;
-  (is_first_copy ? pending_size_ : abandoned_size_) += size;
+  const bool is_first_copy = usage.pending_sizes.emplace(block.block->get_key(), size).second;
+  (is_first_copy ? usage.pending_size : usage.abandoned_size) += size;
 }
 
 void ForkMeter::record_finalized(const OrderedBlock& block) {
   const BlockKey key = block.block->get_key();
-  while (!pending_sizes_.empty() && pending_sizes_.begin()->first.height <= key.height) {
-    const auto entry = pending_sizes_.extract(pending_sizes_.begin());
-    pending_size_ -= entry.mapped();
-    if (entry.key() != key) abandoned_size_ += entry.mapped();
+  for (auto& [leader_index, usage] : usage_by_leader_) {
+    while (!usage.pending_sizes.empty() && usage.pending_sizes.begin()->first.height <= key.height) {
+      const auto entry = usage.pending_sizes.extract(usage.pending_sizes.begin());
+      usage.pending_size -= entry.mapped();
+      if (entry.key() != key) usage.abandoned_size += entry.mapped();
+    }
+    usage.abandoned_size -= std::min(usage.abandoned_size, estimate_stored_size(block));
   }
-  if (abandoned_size_ != 0) abandoned_size_ -= std::min(abandoned_size_, estimate_stored_size(block));
+  stalled_view_count_ = 0;
 }
 
 bool ForkMeter::exceeds_size(const BlockTree& tree, uint64_t size_max) {
-  if (abandoned_size_ + pending_size_ <= size_max) return false;
-  std::erase_if(pending_sizes_, [&](const auto& entry) {
+  if (!leader_index_) return false;
+  LeaderUsage& usage = usage_by_leader_.at(*leader_index_);
+  if (usage.abandoned_size + usage.pending_size <= size_max) return false;
+  std::erase_if(usage.pending_sizes, [&](const auto& entry) {
     if (tree.is_on_chain(entry.first)) return false;
-    pending_size_ -= entry.second;
-    abandoned_size_ += entry.second;
+    usage.pending_size -= entry.second;
+    usage.abandoned_size += entry.second;
     return true;
   });
-  return abandoned_size_ > size_max;
+  return usage.abandoned_size > size_max;
 }
 
 }  // namespace proofledger

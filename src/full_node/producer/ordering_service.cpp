@@ -83,6 +83,7 @@ void OrderingService::start_epoch(const ChainContext& previous) {
   view_.reset();
   inherited_tips_.clear();
   locked_blocks_.clear();
+  writer_.get_fork_meter() = {};
   leader_.reset();
   monitor_.reset();
   pool_.set_producer_count(holder_.peers.get_count());
@@ -99,7 +100,7 @@ void OrderingService::start_view(const ActiveView& view) {
   view_ = view;
   leader_.reset();
   monitor_.reset();
-  writer_.get_fork_meter() = {};
+  writer_.get_fork_meter().start_view(view.leader, (holder_.chain->leader_candidates.size() - 1) / 3);
   fetcher_.set_leader(view.leader);
   if (view.leader == holder_.self_index) {
     leader_.emplace(context_, view, follows_working_view);
@@ -254,6 +255,7 @@ void OrderingService::reset_chain() {
   tree_ = BlockTree(context_.pipeline.get_key(context_.pipeline.get_finalized_height()));
   followed_head_ = {};
   missing_manifest_.reset();
+  writer_.get_fork_meter() = {};
   if (view_) start_view(ActiveView(*view_));
 }
 

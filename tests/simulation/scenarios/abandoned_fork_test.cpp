@@ -2,7 +2,6 @@
 
 #include "availability/messages.hpp"
 #include "simulation/scenarios/history_checks.hpp"
-#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -27,7 +26,7 @@ class AbandonedForkTest : public LoadedClusterTest {
       const OrderedBlockPtr block = create_block(tip, header.timestamp_ms + fork_count, {});
       tip = block->block->get_key();
       const Bytes order = encode<OrderingMessage>(BlockOrder{view, block->get_manifest()});
-      ASSERT_TRUE(holder.host.get_node<Node>().on_message(leader_id, Channel::ordering, order));
+      ASSERT_TRUE(holder.host.get_node<Node>().on_message(cluster.get_leader().get_id(), Channel::ordering, order));
     }
   }
 
@@ -72,7 +71,17 @@ TEST_F(AbandonedForkTest, LimitHoldsAcrossTheViewsOfOneLeader) {
   } while (cluster.get_leader().get_id() != leader_id);
   const uint64_t later_size = measure_disk_growth(holder, 1);
   cluster.finish();
-  expect_known_failure("each view gives its leader a new allowance", [&] { EXPECT_LT(later_size, fork_size / 2); });
+  EXPECT_LT(later_size, fork_size / 2);
+}
+
+TEST_F(AbandonedForkTest, ChainContinuesAfterEveryLeaderHasExceededTheLimit) {
+  for (View view = 1; view <= 4; ++view) {
+    ASSERT_EQ(cluster.get_view(), view);
+    for (uint32_t offset = 1; offset <= 3; ++offset) announce_fork(get_follower(cluster, offset));
+    cluster.wait_until("the leader is replaced", [&] { return cluster.get_view() > view; }, 10s);
+    wait_for_progress();
+  }
+  cluster.finish();
 }
 
 TEST_F(AbandonedForkTest, OneAbandonedForkAtEachFollowerReplacesTheLeader) {
