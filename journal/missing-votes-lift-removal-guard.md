@@ -19,5 +19,10 @@ guard and the check of timestamps. The count of failed views, `synced_rank` and 
 it still takes one sync; a larger one takes two. A lock that 0.2.0 wrote has no proof, and needs an operator if it is on a removal, or at most f holders still have its block.
 Exempting a recovery's locked block would cover that, but one lying validator [can choose it](lying-validator-locks-order-tip.md).
 
+On real processes, a model tester's scripts passed once each: a locked removal through a restart of all nodes, the same locked only by holders, a locked block
+through an outage with two of five holders erased, and a refused removal beside a stalled disk.
+Of 300 fresh seeds, 9320213 failed: with a tail limit of 100, its backlog drained steadily but took over 60 s, as in `SmallTailLimitTest`. Without the change
+that seed has another fault schedule, and passes.
+
 **Tests.** `RefusedRemovalTest.MissingVotesDoNotLiftTheGuard` failed before. `LockProofTest` forges proofs, `RelayedLockTest` covers the last proof and locks without one, and
 `VotingRecordTest.PowerLossNeverSeparatesALockFromItsOversizedProof` the file.
