@@ -138,6 +138,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [added-holders-lost-release-quorum](added-holders-lost-release-quorum.md): Adding dead holders stopped all receipts for good
 - [advice-after-restart-without-holders](advice-after-restart-without-holders.md): Wrong advice after a restart of all nodes
 - [amendment-ignored-later-batches-of-predecessor](amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
+- [archive-removed-before-first-pruning](archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
@@ -420,6 +421,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 ### Payouts
 
+- [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
+- [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-ambiguous-revision](payout-ambiguous-revision.md): Three kinds of revised reference were paid again
@@ -454,8 +457,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
-- [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
-- [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
 - [payout-ordinary-rows-refused](payout-ordinary-rows-refused.md): The stricter checks of rows and references refuse ordinary files
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout

@@ -44,6 +44,8 @@ struct HistoryClaim {
   /// Encloses the blocks on the sender's disk that `stored_ranges` omits because of a damaged header. They count as no
   /// copy, but a removal of the sender could lose them.
   HeightRange unprovable_range;
+  /// The sender has a retention limit, and the membership has enough archives for it.
+  bool can_prune = false;
 };
 
 /// The heartbeat that every holder sends to every other.

@@ -44,6 +44,15 @@ bool HistoryPruner::are_enough_archives(const auto& holder_indexes) const {
   return failure_domains.size() >= policy_.archive_count;
 }
 
+bool HistoryPruner::can_prune() const {
+  if (!is_enabled()) return false;
+  std::vector<uint32_t> archive_indexes;
+  for (uint32_t index = 0; index < context_.holder.chain->membership.producers.size(); ++index) {
+    if (context_.get_holder(index).is_archive) archive_indexes.push_back(index);
+  }
+  return are_enough_archives(archive_indexes);
+}
+
 Height HistoryPruner::find_claimed_height(Height height_max) const {
   Height claimed_height = 0;
   for (const uint32_t index : list_archives(0)) {
@@ -60,8 +69,7 @@ void HistoryPruner::update(Height snapshot_height) {
   const Height pruned_height = context_.header_store.get_pruned_height();
   // A discarded index starts at height 0 again.
   if (context_.outcome_index.get_indexed_height() < pruned_height) return prune_stores(pruned_height);
-  if (policy_.block_count == 0 || snapshot_height == 0 || context_.get_holder(context_.holder.self_index).is_archive)
-    return;
+  if (!is_enabled() || snapshot_height == 0) return;
 
   const Height finalized_height = context_.pipeline.get_finalized_height();
   // The header of the snapshot stays, because a start compares their state roots.

@@ -25,11 +25,16 @@ class HistoryPruner {
 
   /// `snapshot_height` is that of the newest own final snapshot, or 0.
   void update(Height snapshot_height);
+  /// Returns HistoryClaim::can_prune.
+  bool can_prune() const;
   CustodyChecker& get_checker() { return checker_; }
   const CustodyChecker& get_checker() const { return checker_; }
   void add_status(NodeStatus& status) const;
 
  private:
+  bool is_enabled() const {
+    return policy_.block_count != 0 && !context_.get_holder(context_.holder.self_index).is_archive;
+  }
   /// Returns the end of the last segment that has no height above `height`, or 0.
   Height round_down(Height height) const { return height - height % policy_.block_segment_height_count; }
   std::set<uint32_t> list_archives(Height last_height) const;

@@ -81,7 +81,9 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
     if (holder.is_vacant()) continue;
     current_domains.insert(holder.failure_domain);
     const HolderStatus status = peers.is_live(index) ? peers.get_status(index) : HolderStatus();
-    HeightSet heights = get_held_heights(status);
+    // The first pruning can follow this check, or precede the heartbeat that reports it.
+    const Height assumed_pruned_height = status.history.can_prune ? 1 : 0;
+    HeightSet heights = get_held_heights(status) - HeightInterval(0, assumed_pruned_height + 1);
     const auto update = std::ranges::find(delta.producers, index, &ProducerUpdate::index);
     const ProducerMember next = update == delta.producers.end() ? holder : update->member.value_or(ProducerMember());
     if (next.identity_key != holder.identity_key) {
@@ -101,7 +103,7 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
       heights.clear();
     }
     if (status.history.is_sharding) heights -= context_.shards.list_unassigned_heights(index, final_height);
-    pruned_height = std::max(pruned_height, status.pruned_height);
+    pruned_height = std::max({pruned_height, status.pruned_height, assumed_pruned_height});
     holdings_by_domain[next.failure_domain] += heights;
     remaining_holdings.push_back(std::move(heights));
   }

@@ -85,8 +85,8 @@ HistoryState RecoveryService::get_history_state() const {
 }
 
 HistoryClaim RecoveryService::get_history_claim() const {
-  return {get_history_state(), context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges(),
-          sharder_.is_enabled(), inventory_.get_unprovable_range()};
+  return {get_history_state(),   context_.pipeline.get_finalized_height(), inventory_.list_stored_ranges(),
+          sharder_.is_enabled(), inventory_.get_unprovable_range(),        pruner_.can_prune()};
 }
 
 Status RecoveryService::handle_message(uint32_t sender_index, ByteSpan message) {

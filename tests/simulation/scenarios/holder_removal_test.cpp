@@ -39,6 +39,26 @@ class ArchiveRemovalTest : public RetentionTest {
   const MembershipDelta removal{.producers = {{.index = first_archive_index}}};
 };
 
+/// A producer can prune for the first time after the holders have attested the removal.
+TEST(HolderRemovalTest, ArchiveThatPruningNeedsIsNotRemovedBeforeTheFirstPruning) {
+  for (const uint32_t archive_count : {3, 4, 5}) {
+    SCOPED_TRACE(fmt::format("archive_count {}", archive_count));
+    ClusterOptions options = make_retention_options();
+    options.chain.archive_count = archive_count;
+    options.settings.producer.retention_block_count = 10'000;
+    SimulatedCluster cluster(options);
+    cluster.wait_until_ready();
+    cluster.start_load({.transactions_per_second = 10});
+    cluster.run_for(2s);
+    cluster.change_membership({.producers = {{.index = first_archive_index}}});
+    const Height height = cluster.get_finalized_height();
+    cluster.run_for(5s);
+    // Three archives allow no pruning, and five have a spare one.
+    EXPECT_EQ(cluster.get_final_epoch(), archive_count == 4 ? 0 : 1);
+    EXPECT_GT(cluster.get_finalized_height(), height);
+  }
+}
+
 TEST(HolderRemovalTest, HolderWithAStalledDiskIsNoCopyOfLaterBlocks) {
   SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
   cluster.wait_until_ready();

@@ -1,0 +1,16 @@
+# An archive could leave while the producers pruned for the first time
+
+**Found by** the maintainers, in simulator seed 1005935 at `524de21`.
+
+**Symptom.** The producers pruned their first segment, and the removal of one of four archives became final 0.4 s later. Three
+copies remained, so the next disk replacement left two.
+
+**Cause.** The removal guard protected only heights that a heartbeat reported as pruned. The pruner waits only for a change that it
+has executed. Neither saw the other in time.
+
+**Fix.** A heartbeat says whether its sender can prune: it has a retention limit, and the membership has enough archives. The guard
+counts such a holder as having pruned the first block. That does not depend on when the pruning begins.
+
+**Cost.** With retention, one of four archives cannot be removed before the first pruning either. Replace it, or turn retention off first.
+
+**Test.** `ArchiveThatPruningNeedsIsNotRemovedBeforeTheFirstPruning` fails without the rule. The seed passes.
