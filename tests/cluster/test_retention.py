@@ -49,6 +49,53 @@ class RetentionTest(ClusterTestCase):
                    lambda: cluster.fetch_node_status("producer-0").get("block_copy_count") == 8)
         self.assert_backup_needs_a_snapshot(cluster, producers[0])
 
+    def test_index_of_a_pruned_producer_skips_blocks_until_the_archives_have_their_results(self):
+        cluster = self.workspace.start_cluster(producers=3, archives=4, validators=4, set=SETTINGS)
+        producers = cluster.list_nodes("producer")
+        holders = producers + cluster.list_nodes("archive")
+
+        def list_numbers(name):
+            return [cluster.fetch_node_status(node["name"])[name] for node in producers]
+
+        def list_paths(pattern):
+            return [path for node in holders for path in Path(node["data_directory"]).glob(pattern)]
+
+        def is_indexed(payment):
+            answers = [call_operation(node["url"], "getTransaction", sender=1, nonce=str(payment["nonce"]))[1]
+                       for node in producers]
+            return all(answer.get("height") == payment["height"] for answer in answers)
+
+        while min(list_numbers("finalized_height")) <= 1024:
+            cluster.run_command("bench", rate=500, seconds=1)
+        old_payment = self.assert_payment_applies(cluster)
+        while min(list_numbers("snapshot_height")) < old_payment["height"]:
+            cluster.run_command("bench", rate=2000, seconds=1)
+        wait_until("the producers have pruned", lambda: min(list_numbers("pruned_height")) == 1024)
+        cluster.stop()
+        for path in list_paths("snapshots/*.snapshot"):
+            if int(path.stem) < old_payment["height"]:
+                path.unlink()
+        for path in list_paths("index"):
+            shutil.rmtree(path)
+        lost_files = {path: path.read_bytes() for path in list_paths("blocks/*/*0000000001.*")}
+        for path in lost_files:
+            path.unlink()
+
+        cluster.start(no_wait=True)
+        for node in holders:
+            cluster.wait_until_ready(node["name"])
+        payment = self.assert_payment_applies(cluster)
+        wait_until("the new payment is indexed", lambda: is_indexed(payment))
+        _, problem = call_operation(producers[0]["url"], "getTransaction", sender=1, nonce=str(old_payment["nonce"]))
+        self.assertEqual((problem.get("code"), problem.get("retryable")), ("pruned", True), problem)
+        self.assertEqual(list_numbers("index_discards_total"), [0, 0, 0])
+
+        cluster.stop()
+        for path, content in lost_files.items():
+            path.write_bytes(content)
+        cluster.start()
+        wait_until("the old payment is indexed", lambda: is_indexed(old_payment))
+
     def assert_backup_needs_a_snapshot(self, cluster, node):
         cluster.stop()
         report = cluster.run_command("backup", node=node["name"], output=self.get_path("intact"))

@@ -35,11 +35,13 @@ CommittedBlockPtr rebuild_block(const BlockHeader& header, const BlockPtr& block
 }  // namespace
 
 HistoryCursor::HistoryCursor(RecoveryContext& context, BlockInventory& inventory, const BlockRestorer& restorer,
-                             Duration scrub_interval, std::function<bool(Height)> is_unrecoverable)
+                             Duration scrub_interval, std::function<bool(Height)> is_unrecoverable,
+                             std::function<bool(Height)> has_results_source)
     : context_(context),
       inventory_(inventory),
       restorer_(restorer),
       is_unrecoverable_(std::move(is_unrecoverable)),
+      has_results_source_(std::move(has_results_source)),
       queue_(context.holder.runtime.scheduler.create_job_queue("history", 2)),
       discard_count_(context.outcome_index.get_discard_count()),
       queued_height_(context.outcome_index.get_indexed_height()),
@@ -78,7 +80,7 @@ void HistoryCursor::discard_incomplete_index() {
   if (gap.first_height <= context_.header_store.get_pruned_height() || !inventory_.is_checked() ||
       gap.last_height > context_.pipeline.get_finalized_height() ||
       boost::icl::intersects(inventory_.get_missing_heights(), HeightInterval(0, gap.last_height + 1)) ||
-      std::exchange(is_discarding_, true)) {
+      !has_results_source_(gap.first_height) || std::exchange(is_discarding_, true)) {
     return;
   }
   queue_.submit([this] { context_.outcome_index.discard_if_incomplete(); }, [this] { is_discarding_ = false; });

@@ -20,9 +20,11 @@ namespace proofledger {
 class HistoryCursor {
  public:
   /// `is_unrecoverable` returns true for a block whose execution needs a lost block. The index skips
-  /// such a block if no other holder has its results, and a block that is itself lost.
+  /// such a block if no other holder has its results, and a block that is itself lost. `has_results_source` returns
+  /// true if the results of a skipped block are obtainable, provided that no unpruned block is missing.
   HistoryCursor(RecoveryContext& context, BlockInventory& inventory, const BlockRestorer& restorer,
-                Duration scrub_interval, std::function<bool(Height)> is_unrecoverable);
+                Duration scrub_interval, std::function<bool(Height)> is_unrecoverable,
+                std::function<bool(Height)> has_results_source);
 
   void update();
   /// Must follow ClientService::on_block_finalized() for every block that the pipeline finalizes.
@@ -76,6 +78,7 @@ class HistoryCursor {
   BlockInventory& inventory_;
   const BlockRestorer& restorer_;
   std::function<bool(Height)> is_unrecoverable_;
+  std::function<bool(Height)> has_results_source_;
   JobQueue& queue_;
   bool is_discarding_ = false;
   /// A slot in the state `in_job` is never erased.

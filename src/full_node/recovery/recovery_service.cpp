@@ -9,6 +9,23 @@ namespace {
 /// Longer than the backfill waits before it recomputes results.
 constexpr Duration stall_timeout = 15s;
 
+enum class IndexState : uint8_t { pending, in_gap, indexed };
+
+/// Returns the states of `height` in the indexes of the sources that have pruned nothing.
+std::set<IndexState> list_unpruned_index_states(const RecoveryContext& context, Height height) {
+  std::set<IndexState> states;
+  for (const uint32_t index : context.list_sources()) {
+    const HolderStatus& status = context.holder.peers.get_status(index);
+    if (status.pruned_height != 0) continue;
+    if (status.index_gap.begin <= height && height < status.index_gap.end) {
+      states.insert(IndexState::in_gap);
+    } else {
+      states.insert(status.indexed_height < height ? IndexState::pending : IndexState::indexed);
+    }
+  }
+  return states;
+}
+
 }  // namespace
 
 RecoveryService::RecoveryService(Dependencies dependencies)
@@ -19,7 +36,8 @@ RecoveryService::RecoveryService(Dependencies dependencies)
       results_server_(context_),
       sync_(context_, dependencies.snapshot_sync_transactions_min),
       history_(context_, inventory_, restorer_, dependencies.scrub_interval,
-               std::bind_front(&RecoveryService::is_unrecoverable, this)),
+               std::bind_front(&RecoveryService::is_unrecoverable, this),
+               std::bind_front(&RecoveryService::has_results_source, this)),
       custody_responder_(context_, inventory_),
       custody_queue_(context_.holder.runtime.scheduler.create_job_queue("custody-check", 1)),
       copy_counter_(context_, inventory_, custody_queue_, dependencies.custody_check_interval),
@@ -60,11 +78,21 @@ void RecoveryService::handle_finalized(const CommittedBlockPtr& block) {
   history_.handle_finalized(block);
 }
 
+bool RecoveryService::needs_pruned_blocks(Height height) const {
+  return sync_.find_local_height(height - 1) < context_.header_store.get_pruned_height();
+}
+
 bool RecoveryService::is_unrecoverable(Height height) const {
-  const HeightSet& lost_heights = restorer_.get_lost_heights();
   // A holder that is down may have the results.
-  return boost::icl::intersects(lost_heights, HeightInterval(sync_.find_local_height(height - 1) + 1, height + 1)) &&
-         restorer_.find_reported_height() >= height;
+  if (restorer_.find_reported_height() < height) return false;
+  const HeightInterval replayed_heights(sync_.find_local_height(height - 1) + 1, height + 1);
+  if (boost::icl::intersects(restorer_.get_lost_heights(), replayed_heights)) return true;
+  // Only the holders that have not pruned can tell whether a pruned block is lost.
+  return needs_pruned_blocks(height) && list_unpruned_index_states(context_, height) == std::set{IndexState::in_gap};
+}
+
+bool RecoveryService::has_results_source(Height height) const {
+  return !needs_pruned_blocks(height) || list_unpruned_index_states(context_, height) == std::set{IndexState::indexed};
 }
 
 bool RecoveryService::has_obtainable_history() const {

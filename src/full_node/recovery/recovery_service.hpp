@@ -59,8 +59,11 @@ class RecoveryService {
   void add_status(NodeStatus& status) const;
 
  private:
+  /// Returns true if the replay of `height` from a local snapshot would start in the pruned blocks.
+  bool needs_pruned_blocks(Height height) const;
   /// See HistoryCursor.
   bool is_unrecoverable(Height height) const;
+  bool has_results_source(Height height) const;
   bool has_obtainable_history() const;
 
   RecoveryContext context_;
