@@ -31,6 +31,54 @@ class ConfigurationCheckTest(DaemonTestCase):
                 exit_code = self.run_daemon("--check")
                 self.assertEqual(exit_code, 1)
 
+    def assert_values_are_refused(self, cases):
+        """Each case is a top-level key, its value and a part of the expected error of `--check`."""
+        lines = self.config_file.read_text().splitlines()
+        for key, value, expected_message in cases:
+            with self.subTest(key=key, value=value):
+                self.config_file.write_text(
+                    "\n".join([f"{key} = '{value}'", *(line for line in lines if not line.startswith(f"{key} "))]))
+                check = self.start_daemon("--check", stderr=subprocess.PIPE)
+                self.assertIn(expected_message, check.communicate(timeout=TIMEOUT_SECONDS)[1])
+                self.assertEqual((check.returncode, self.run_daemon()), (1, 1))
+
+    def test_no_output_overwrites_a_key_or_an_input(self):
+        self.prepare_node("validator-3")
+        key_file = self.cluster.directory / "keys/validator-3.key"
+        secret = key_file.read_bytes()
+        self.get_path("link").symlink_to(key_file)
+        self.get_path("node.1.log").write_bytes(secret)
+        paths = (key_file, self.get_path("link"), "../keys/validator-2.key", self.cluster.genesis_file,
+                 self.config_file)
+        self.assert_values_are_refused([
+            *((key, path, "would overwrite") for key in ("start_id_file", "log_file") for path in paths),
+            ("log_file", f"{key_file}.start-id", "would overwrite log_file"),
+            ("log_file", self.get_path("node.log"), "would overwrite a key")])
+        self.assertEqual(key_file.read_bytes(), secret)
+
+    def test_check_refuses_unusable_paths_and_addresses(self):
+        self.prepare_node("validator-3")
+        link = self.get_path("link")
+        link.symlink_to(self.get_path("unmounted/target"))
+        self.assert_values_are_refused([
+            ("start_id_file", self.workspace.directory, "set start_id_file"),
+            ("start_id_file", f"{self.get_path('ids')}/", "set start_id_file"),
+            ("start_id_file", self.data_directory / "id", "outside data_directory"),
+            ("log_file", f"{self.get_path('logs')}/", "not a writable file"),
+            ("log_file", link, "not a writable file"),
+            ("data_directory", link, "not a writable directory"),
+            ("data_directory", link / "data", "not a writable directory"),
+            ("listen_address", self.node["url"].removeprefix("http://"), "use the same port")])
+
+    def test_key_in_the_data_directory_and_a_log_on_a_pipe_are_accepted(self):
+        self.prepare_node("validator-3")
+        key_file = (self.cluster.directory / "keys/validator-3.key").rename(self.data_directory / "node.key")
+        self.set_config_value("key_file", key_file)
+        self.set_config_value("log_file", "/dev/stderr")
+        self.assertEqual(self.start_daemon("--check", stderr=subprocess.PIPE).wait(TIMEOUT_SECONDS), 0)
+        self.start_daemon(stderr=subprocess.PIPE)
+        wait_until("the node answers", self.try_fetch_status)
+
     def test_check_accepts_a_running_node_and_a_new_log_directory(self):
         self.prepare_node("producer-3")
         self.set_config_value("log_file", self.get_path("logs") / "producer.log")

@@ -21,4 +21,8 @@ spdlog::sink_ptr create_log_sink(const std::filesystem::path& path, size_t size_
   return std::make_shared<spdlog::sinks::rotating_file_sink_mt>(path.string(), size_max, 1, false, handlers);
 }
 
+std::filesystem::path get_rotated_log_file(const std::filesystem::path& path) {
+  return spdlog::sinks::rotating_file_sink_mt::calc_filename(path.string(), 1);
+}
+
 }  // namespace proofledger

@@ -1,7 +1,5 @@
 #include "node/daemon.hpp"
 
-#include <unistd.h>
-
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
@@ -14,6 +12,7 @@
 #include "files/key_file.hpp"
 #include "files/permissions.hpp"
 #include "files/standard_streams.hpp"
+#include "net/address.hpp"
 #include "net/host.hpp"
 #include "node/abort_handler.hpp"
 #include "node/argument_parsing.hpp"
@@ -21,6 +20,7 @@
 #include "node/directory_identity.hpp"
 #include "node/installation.hpp"
 #include "node/node_runner.hpp"
+#include "node/output_paths.hpp"
 
 namespace proofledger {
 namespace {
@@ -40,37 +40,17 @@ Status check_new_chain(const ChainContext& chain, const KeySeed& key_seed) {
   });
 }
 
-/// Returns true if a file can be created in `directory`, once its missing parents have been created.
-bool is_writable_directory(std::filesystem::path directory) {
-  directory = std::filesystem::absolute(directory);
-  while (!std::filesystem::exists(directory)) directory = directory.parent_path();
-  return std::filesystem::is_directory(directory) && ::access(directory.c_str(), W_OK) == 0;
-}
-
-Status check_output_paths(const NodeConfig& config) {
-  if (!is_writable_directory(config.data_directory)) {
-    return make_error("config_invalid", "data_directory {} is not a writable directory",
-                      config.data_directory.string());
-  }
-  const std::filesystem::path& file = config.log_file;
-  if (file.empty()) return {};
-  const bool is_writable = std::filesystem::exists(file)
-                               ? !std::filesystem::is_directory(file) && ::access(file.c_str(), W_OK) == 0
-                               : is_writable_directory(std::filesystem::absolute(file).parent_path());
-  if (is_writable) return {};
-  return make_error("config_invalid", "log_file {} is not a writable file", file.string());
-}
-
-/// The file is first written before a signature, which can be long after the start.
-Status check_start_id_file(const NodeConfig& config, bool is_checking) {
-  if (config.self.role != NodeRole::validator) return {};
-  const std::filesystem::path file = get_start_id_file(config);
-  // The unit of an installed node creates the default directory when it starts.
-  if (is_checking && config.start_id_file.empty() && !std::filesystem::exists(file.parent_path())) return {};
-  if (is_writable_directory(std::filesystem::absolute(file).parent_path())) return {};
-  return make_error("config_invalid",
-                    "cannot write {}: set start_id_file to a writable, persistent path outside data_directory",
-                    file.string());
+/// Compares the addresses without resolving or binding them.
+Status check_distinct_addresses(const NodeConfig& config) {
+  const auto peer = parse_host_and_port(config.listen_address);
+  const auto http = parse_host_and_port(config.http_address);
+  if (!peer || !http || peer->port != http->port) return {};
+  const auto includes_host = [](const std::string& host, const std::string& other) {
+    return host == other || (host == "0.0.0.0" && other.find_first_not_of("0123456789.") == std::string::npos);
+  };
+  if (!includes_host(peer->host, http->host) && !includes_host(http->host, peer->host)) return {};
+  return make_error("config_invalid", "listen_address {} and http_address {} use the same port", config.listen_address,
+                    config.http_address);
 }
 
 Status load_and_run(const DaemonDefinition& definition, const std::string& config_path, bool is_checking,
@@ -95,7 +75,11 @@ Status load_and_run(const DaemonDefinition& definition, const std::string& confi
   if ((is_checking || installation) && definition.check_inputs) {
     PROOFLEDGER_RETURN_IF_ERROR(definition.check_inputs(environment));
   }
-  if (is_checking) return check_output_paths(*config).and_then(check_paths);
+  PROOFLEDGER_RETURN_IF_ERROR(check_output_conflicts(*config, config_path));
+  if (is_checking) {
+    PROOFLEDGER_RETURN_IF_ERROR(check_distinct_addresses(*config));
+    return check_output_paths(*config).and_then(check_paths);
+  }
   if (is_initializing && !is_development) PROOFLEDGER_RETURN_IF_ERROR(check_new_chain(**chain, *key_seed));
   if (installation) {
     return install_node(config_path, *config, *installation).map([](const InstalledNode& node) {

@@ -1,28 +1,15 @@
 #include "cli/result_file.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "chain/genesis.hpp"
 #include "csv/record_parser.hpp"
 #include "csv/text_stream.hpp"
+#include "files/credentials.hpp"
 #include "files/output_file.hpp"
 #include "files/text_file.hpp"
 
 namespace proofledger {
-namespace {
-
-bool has_credentials(std::string_view text) {
-  constexpr size_t key_digit_count = 64;
-  text = trim_white_space(text);
-  const size_t digit_count = std::min(text.find_first_not_of("0123456789abcdefABCDEF"), text.size());
-  const auto contains_text = [&](std::string_view part) { return text.find(part) != std::string_view::npos; };
-  return digit_count == key_digit_count || text.starts_with("plt_") ||
-         (text.starts_with("-----BEGIN") && contains_text("PRIVATE KEY-----")) ||
-         (text.starts_with('{') && contains_text("\"secret_hash\":"));
-}
-
-}  // namespace
 
 // Only the content decides, since a copy of a key can have any name and mode.
 Status check_result_file(const std::filesystem::path& path) {
@@ -33,7 +20,7 @@ Status check_result_file(const std::filesystem::path& path) {
       if (!std::exchange(is_first_block, false)) return {};
       if (trim_white_space(block).starts_with('{') && read_text_file(path).and_then(parse_genesis_json))
         return make_error("usage_invalid", "the output {} would overwrite a genesis", path.string());
-      if (!has_credentials(block)) return {};
+      if (!has_credentials(trim_white_space(block))) return {};
       return make_error("usage_invalid", "the output {} would overwrite a key or a token", path.string());
     }));
   }

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string_view>
+
+namespace proofledger {
+
+/// Returns true if `text` is the beginning of a key file, a token file, a PEM private key or a token registry.
+bool has_credentials(std::string_view text);
+
+}  // namespace proofledger
