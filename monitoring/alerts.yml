@@ -104,8 +104,9 @@ groups:
 
       - alert: ProofledgerDiskLow
         expr: >
-          proofledger_disk_available_bytes / proofledger_disk_size_bytes < 0.1
-          or predict_linear(proofledger_disk_available_bytes[1h], 12 * 3600) < 0
+          min without (directory) (
+            proofledger_volume_available_bytes / proofledger_volume_size_bytes < 0.1
+            or predict_linear(proofledger_volume_available_bytes[1h], 12 * 3600) < 0)
         for: 10m
         labels: {severity: warning}
         annotations:

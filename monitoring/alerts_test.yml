@@ -130,10 +130,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: proofledger_disk_available_bytes{job="proofledger", instance="a"}
+      - series: proofledger_volume_available_bytes{job="proofledger", instance="a", directory="blocks"}
         values: 5x15 50x100
-      - series: proofledger_disk_size_bytes{job="proofledger", instance="a"}
+      - series: proofledger_volume_size_bytes{job="proofledger", instance="a", directory="blocks"}
         values: 100x116
+      - series: proofledger_volume_available_bytes{job="proofledger", instance="a", directory="headers"}
+        values: 2x116
+      - series: proofledger_volume_size_bytes{job="proofledger", instance="a", directory="headers"}
+        values: 2x116
     alert_rule_test:
       - {alertname: ProofledgerDiskLow, eval_time: 5m}
       - alertname: ProofledgerDiskLow
@@ -146,9 +150,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: proofledger_disk_available_bytes{job="proofledger", instance="a"}
+      - series: proofledger_volume_available_bytes{job="proofledger", instance="a", directory="blocks"}
         values: 900-2x20 860x100
-      - series: proofledger_disk_size_bytes{job="proofledger", instance="a"}
+      - series: proofledger_volume_size_bytes{job="proofledger", instance="a", directory="blocks"}
         values: 1000x121
     alert_rule_test:
       - {alertname: ProofledgerDiskLow, eval_time: 5m}

@@ -34,6 +34,11 @@ bool has_available_space(const std::filesystem::path& directory, uint64_t size, 
   });
 }
 
+void add_volume_status(const std::string& prefix, const struct statvfs& volume, NodeStatus& status) {
+  status.numbers[prefix + "_available_bytes"] = get_available_size(volume);
+  status.numbers[prefix + "_size_bytes"] = uint64_t{volume.f_blocks} * volume.f_frsize;
+}
+
 }  // namespace
 
 bool is_disk_full(const std::filesystem::path& directory) {
@@ -53,11 +58,14 @@ bool has_disk_space_to_resume(const std::filesystem::path& directory) {
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status) {
   status.numbers.try_emplace("disk_full", 0);
   status.numbers.try_emplace("data_deleted", 0);
+  for (const std::string name : {"data", "blocks", "headers", "index", "snapshots"}) {
+    struct statvfs volume{};
+    if (::statvfs((name == "data" ? directory : directory / name).c_str(), &volume) != 0) continue;
+    add_volume_status("volume_" + name, volume, status);
+  }
   const std::vector<struct statvfs> volumes = list_volumes(directory);
   if (volumes.empty()) return;
-  const struct statvfs& fullest = *std::ranges::min_element(volumes, {}, get_available_size);
-  status.numbers["disk_available_bytes"] = get_available_size(fullest);
-  status.numbers["disk_size_bytes"] = uint64_t{fullest.f_blocks} * fullest.f_frsize;
+  add_volume_status("disk", *std::ranges::min_element(volumes, {}, get_available_size), status);
 }
 
 }  // namespace proofledger

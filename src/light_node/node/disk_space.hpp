@@ -18,7 +18,8 @@ bool is_space_error(const std::exception& error);
 /// Returns true if a node that stopped for a full disk can start again. The margin covers its preallocated files.
 bool has_disk_space_to_resume(const std::filesystem::path& directory);
 
-/// Adds disk_available_bytes and disk_size_bytes of the file system with the fewest free bytes, if any can be queried.
+/// Adds the free space and size of the file system of `directory` and of each store. disk_available_bytes and
+/// disk_size_bytes repeat those of the required file system with the fewest free bytes.
 void add_disk_status(const std::filesystem::path& directory, NodeStatus& status);
 
 }  // namespace proofledger
