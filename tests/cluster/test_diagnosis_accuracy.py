@@ -116,6 +116,14 @@ class DiagnosisAccuracyTest(ClusterTestCase):
             self.assertNotIn("holders_lagging", wait_for_missing_quorum(node["url"]))
             self.assertNotIn("holders_lagging", list_codes(send_http_request(node["url"] + "/v1/diagnosis")[1]))
 
+    def test_long_batch_interval_does_not_stop_payments(self):
+        cluster = self.workspace.start_cluster(validators=4, set="producer.batch_interval_ms=86400000")
+        # Each producer seals its first batch at once.
+        for _ in range(len(cluster.list_nodes("producer")) + 1):
+            self.assert_payment_applies(cluster)
+        self.assertIn("producer.batch_interval_ms is 86400000, using the maximum of 5000",
+                      (cluster.directory / "logs/producer-0.log").read_text())
+
     def test_long_idle_interval_is_not_a_stall(self):
         cluster = self.workspace.start_cluster(validators=4, set="producer.idle_block_interval_ms=1800000")
         self.assertEqual(cluster.fetch_node_status("producer-0")["idle_block_interval_ms"], 5000)

@@ -8,14 +8,17 @@
 namespace proofledger {
 namespace {
 
-/// Only new blocks show that an idle ledger works, and 10 s without one count as a stall.
-ProducerOptions limit_idle_block_interval(const Runtime& runtime, ProducerOptions options) {
-  constexpr Duration interval_max = 5s;
-  if (Duration& interval = options.producer.idle_block_interval; interval > interval_max) {
-    runtime.logger.warn("producer.idle_block_interval_ms is {}, using the maximum of {}", interval / 1ms,
-                        interval_max / 1ms);
+ProducerOptions limit_intervals(const Runtime& runtime, ProducerOptions options) {
+  const auto limit_interval = [&](std::string_view key, Duration& interval) {
+    constexpr Duration interval_max = 5s;
+    if (interval <= interval_max) return;
+    runtime.logger.warn("producer.{} is {}, using the maximum of {}", key, interval / 1ms, interval_max / 1ms);
     interval = interval_max;
-  }
+  };
+  // Only new blocks show that an idle ledger works, and 10 s without one count as a stall.
+  limit_interval("idle_block_interval_ms", options.producer.idle_block_interval);
+  // A transaction in an unsealed batch times out while empty blocks become final.
+  limit_interval("batch_interval_ms", options.producer.batch_interval);
   return options;
 }
 
@@ -100,7 +103,7 @@ Result<std::unique_ptr<Producer>> Producer::create(const Runtime& runtime, const
   runtime.logger.info("loaded {} accounts at height {}; the last final header has height {}",
                       state->executor->get_account_count(), state->header.height,
                       (*header_store)->get_last_header().height);
-  return std::make_unique<ProducerNode>(runtime, chain, limit_idle_block_interval(runtime, options),
+  return std::make_unique<ProducerNode>(runtime, chain, limit_intervals(runtime, options),
                                         RecoveredState{std::move(epochs), std::move(*header_store),
                                                        std::move(*block_store), std::move(*state), outcome_index});
 }
