@@ -57,8 +57,10 @@ class HttpExchange {
   void finish_handshake(SystemErrorCode error) {
     if (!error) return write_request(*tls_stream_);
     finish(error);
-    if (SSL_get_verify_result(tls_stream_->native_handle()) != X509_V_OK)
-      result_.error().code = "certificate_untrusted";
+    const auto verify_result = SSL_get_verify_result(tls_stream_->native_handle());
+    if (verify_result == X509_V_OK) return;
+    result_ =
+        make_error("certificate_untrusted", "{}: {}", error.message(), X509_verify_cert_error_string(verify_result));
   }
 
   // A server can answer before it has read the whole request, so a failed write is followed by the read too.

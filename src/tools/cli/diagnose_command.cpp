@@ -1,3 +1,4 @@
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -34,16 +35,33 @@ Result<std::vector<NodeReport>> fetch_cluster_reports(const Cluster& cluster) {
   return reports;
 }
 
-Result<std::vector<NodeReport>> fetch_url_reports(const DiagnoseOptions& options) {
-  const auto urls = prepare_node_urls(options.connection, "--urls", options.urls);
-  PROOFLEDGER_RETURN_IF_ERROR(urls);
-  std::vector<NodeReport> reports = fetch_node_reports(*urls);
+Finding make_certificate_finding(const CertificateFailure& failure) {
+  if (!failure.is_expired) {
+    return {"certificate_untrusted", fmt::format("A node was not examined: {}.", failure.error.message)};
+  }
+  return {"certificate_expiring",
+          fmt::format(
+              "The HTTPS certificate of {} has expired, so that node was not examined. Renew it, and restart the node.",
+              failure.url)};
+}
+
+Result<Diagnosis> diagnose_urls(const DiagnoseOptions& options) {
+  const auto probed = probe_node_urls(options.connection, "--urls", options.urls);
+  PROOFLEDGER_RETURN_IF_ERROR(probed);
+  const std::vector<NodeReport> reports = fetch_node_reports(probed->urls);
   std::set<std::string> chain_ids;
   for (const NodeReport& report : reports) {
     if (!report.status.empty()) chain_ids.insert(get_string_member(report.status, "chain_id"));
   }
   if (chain_ids.size() > 1) return make_error("chain_mismatch", "--urls names nodes of {} chains", chain_ids.size());
-  return reports;
+  Diagnosis diagnosis = diagnose_ledger(reports, options.stall_seconds * 1s);
+  for (const CertificateFailure& failure : std::views::reverse(probed->certificate_failures)) {
+    // If no node answers, the likely cause is a wrong --ca-file.
+    if (chain_ids.empty() && !failure.is_expired) return tl::unexpected(failure.error);
+    diagnosis.findings.insert(diagnosis.findings.begin(), make_certificate_finding(failure));
+    if (diagnosis.state == "healthy") diagnosis.state = "degraded";
+  }
+  return diagnosis;
 }
 
 CommandOutput format_diagnosis(const Diagnosis& diagnosis) {
@@ -53,9 +71,8 @@ CommandOutput format_diagnosis(const Diagnosis& diagnosis) {
 }
 
 Result<Diagnosis> fetch_diagnosis(const DiagnoseOptions& options) {
-  const auto reports = options.urls.empty()
-                           ? load_cluster(options.connection.cluster_directory).and_then(fetch_cluster_reports)
-                           : fetch_url_reports(options);
+  if (!options.urls.empty()) return diagnose_urls(options);
+  const auto reports = load_cluster(options.connection.cluster_directory).and_then(fetch_cluster_reports);
   PROOFLEDGER_RETURN_IF_ERROR(reports);
   return diagnose_ledger(*reports, options.stall_seconds * 1s);
 }

@@ -1,5 +1,7 @@
 #include "cli/url_options.hpp"
 
+#include <openssl/x509.h>
+
 #include "base/parallel.hpp"
 #include "deployment/cluster_layout.hpp"
 #include "files/text_file.hpp"
@@ -20,16 +22,20 @@ Status load_authorities(const ConnectionOptions& options) {
   return read_text_file(path).and_then(create_https_client_context).map(set_trusted_authorities);
 }
 
-Status check_certificates(const std::vector<std::string>& urls) {
+std::vector<CertificateFailure> list_certificate_failures(const std::vector<std::string>& urls) {
   std::vector<Result<HttpResponse>> responses(urls.size());
   run_in_parallel(urls.size(), query_thread_count, [&](size_t index) {
     if (urls[index].starts_with("https://")) responses[index] = fetch_url(urls[index] + "/healthz", request_timeout);
   });
-  for (const auto& response : responses) {
-    if (response || response.error().code != "certificate_untrusted") continue;
-    return make_error(response.error().code, "{}; check the host name and --ca-file", response.error().message);
+  std::vector<CertificateFailure> failures;
+  for (size_t index = 0; index < urls.size(); ++index) {
+    if (responses[index] || responses[index].error().code != "certificate_untrusted") continue;
+    Error error = responses[index].error();
+    const bool is_expired = error.message.ends_with(X509_verify_cert_error_string(X509_V_ERR_CERT_HAS_EXPIRED));
+    error.message += is_expired ? "; renew it" : "; check the host name and --ca-file";
+    failures.push_back({urls[index], std::move(error), is_expired});
   }
-  return {};
+  return failures;
 }
 
 }  // namespace
@@ -41,9 +47,9 @@ void add_ca_file_option(CLI::App& command, ConnectionOptions& options) {
       ->type_name("FILE");
 }
 
-Result<std::vector<std::string>> prepare_node_urls(const ConnectionOptions& options, std::string_view option_name,
-                                                   std::vector<std::string> urls) {
-  if (urls.empty()) return urls;
+Result<ProbedUrls> probe_node_urls(const ConnectionOptions& options, std::string_view option_name,
+                                   std::vector<std::string> urls) {
+  if (urls.empty()) return ProbedUrls();
   for (std::string& url : urls) {
     if (!url.starts_with("http://") && !url.starts_with("https://")) {
       return make_error(usage_error_code, "{} has \"{}\", expected http://HOST:PORT or https://HOST:PORT", option_name,
@@ -52,8 +58,15 @@ Result<std::vector<std::string>> prepare_node_urls(const ConnectionOptions& opti
     if (url.ends_with('/')) url.pop_back();
   }
   PROOFLEDGER_RETURN_IF_ERROR(load_authorities(options));
-  PROOFLEDGER_RETURN_IF_ERROR(check_certificates(urls));
-  return urls;
+  return ProbedUrls{urls, list_certificate_failures(urls)};
+}
+
+Result<std::vector<std::string>> prepare_node_urls(const ConnectionOptions& options, std::string_view option_name,
+                                                   std::vector<std::string> urls) {
+  const auto probed = probe_node_urls(options, option_name, std::move(urls));
+  PROOFLEDGER_RETURN_IF_ERROR(probed);
+  if (!probed->certificate_failures.empty()) return tl::unexpected(probed->certificate_failures.front().error);
+  return probed->urls;
 }
 
 }  // namespace proofledger
