@@ -49,6 +49,16 @@ class DerivedDataTest(FailureTestCase):
         wait_until("a snapshot is loaded", lambda: self.get_number("snapshot_syncs_total"))
         self.assertEqual(self.get_number("banned_recovery_sources"), 0)
 
+    def test_snapshot_height_survives_a_restart(self):
+        self.start_cluster(["producer.snapshot_interval_transactions=4000"], provers=1, validators=4)
+        while not self.get_number("snapshot_height"):
+            self.cluster.run_command("bench", rate=500, seconds=1)
+        height = self.get_number("snapshot_height")
+        self.cluster.kill_node(NAME)
+        self.cluster.restart_node(NAME)
+        self.cluster.wait_until_ready(NAME)
+        self.assertGreaterEqual(self.get_number("snapshot_height"), height)
+
     def test_deleted_snapshots_and_index_are_rebuilt(self):
         self.start_cluster(["producer.snapshot_interval_transactions=1000", "producer.idle_block_interval_ms=20"],
                            provers=1, validators=4)

@@ -35,7 +35,6 @@ NodeStatus ProducerNode::get_status() const {
   status.numbers["committed_height"] = pipeline_.get_committed_height();
   status.numbers["available_height"] = pending_height_;
   status.numbers["executed_height"] = pipeline_.get_executed_height();
-  status.numbers["snapshot_height"] = snapshots_.get_snapshot_height();
   status.numbers["skipped_snapshots_total"] = snapshots_.get_skipped_count();
   status.numbers["unproven_transfers"] =
       pipeline_.count_transactions() - pipeline_.count_transactions(proving_.get_proven_height());

@@ -149,7 +149,6 @@ void SnapshotTaker::finish_snapshot() {
     dependencies_.runtime.logger.warn("skipping the snapshot of height {}: {}", height, status_.error().message);
     return;
   }
-  snapshot_height_ = height;
   dependencies_.runtime.logger.info("wrote the snapshot of height {}", height);
 }
 

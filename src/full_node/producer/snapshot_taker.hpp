@@ -31,8 +31,6 @@ class SnapshotTaker {
   void request_snapshot();
   bool is_writing() const { return current_.has_value(); }
   uint64_t get_skipped_count() const { return skipped_count_; }
-  /// Returns the height of the last snapshot that this process completed, or 0.
-  Height get_snapshot_height() const { return snapshot_height_; }
 
  private:
   void draw_interval();
@@ -61,7 +59,6 @@ class SnapshotTaker {
   std::unique_ptr<SnapshotWriter> writer_;
   /// The first failure of the current snapshot. Used only by the one running job and its continuation.
   Status status_;
-  Height snapshot_height_ = 0;
   uint64_t skipped_count_ = 0;
 };
 

@@ -248,6 +248,7 @@ void SnapshotSync::finish_attempt(Duration delay) {
 }
 
 void SnapshotSync::add_status(NodeStatus& status) const {
+  status.numbers["snapshot_height"] = get_served_height();
   status.numbers["snapshot_syncs_total"] = loaded_count_;
   status.numbers["snapshot_sync_failures_total"] = failed_count_;
   status.numbers["snapshot_downloaded_bytes_total"] = downloader_.get_received_size_total();
