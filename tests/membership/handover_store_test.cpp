@@ -52,7 +52,7 @@ TEST_F(HandoverStoreTest, BatchWithAnInvalidHandoverStoresNothing) {
   EXPECT_EQ(open_store()->get_chain()->membership.epoch, 0);
 }
 
-TEST_F(HandoverStoreTest, DamagedRecordIsDroppedWithItsSuccessorsAndFetchedAgain) {
+TEST_F(HandoverStoreTest, ChainEndsBeforeACorruptRecordUntilItIsAppendedAgain) {
   for (const Handover& handover : handovers) ASSERT_TRUE(open_store()->append({&handover, 1}));
   disk.flip_bit("/data/handovers", 8 * (RecordLog::page_size + 50));
   EXPECT_EQ(open_store()->get_chain()->membership.epoch, 1);
