@@ -146,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backup-after-interrupted-restore](backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
+- [backup-inside-linked-store](backup-inside-linked-store.md): A backup could be written into a linked store
 - [backup-of-emptied-directory](backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
 - [backup-of-unreadable-pruned-height](backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
 - [backup-test-signal-race](backup-test-signal-race.md): A backup test raced with the backup
@@ -157,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [certificate-repair-tore-header](certificate-repair-tore-header.md): A power loss during the repair of a certificate destroyed an intact header
 - [change-starved-under-overload](change-starved-under-overload.md): A membership change starved under overload
 - [check-accepted-invalid-configuration](check-accepted-invalid-configuration.md): `--check` accepted configurations that cannot start
+- [check-accepts-unusable-paths](check-accepts-unusable-paths.md): `--check` accepted paths with which the node exits
 - [check-refused-installed-validator](check-refused-installed-validator.md): `--check` refused a validator that 0.2.0 had installed
 - [client-with-many-wallets](client-with-many-wallets.md): One client's overload refused another's single transfers
 - [clock-excursion-changes-closed-periods](clock-excursion-changes-closed-periods.md): Most clocks jumped ahead and returned, which changed closed periods
@@ -192,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [default-cluster-copies](default-cluster-copies.md): The default cluster had two copies if one holder lies
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
 - [diagnosis-misses-lost-final-blocks](diagnosis-misses-lost-final-blocks.md): `diagnose` missed the loss of the newest final blocks
+- [disk-alert-misses-volume](disk-alert-misses-volume.md): `DiskLow` missed a volume that was over 90% full
 - [document-contradictions](document-contradictions.md): Contradictions between the documents, and limits of the promises
 - [draft-expires-early](draft-expires-early.md): A draft expires before `--valid-for` (partly open)
 - [draft-repeats-deal-after-failure](draft-repeats-deal-after-failure.md): A deal executes twice after a failed draft
@@ -203,6 +206,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [empty-poll-charged-as-page](empty-poll-charged-as-page.md): An idle stream took its token's whole query quota
 - [empty-stream-page](empty-stream-page.md): The stream returned an empty page before its end
 - [endorsers-that-cannot-acknowledge](endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
+- [expired-certificate-stops-diagnosis](expired-certificate-stops-diagnosis.md): One expired certificate prevented any diagnosis over HTTPS
 - [explorer-failed-issuance](explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
 - [explorer-filter-misses](explorer-filter-misses.md): The filter reported false misses
 - [explorer-filter-under-quota](explorer-filter-under-quota.md): The explorer's filter never finished under a quota
@@ -255,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [late-validator-halt](late-validator-halt.md): A validator that starts late cannot restore a quorum (open)
 - [locked-removal-halt](locked-removal-halt.md): A power loss during the removal of a holder halted the chain
 - [locked-removal-with-survivor](locked-removal-with-survivor.md): A locked removal halted the chain if one holder had not restarted
+- [long-batch-interval](long-batch-interval.md): A long `batch_interval_ms` stopped payments
 - [long-idle-interval](long-idle-interval.md): A long idle interval looked like a stall
 - [long-poll-exhausts-quota](long-poll-exhausts-quota.md): One long poll blocked all reads of its token
 - [long-poll-outlives-token](long-poll-outlives-token.md): A long poll outlived its revoked token
@@ -280,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
 - [new-transfer-adopts-another](new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing
 - [new-voting-record-fork](new-voting-record-fork.md): A newly created voting record forked the chain
+- [node-output-overwrites-key](node-output-overwrites-key.md): `start_id_file` or `log_file` could destroy the node's key
 - [nonce-of-another-sender](nonce-of-another-sender.md): A repeated nonce applied to another sender
 - [nonce-without-reference](nonce-without-reference.md): Two callers got `applied` for one payment
 - [note-between-line-breaks-refused](note-between-line-breaks-refused.md): A quoted note between two line breaks was refused
@@ -302,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [promoted-archive-ready-too-early](promoted-archive-ready-too-early.md): A producer that became an archive was ready without its pruned blocks
 - [prover-ignores-stop-signal](prover-ignores-stop-signal.md): A prover ignored stop signals until its segment was proven
 - [prover-partition](prover-partition.md): A prover that only one follower reached got no work
+- [pruned-index-never-skips](pruned-index-never-skips.md): Pruning producers stayed unready after the archives lost blocks
 - [pruned-producer-without-snapshot](pruned-producer-without-snapshot.md): A pruning producer with a corrupt snapshot stayed out of service
 - [pruning-changed-closed-periods](pruning-changed-closed-periods.md): Pruning changed a closed period
 - [pruning-onto-index-gap](pruning-onto-index-gap.md): Producers pruned receipts that no archive could serve
@@ -366,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [slow-link-fallback](slow-link-fallback.md): A validator with a long round trip never fell back
 - [slow-link-never-caught-up](slow-link-never-caught-up.md): A producer on a slow link never caught up
 - [slow-syncs-refused-reads](slow-syncs-refused-reads.md): With slow syncs, no read was answered while blocks finalized
+- [snapshot-height-after-restart](snapshot-height-after-restart.md): `snapshot_height` was 0 after a restart
 - [snapshot-large-account](snapshot-large-account.md): One wallet with scattered nonces broke snapshot sync
 - [softened-fault-tests-reviewed](softened-fault-tests-reviewed.md): Review of softened fault tests
 - [split-amounts-and-totals-rows](split-amounts-and-totals-rows.md): Split amounts and totals rows were paid

@@ -95,6 +95,17 @@ class BackupTest(ClusterTestCase):
         self.assertEqual(self.get_path("keyed/key").read_bytes(), key_file.read_bytes())
         self.assertEqual(self.get_path("keyed/key").stat().st_mode & 0o777, 0o600)
 
+    def test_output_inside_a_linked_store_is_refused(self):
+        self.back_up("producer-0", "linked")
+        source = self.get_path("linked-source")
+        run_command("restore", self.get_path("linked"), data_directory=source)
+        for link in (source / "blocks", min(source.glob("blocks/*/*.blocks")).parent):
+            target = link.rename(self.get_path(f"volume-{link.name}"))
+            link.symlink_to(target)
+            result = run_command("backup", data_directory=source, output=target / "backup", expected_exit_code=1)
+            self.assert_error(result, "output_invalid", "inside the data directory")
+            run_command("backup", data_directory=source, output=f"{target}-backup")
+
     def test_bad_input_changes_nothing(self):
         backup, target = self.get_path("refusals"), self.get_path("target")
         self.back_up("producer-0", "refusals")

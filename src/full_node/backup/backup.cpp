@@ -346,6 +346,18 @@ class BackupWriter {
   std::set<std::string> copied_paths_;
 };
 
+/// Returns true if the canonical `path` is inside `directory`, or inside the target of a link below it.
+bool contains_path(const fs::path& directory, const fs::path& path) {
+  // A running node may remove a subdirectory at any time.
+  std::error_code error;
+  const fs::path target = fs::canonical(directory, error);
+  if (error) return false;
+  if (*path.lexically_relative(target).begin() != "..") return true;
+  return std::ranges::any_of(fs::directory_iterator(directory, error), [&](const fs::directory_entry& entry) {
+    return entry.is_directory(error) && contains_path(entry.path(), path);
+  });
+}
+
 Status check_options(const BackupOptions& options) {
   if (!fs::is_directory(options.data_directory / "headers")) {
     return make_error("data_directory_invalid",
@@ -362,8 +374,9 @@ Status check_options(const BackupOptions& options) {
     return make_error("key_file_invalid", "key file {} does not exist", options.key_file.string());
   }
   const fs::path output_path = fs::weakly_canonical(fs::absolute(options.output_directory));
-  if (*output_path.lexically_relative(fs::canonical(options.data_directory)).begin() != "..") {
-    return make_error("output_invalid", "output directory {} is inside the data directory",
+  if (contains_path(options.data_directory, output_path)) {
+    return make_error("output_invalid",
+                      "output directory {} is inside the data directory or the target of a link in it",
                       options.output_directory.string());
   }
   if (fs::exists(output_path) && !(fs::is_directory(output_path) && fs::is_empty(output_path))) {
