@@ -182,6 +182,8 @@ class PayoutRestoreTest(ClusterTestCase):
         wait_until("the run has paid a row or ended", lambda: cluster.transfer(3, 4, "0.01") and (
             command.process.poll() is not None or self.count_paid_rows(cluster) > initial_count))
         kill_command(command)
+        # A row that the run sent just before its end may still be pending.
+        cluster.transfer(3, 4, "0.01")
         return self.count_paid_rows(cluster) - initial_count
 
     def test_repetition_after_the_loss_of_an_earlier_payout_pays_no_row_twice(self):

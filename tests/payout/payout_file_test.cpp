@@ -572,7 +572,7 @@ TEST(PayoutFile, RefusesATotalThatEqualsAnOrdinaryRow) {
 TEST(PayoutFile, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
   for (const char* text :
        {"name,recipient,amount\nAna,2,5\nBo,3,5\nChan Wai Sum,4,10", "Prepared by: RM\nrecipient,amount\n2,5",
-        "department,recipient,amount\nTotal Rewards,2,5\nSales,2,5"}) {
+        "Payee,Account,amount\n2,61,5", "department,recipient,amount\nTotal Rewards,2,5\nSales,2,5"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("ambiguous text needs an option", [&] { EXPECT_TRUE(is_accepted) << text; });
   }

@@ -69,6 +69,28 @@ TEST(ReferenceRevision, AnotherMarkerReplacesThatOfAHashedReference) {
   expect_known_failure("a hash has no stem", [&] { EXPECT_TRUE(is_refused); });
 }
 
+TEST(ReferenceRevision, FindsALowerCounterInEveryCaseAndPadding) {
+  for (const std::string original : {"INV-1", "Invoice 2027-000123"}) {
+    for (const auto& [paid, row] : {std::pair(" V0", " v1"),
+                                    {"_REV0", "_rev1"},
+                                    {" Rev 1", " rev 2"},
+                                    {" rev.1", " Rev.2"},
+                                    {"-r0", "-R01"},
+                                    {"-R00", "-R01"},
+                                    {" (rev 02)", " (rev 03)"}})
+      EXPECT_TRUE(is_revision(original + paid, original + row)) << original << paid;
+  }
+}
+
+TEST(ReferenceRevision, FindsALowerCounterOfAnotherRecipient) {
+  for (const std::string prefix : {"INV-1 v", "INV-1 rev ", "Invoice 2027-000123 v", "Salary January Rev."})
+    EXPECT_TRUE(is_revision(prefix + "1", prefix + "2", 2)) << prefix;
+  for (const std::string prefix : {"INV-1-R0", "Salary January v"}) {
+    const bool is_refused = is_revision(prefix + "1", prefix + "2", 2);
+    expect_known_failure("the counter has the form of a serial number", [&] { EXPECT_TRUE(is_refused) << prefix; });
+  }
+}
+
 TEST(ReferenceRevision, AnyWordsAroundAnIdentifierReviseItsPaymentToTheSameRecipient) {
   for (const char* original : {"INV-1", "Invoice 2027-000123"}) {
     for (const char* pattern : {"Korrektur {}", "{} corrigé", "{} (訂正)", "Nueva factura {}", "{} v2 final"}) {

@@ -121,6 +121,18 @@ TEST_F(ForgedTimeTest, RestartedHolderAttestsNoBackdatedBlock) {
   EXPECT_EQ(count_misdated_blocks(), 0);
 }
 
+TEST_F(ForgedTimeTest, PausedLeadersAdmitNoBlockFromTheFuture) {
+  forge_blocks(24h, 0h);
+  pause_successive_leaders(cluster);
+  EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
+TEST_F(ForgedTimeTest, PausedLeadersAdmitNoBackdatedBlock) {
+  forge_blocks(0h, 24h);
+  pause_successive_leaders(cluster);
+  EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
 TEST_F(ForgedTimeTest, FailedViewsAdmitNoBlockFromTheFuture) {
   forge_blocks(24h, 0h);
   fail_views(cluster);

@@ -26,12 +26,22 @@ inline void fail_view_without_votes(SimulatedCluster& cluster) {
   for (SimulatedHost* host : validators) host->restart();
 }
 
-/// Ends the current view, and each of the next two before it has a quorum certificate.
-inline void fail_views(SimulatedCluster& cluster) {
+/// Pauses the leader until the next view starts.
+inline void fail_view_without_leader(SimulatedCluster& cluster) {
   const ClusterMember& leader = cluster.get_leader();
   leader.host.pause();
   wait_for_next_view(cluster);
   leader.host.resume();
+}
+
+/// Ends the current view, and each of the next two before its leader has sent a proposal.
+inline void pause_successive_leaders(SimulatedCluster& cluster) {
+  for (int count = 0; count < 3; ++count) fail_view_without_leader(cluster);
+}
+
+/// Ends the current view, and each of the next two before it has a quorum certificate.
+inline void fail_views(SimulatedCluster& cluster) {
+  fail_view_without_leader(cluster);
   for (int count = 0; count < 2; ++count) {
     fail_view_without_votes(cluster);
     wait_for_next_view(cluster);

@@ -10,7 +10,7 @@ namespace {
 
 /// Starts a cluster whose first `holder_count` producers, including the leader, have a block of version 1 with the
 /// current time on disk.
-bool finalizes_version_1_block(uint32_t holder_count, bool has_failed_views = false) {
+bool finalizes_version_1_block(uint32_t holder_count, void (*inject_view_failures)(SimulatedCluster&) = nullptr) {
   SimulatedCluster cluster;
   const ChainContext& chain = cluster.get_chain();
   const BlockHeader& genesis = chain.genesis_header;
@@ -26,7 +26,7 @@ bool finalizes_version_1_block(uint32_t holder_count, bool has_failed_views = fa
         ->append_blocks(std::array{block});
     holder.restart();
   }
-  if (has_failed_views) {
+  if (inject_view_failures != nullptr) {
     bool is_ordered = false;
     const auto orders_block = [&](const SentMessage& message) {
       if (message.channel != Channel::consensus) return false;
@@ -35,7 +35,7 @@ bool finalizes_version_1_block(uint32_t holder_count, bool has_failed_views = fa
     };
     cluster.schedule_after_message(orders_block, [&] { is_ordered = true; });
     cluster.wait_until("a certificate orders the block", [&] { return is_ordered; });
-    fail_views(cluster);
+    inject_view_failures(cluster);
   }
   cluster.wait_until_ready();
   cluster.get_workload().submit_transfer(1, 2, 1);
@@ -49,11 +49,13 @@ TEST(RulesVersionTest, LeaderCannotOrderANewBlockOfVersion1) {
 }
 
 TEST(RulesVersionTest, FailedViewsAdmitNoNewBlockOfVersion1) {
-  EXPECT_FALSE(finalizes_version_1_block(1, /*has_failed_views=*/true));
+  EXPECT_FALSE(finalizes_version_1_block(1, fail_views));
+  EXPECT_FALSE(finalizes_version_1_block(1, pause_successive_leaders));
 }
 
 TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinalAfterFailedViews) {
-  EXPECT_TRUE(finalizes_version_1_block(3, /*has_failed_views=*/true));
+  EXPECT_TRUE(finalizes_version_1_block(3, fail_views));
+  EXPECT_TRUE(finalizes_version_1_block(3, pause_successive_leaders));
 }
 
 TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
