@@ -117,6 +117,7 @@ present.
 - [second-review](second-review.md): A review of the fixes after version 0.1.0
 - [independent-check](independent-check.md): The promises and the upgrade, checked against recorded histories
 - [curve-and-test-review](curve-and-test-review.md): A review of the curve code and of replaced tests
+- [changed-tests-review](changed-tests-review.md): A review of the tests that changed after version 0.2.0
 
 ## Measurements
 
