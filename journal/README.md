@@ -392,6 +392,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [status-request-outlives-connection](status-request-outlives-connection.md): A status request could never succeed, and outlived its connection
 - [status-response-exhausts-memory](status-response-exhausts-memory.md): One status request exhausted a producer's memory
 - [stop-signal-during-start](stop-signal-during-start.md): SIGTERM during a start was not a graceful stop
+- [stopped-test-cluster-loses-ports](stopped-test-cluster-loses-ports.md): A test's stopped cluster could lose its ports
 - [stopping-a-copied-cluster](stopping-a-copied-cluster.md): `cluster down` on a copy stopped the original
 - [superseded-data-directory](superseded-data-directory.md): A return to superseded data directories forked the chain
 - [survey-blocked-by-fast-clock](survey-blocked-by-fast-clock.md): One draft from a fast clock blocked all later drafts

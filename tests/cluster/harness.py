@@ -10,6 +10,7 @@ import os
 import pwd
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,7 @@ BIN_DIRECTORY = Path(os.environ.get("PROOFLEDGER_BIN_DIRECTORY", Path(__file__).
 # Only a hung test reaches it: no test depends on how fast the machine is.
 TIMEOUT_SECONDS = 300
 FALLBACK_START_ID_ROOT = Path(pwd.getpwuid(os.geteuid()).pw_dir) / ".local/state/proofledger/start-ids"
+PORT_BLOCK_SIZE = 64
 DEFAULT_BALANCE = 100_000_000
 SMALL_CLUSTER = {"producers": 4, "provers": 2, "validators": 7, "wallets": 100}
 
@@ -123,9 +125,21 @@ class Cluster:
     def __init__(self, directory):
         self.directory = directory
         self.genesis_file = directory / "genesis.json"
+        self.port_reservation = None
 
     def run_command(self, *arguments, **options):
-        return run_command(*arguments, cluster=self.directory, **options)
+        output = run_command(*arguments, cluster=self.directory, **options)
+        if arguments[:2] == ("cluster", "up") and "error" not in output:
+            self.reserve_port_block()
+        return output
+
+    def reserve_port_block(self):
+        """Listens on the unused last port of the block, so that no new cluster takes it while all nodes are stopped."""
+        base_port = json.loads((self.directory / "deployment.json").read_text())["base_port"]
+        if self.port_reservation is None and 2 * len(self.list_nodes()) < PORT_BLOCK_SIZE:
+            # A copy of this cluster may have reserved the block already.
+            with contextlib.suppress(OSError):
+                self.port_reservation = socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1))
 
     def start_command(self, *arguments, **options):
         return Command(*arguments, cluster=self.directory, json=True, **options)
@@ -212,6 +226,8 @@ class Workspace:
             cluster = self.clusters.pop()
             cluster.stop()
             cluster.remove_fallback_start_ids()
+            if cluster.port_reservation is not None:
+                cluster.port_reservation.close()
 
     def close(self):
         self.stop_clusters()

@@ -3,9 +3,10 @@
 import os
 import shutil
 import signal
+import socket
 from pathlib import Path
 
-from harness import ClusterTestCase, is_process_running, send_http_request, wait_until
+from harness import PORT_BLOCK_SIZE, ClusterTestCase, is_process_running, send_http_request, wait_until
 
 TOPOLOGY = "".join(f"""
 [[hosts]]
@@ -20,6 +21,14 @@ validator_count = 2
 
 
 class LifecycleTest(ClusterTestCase):
+    def test_harness_keeps_the_port_block_of_a_stopped_cluster(self):
+        cluster = self.workspace.add_cluster()
+        base_port = cluster.run_command("cluster", "create", provers=1, validators=1, wallets=10)["base_port"]
+        cluster.start()
+        cluster.stop()
+        with self.assertRaisesRegex(OSError, "already in use"):
+            socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1)).close()
+
     def test_down_and_up_keep_every_receipt_and_balance(self):
         cluster = self.workspace.start_cluster()
         payments = [cluster.transfer(wallet, 50, "3.00", nonce=7, receipt=self.get_path(f"receipt-{wallet}.json"))

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -26,6 +28,7 @@ export const proofledgerPath = join(binDirectory, "proofledger");
 export const openingBalance = 100_000_000n;
 /** Long enough for two busy cores. */
 export const testTimeoutMs = 300_000;
+const portBlockSize = 64;
 
 export interface ClusterNode {
   name: string;
@@ -55,14 +58,20 @@ export class Cluster {
   readonly walletSeedPath = join(this.directory, "wallet-seed.key");
   readonly storeDirectory = join(this.rootDirectory, "payments");
   readonly store = new FileStore(this.storeDirectory);
+  /** Listens on the unused last port of the block, so that no new cluster takes it while all nodes are stopped. */
+  readonly #portReservation = createServer().unref();
 
   async start(...options: string[]): Promise<void> {
     const counts = ["--producers", "4", "--provers", "4", "--validators", "4", "--wallets", "1000"];
     await this.runCommand("cluster", "up", ...counts, ...options);
+    if (this.#portReservation.listening) return;
+    const { base_port: basePort } = JSON.parse(this.readFile("deployment.json")) as { base_port: number };
+    await once(this.#portReservation.listen(basePort + portBlockSize - 1, "127.0.0.1"), "listening");
   }
 
   async stop(): Promise<void> {
     await this.runCommand("cluster", "down");
+    this.#portReservation.close();
     await this.store.close();
     rmSync(this.rootDirectory, { recursive: true });
   }

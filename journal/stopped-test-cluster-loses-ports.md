@@ -1,0 +1,11 @@
+# A test's stopped cluster could lose its ports
+
+**Found by** two model developers, whose cluster tests each failed once with "Address already in use".
+
+**Cause, by reading.** `cluster up` chooses a random block of 64 ports on which nothing listens. While a test had stopped all its nodes,
+a concurrent test could choose the same block.
+
+**Fix.** The Python and SDK harnesses listen on the block's unused last port until the test ends. Users' clusters are unchanged: a start
+with a taken port fails, and names the port.
+
+**Test.** `test_harness_keeps_the_port_block_of_a_stopped_cluster`.
