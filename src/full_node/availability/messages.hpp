@@ -79,6 +79,10 @@ struct HolderStatus {
   bool is_ready = false;
   /// The provers to which a producer has no link, ascending.
   std::vector<uint32_t> absent_prover_indexes;
+  /// The sender's monotonic clock, which only the sender interprets.
+  uint64_t monotonic_time_ms = 0;
+  /// By producer index: monotonic_time_ms of the last status from it, or 0. The sender read wall_time_ms after that.
+  std::vector<uint64_t> echoed_times_ms;
 };
 
 /// The leader of `view` makes this block its head.

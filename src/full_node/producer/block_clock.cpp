@@ -14,19 +14,43 @@ constexpr Duration backdating_timeout = 1s;
 /// A timestamp this far below the acceptable range is stale.
 constexpr uint64_t stale_age_ms = 25'000;
 constexpr Duration attestation_timeout = 500ms;
+/// Bounds the error of a peer's clock reading. Below acceptance_margin_ms, and above any usable link's round trip.
+constexpr uint64_t reading_age_max_ms = 4000;
+
+uint64_t convert_to_ms(TimePoint time) {
+  return static_cast<uint64_t>(time.time_since_epoch() / 1ms);
+}
+
+/// The arrival time of `status` does not bound its age: it may have been buffered during a pause of either process.
+bool has_recent_reading(const HolderStatus& status, uint32_t self_index, TimePoint now) {
+  const uint64_t echoed_time_ms = self_index < status.echoed_times_ms.size() ? status.echoed_times_ms[self_index] : 0;
+  return echoed_time_ms != 0 && convert_to_ms(now) - echoed_time_ms <= reading_age_max_ms;
+}
 
 }  // namespace
 
+void BlockClock::add_clock_reading(HolderStatus& status) const {
+  status.wall_time_ms = holder_.runtime.scheduler.get_wall_time_ms();
+  status.monotonic_time_ms = convert_to_ms(holder_.get_time());
+  status.echoed_times_ms.resize(holder_.peers.get_count());
+  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
+    status.echoed_times_ms[index] = holder_.peers.get_status(index).monotonic_time_ms;
+  }
+}
+
 bool BlockClock::sample_clocks() {
+  const TimePoint now = holder_.get_time();
   std::vector<uint64_t> wall_times_ms;
   for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
-    if (!holder_.peers.is_live(index)) continue;
-    const uint64_t time_ms = index == holder_.self_index ? holder_.runtime.scheduler.get_wall_time_ms()
-                                                         : holder_.peers.get_status(index).wall_time_ms;
+    const bool is_self = index == holder_.self_index;
+    const HolderStatus& status = holder_.peers.get_status(index);
+    if (!is_self && (!holder_.peers.is_live(index) || !has_recent_reading(status, holder_.self_index, now))) continue;
+    const uint64_t time_ms = is_self ? holder_.runtime.scheduler.get_wall_time_ms() : status.wall_time_ms;
     wall_times_ms.push_back(std::min(time_ms, ledger_time_max_ms));
   }
   std::ranges::sort(wall_times_ms);
-  if (wall_times_ms.size() >= clock_count_min) sample_ = {holder_.get_time(), std::move(wall_times_ms)};
+  const bool was_paused = holder_.get_time() - now > holder_status_interval;
+  if (wall_times_ms.size() >= clock_count_min && !was_paused) sample_ = {now, std::move(wall_times_ms)};
   return !sample_.wall_times_ms.empty();
 }
 

@@ -22,6 +22,8 @@ class BlockClock {
         custody_(custody),
         timely_blocks_(recovered_blocks.begin(), recovered_blocks.end()) {}
 
+  /// Sets the wall time of an outgoing `status`, and the fields by which each receiver bounds its age.
+  void add_clock_reading(HolderStatus& status) const;
   /// Returns the timestamp for the child of the tip, or nothing until three clocks are known.
   std::optional<uint64_t> choose_timestamp();
   /// Returns the height before the first block above `certified_height` whose timestamp is in the future, both in the
@@ -42,7 +44,7 @@ class BlockClock {
     std::vector<uint64_t> wall_times_ms;
   };
 
-  /// Keeps the previous sample while fewer than three holders are live. Returns false if there is none.
+  /// Keeps the previous sample while fewer than three clock readings are recent. Returns false if there is none.
   bool sample_clocks();
   /// Returns the range of the clocks without the `outlier_count` lowest and highest, widened by `margin_ms`.
   TimeRange get_range(size_t outlier_count, uint64_t margin_ms) const;

@@ -213,7 +213,7 @@ void OrderingService::restore_forks() {
 
 void OrderingService::broadcast_status(HolderStatus status) {
   status.epoch = holder_.get_epoch();
-  status.wall_time_ms = holder_.runtime.scheduler.get_wall_time_ms();
+  clock_.add_clock_reading(status);
   status.excess_delays_ms = delay_meter_.measure_excess_delays();
   status.view = view_ ? view_->view : 0;
   status.durable_height = tree_.get_durable_height();

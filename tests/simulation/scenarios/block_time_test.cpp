@@ -1,3 +1,4 @@
+#include "availability/messages.hpp"
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/failed_views.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
@@ -287,6 +288,29 @@ TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(HolderCounts, RelayedLockTest, testing::Values(4, 7));
+
+using PausedHolderTimeTest = LoadedClusterTest;
+
+TEST_F(PausedHolderTimeTest, BufferedHeartbeatsBackdateNoBlock) {
+  // With this latency, every link has a heartbeat in flight when the pause starts.
+  cluster.get_network().default_link_settings.latency = {110ms, 120ms};
+  cluster.run_for(5s);
+  for (ClusterMember& member : cluster.get_members()) member.host.pause();
+  cluster.run_for(70s);
+  const uint64_t resume_ms = get_successor().host.get_runtime().scheduler.get_wall_time_ms();
+  const auto timestamps_ms = std::make_shared<std::set<uint64_t>>();
+  cluster.get_network().add_observer([timestamps_ms](const SentMessage& message) {
+    if (message.channel != Channel::ordering) return;
+    if (const auto order = decode_alternative<OrderingMessage, BlockOrder>(*message.bytes)) {
+      timestamps_ms->insert(order->manifest.descriptor.timestamp_ms);
+    }
+  });
+  for (ClusterMember& member : cluster.get_members()) member.host.resume();
+  wait_for_progress(60s);
+  ASSERT_FALSE(timestamps_ms->empty());
+  EXPECT_GE(*timestamps_ms->begin(), resume_ms);
+  for (const uint64_t timestamp_ms : *timestamps_ms) EXPECT_EQ(timestamp_ms % 2, 0) << "the dispute bit is set";
+}
 
 using StoppedClockTest = LoadedClusterTest;
 
