@@ -20,6 +20,7 @@ class SlowLinkHandler(socketserver.BaseRequestHandler):
 
     link_lock = threading.Lock()
     idle_time = 0
+    byte_count = 0
 
     def handle(self):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
@@ -30,16 +31,18 @@ class SlowLinkHandler(socketserver.BaseRequestHandler):
                         return
                     with self.link_lock:
                         now = time.monotonic()
-                        SlowLinkHandler.idle_time = max(self.idle_time, now) + len(data) / LINK_BYTES_PER_SECOND
+                        SlowLinkHandler.idle_time = max(self.idle_time, now) + len(data) / self.server.bytes_per_second
+                        SlowLinkHandler.byte_count += len(data)
                         delay_seconds = self.idle_time - now
                     time.sleep(delay_seconds)
                     peers[source].sendall(data)
 
 
 class ClientReadTest(ClusterTestCase):
-    def start_slow_proxy(self, address):
+    def start_slow_proxy(self, address, bytes_per_second=LINK_BYTES_PER_SECOND):
         server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SlowLinkHandler)
         server.target = tuple(address.split(":"))
+        server.bytes_per_second = bytes_per_second
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -54,6 +57,23 @@ class ClientReadTest(ClusterTestCase):
         statement = cluster.run_command("wallet", "statement", wallet=2, csv=self.get_path("statement.csv"),
                                         endpoints=endpoints)
         self.assertEqual(statement["entry_count"], 10_000)
+
+    def test_export_downloads_each_block_once_over_a_slow_link(self):
+        cluster = self.workspace.start_cluster()
+        file = write_csv(self.get_path("payout.csv"), ["recipient", "amount"], 10_000 * [[2, "0.01"]])
+        cluster.run_command("payout", file, "--from", 1, timeout=TIMEOUT_SECONDS - 10)
+        producers = json.loads(cluster.genesis_file.read_text())["membership"]["producers"]
+
+        def measure_export(bytes_per_second):
+            endpoints = ",".join(self.start_slow_proxy(producer["address"], bytes_per_second) for producer in producers)
+            SlowLinkHandler.byte_count = 0
+            output = cluster.run_command("export", "balances", endpoints=endpoints)
+            return output["balances"], SlowLinkHandler.byte_count
+
+        expected_balances, fast_byte_count = measure_export(10**9)
+        balances, slow_byte_count = measure_export(80_000)
+        self.assertEqual(balances, expected_balances)
+        self.assertLess(slow_byte_count, 1.5 * fast_byte_count)
 
     def test_export_refuses_the_balances_of_an_isolated_producer(self):
         cluster = self.workspace.start_cluster()

@@ -98,6 +98,11 @@ Result<std::unique_ptr<Client>> Client::create(std::shared_ptr<const ChainContex
   const Runtime runtime = state->host->get_runtime();
   state->core = std::make_unique<ClientCore>(runtime, *state->chain, state->settings);
   runtime.transport.start(*state->core);
+  runtime.scheduler.schedule_periodic(download_sample_interval, [host = state->host.get(), core = state->core.get()] {
+    NodeStatus status;
+    host->add_status(status);
+    core->record_received_size(status.numbers["network_producer_received_bytes_total"]);
+  });
   state->thread = std::thread([host = state->host.get()] { host->run(); });
   return std::unique_ptr<Client>(new Client(std::move(state)));
 }

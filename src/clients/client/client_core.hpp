@@ -18,6 +18,8 @@ class ClientCore final : public TransportHandler {
 
   /// Fails with "client_overloaded", and accepts none of the submissions, if they would exceed in_flight_count_max.
   Status submit(std::span<const Submission> submissions, ResultHandler on_results);
+  /// See QueryDispatcher::record_received_size().
+  void record_received_size(uint64_t total_size) { queries_.record_received_size(total_size); }
   void start_query(Query query, std::optional<uint32_t> producer_index, AnswerHandler on_answer);
   std::vector<uint32_t> list_candidates() const { return pool_.list_candidates(); }
   /// See Client::choose_expiry_height(). Returns nothing until ready producers have reported their heights.

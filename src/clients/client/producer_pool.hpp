@@ -30,6 +30,7 @@ class ProducerPool {
   bool is_responsive(uint32_t index) const;
   /// Returns true after a third of that time.
   bool is_silent(uint32_t index) const;
+  bool has_pending_poll(uint32_t index) const { return producers_[index].silence_start_time.has_value(); }
   /// Returns true if the producer is connected, responsive, ready and not penalized.
   bool is_healthy(uint32_t index) const;
   /// Returns the healthy producers, of the preferred failure domain if possible, or all connected ones if none is

@@ -8,6 +8,10 @@ namespace proofledger {
 namespace {
 
 constexpr Duration retry_delay = 50ms;
+/// Per download_sample_interval. Keepalives and status polls stay below it.
+constexpr uint64_t download_sample_size_min = 8192;
+/// Bounds the delay that a producer can cause by sending useless data.
+constexpr Duration download_duration_max = 30min;
 
 Status expect_subject(bool is_expected, std::string_view subject) {
   if (is_expected) return {};
@@ -228,12 +232,31 @@ void QueryDispatcher::handle_disconnection(uint32_t producer_index) {
   }
 }
 
+void QueryDispatcher::record_received_size(uint64_t total_size) {
+  const uint64_t sample_size = total_size - std::exchange(received_size_, total_size);
+  sample_size_max_ = std::max(sample_size_max_, sample_size);
+  if (sample_size < download_sample_size_min) return;
+  // Far below the highest rate so far, the bottleneck is probably the producer, and another one may be faster.
+  const bool is_link_saturated = sample_size >= sample_size_max_ / 4;
+  const TimePoint now = scheduler_.get_time();
+  for (auto& [request_id, pending] : queries_) {
+    if (!std::holds_alternative<BlockQuery>(pending.query) && !std::holds_alternative<HeadersQuery>(pending.query))
+      continue;
+    // An answer in transit delays that of the status poll on the same connection.
+    if (now - pending.start_time > download_duration_max ||
+        std::ranges::none_of(pending.asked_producers, [&](uint32_t index) { return pool_.has_pending_poll(index); }))
+      continue;
+    pending.download_duration = now - pending.start_time;
+    if (is_link_saturated) pending.next_attempt_time = now + settings_.attempt_timeout;
+  }
+}
+
 void QueryDispatcher::handle_tick() {
   const TimePoint now = scheduler_.get_time();
   for (auto next = queries_.begin(); next != queries_.end();) {
     const auto entry = next++;
     PendingQuery& pending = entry->second;
-    const Duration age = now - pending.start_time;
+    const Duration age = now - pending.start_time - pending.download_duration;
     const bool is_unconfirmable = pending.find_refusal() && age >= settings_.attempt_timeout &&
                                   pending.asked_producers.empty() && list_targets(pending).empty();
     // A token's debt from one large query can outlast query_timeout, and that from an own one any timeout.

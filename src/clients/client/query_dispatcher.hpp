@@ -10,6 +10,8 @@
 
 namespace proofledger {
 
+inline constexpr Duration download_sample_interval = 500ms;
+
 /// Receives the alternative of Answer that belongs to the query, never a QueryError.
 using AnswerHandler = std::function<void(Result<Answer>)>;
 
@@ -33,6 +35,9 @@ class QueryDispatcher {
   void handle_disconnection(uint32_t producer_index);
   /// Retries and expires queries.
   void handle_tick();
+  /// Restarts the timeouts of the block and header queries whose answers may be in transit. Call it at every
+  /// download_sample_interval with the bytes received from all producers so far, including incomplete messages.
+  void record_received_size(uint64_t total_size);
 
  private:
   struct PendingQuery {
@@ -40,6 +45,8 @@ class QueryDispatcher {
     std::optional<uint32_t> pinned_producer;
     AnswerHandler on_answer;
     TimePoint start_time;
+    /// The time since start_time that does not count toward query_timeout.
+    Duration download_duration{};
     TimePoint next_attempt_time;
     size_t attempt_count = 0;
     /// The producers that were asked and have not answered. A late answer is still accepted.
@@ -72,6 +79,9 @@ class QueryDispatcher {
   uint32_t rotation_offset_;
   /// Under the smallest quota, the answered queries leave the token in debt until then.
   TimePoint debt_end_time_;
+  /// The last argument of record_received_size(), and its largest increase.
+  uint64_t received_size_ = 0;
+  uint64_t sample_size_max_ = 0;
 };
 
 }  // namespace proofledger
