@@ -143,6 +143,42 @@ TEST_F(HttpTest, RefusesOversizedAndMalformedRequests) {
               StartsWith("HTTP/1.1 413"));
 }
 
+TEST_F(HttpTest, RefusesEveryTransferCodingExceptChunked) {
+  ASSERT_TRUE(start_server());
+  const auto send_body = [&](std::string_view coding, std::string_view body, std::string_view version = "1.1") {
+    return exchange_text(fmt::format("POST /echo HTTP/{}\r\nTransfer-Encoding: {}\r\n\r\n{}GET /echo HTTP/1.0\r\n\r\n",
+                                     version, coding, body));
+  };
+  const auto is_refused = testing::AllOf(StartsWith("HTTP/1.1 400"), testing::Not(HasSubstr("HTTP/1.1 201")));
+  const char* const chunked_body = "1\r\nx\r\n0\r\n\r\n";
+  for (const char* coding : {"gzip", "identity", "", "chunked, gzip", "gzip, chunked", "gzip\r\nContent-Length: 0",
+                             "gzip\r\nTransfer-Encoding: chunked", "chunked\r\nContent-Length: 0"}) {
+    for (const char* body : {"", chunked_body}) EXPECT_THAT(send_body(coding, body), is_refused) << coding;
+  }
+  EXPECT_THAT(send_body("chunked", chunked_body, "1.0"), is_refused);
+  EXPECT_THAT(send_body("Chunked", chunked_body), HasSubstr("POST xHTTP/1.1 201"));
+}
+
+TEST_F(HttpTest, RefusesARepeatedQueryParameter) {
+  ASSERT_TRUE(start_server());
+  for (const char* target : {"/echo?a=1&a=2", "/echo?a=1&b=2&%61=1", "/echo?a&a"}) {
+    const HttpResponse response = send_request(target).value();
+    EXPECT_EQ(response.status, 400) << target;
+    EXPECT_THAT(response.body, HasSubstr("parameter a occurs more than once"));
+  }
+}
+
+TEST_F(HttpTest, IdleTimeDoesNotCountTowardTheRequestTimeout) {
+  ASSERT_TRUE(start_server({.io_timeout = 6s}));
+  const auto socket = LoopbackSocket::connect_to(port);
+  for (const std::string_view part : {"GET /echo HTTP/1.1\r\n\r\n", "POST /echo HTTP/1.0\r\n"}) {
+    socket.write_bytes(as_byte_span(part));
+    std::this_thread::sleep_for(3300ms);
+  }
+  socket.write_bytes(as_byte_span("Content-Length: 4\r\n\r\nbody"));
+  EXPECT_THAT(socket.read_to_end(), EndsWith("POST body"));
+}
+
 TEST_F(HttpTest, HeaderLimitCountsTheLinesOfAllReads) {
   ASSERT_TRUE(start_server());
   const auto socket = LoopbackSocket::connect_to(port);

@@ -43,7 +43,7 @@ struct HttpLimits {
   /// Likewise for large responses that their clients have not read. One token gets at most half of either.
   size_t buffered_response_size_max = size_t{256} << 20;
   size_t connection_count_max = 1024;
-  /// Limits the wait for a complete request, including the idle time before it, and the sending of a response.
+  /// Limits each of: the idle time before a request, the request from its first byte, and sending a response.
   Duration io_timeout = 30s;
   /// A request that its handler has not completed by then gets 504.
   Duration handler_timeout = 120s;

@@ -119,13 +119,25 @@ class BeastHttpSession final : public HttpSession, public std::enable_shared_fro
     if (parsed_size + (parser_->is_header_done() ? 0 : buffer_.size()) > header_size_max) {
       return handle_read_error(http::error::header_limit);
     }
-    if (parser_->is_header_done()) return continue_request();
+    if (parser_->is_header_done()) {
+      return has_supported_framing() ? continue_request() : handle_read_error(http::error::bad_transfer_encoding);
+    }
     const auto on_read = [this, self = shared_from_this(), parsed_size](SystemErrorCode read_error, size_t read_size) {
       if (read_error || !socket_.is_open()) return close();
+      // The first byte of a request ends the idle timeout, and starts the request's own.
+      if (parsed_size == 0 && buffer_.size() == 0) set_timeout(context_.limits.io_timeout, [this] { close(); });
       buffer_.commit(read_size);
       parse_header(parsed_size);
     };
     use_stream([&](auto& stream) { stream.async_read_some(buffer_.prepare(header_size_max), on_read); });
+  }
+
+  /// Beast ignores every transfer coding but a final "chunked", which HTTP/1.0 lacks (RFC 9112, section 6.1).
+  bool has_supported_framing() const {
+    const auto& message = parser_->get();
+    const size_t field_count = message.count(http::field::transfer_encoding);
+    return field_count == 0 || (field_count == 1 && message.version() == 11 &&
+                                boost::beast::iequals(message[http::field::transfer_encoding], "chunked"));
   }
 
   /// Returns a lower bound on the size of the header's fields, which include the trailer of a chunked body.

@@ -41,7 +41,9 @@ Result<HttpRequest> parse_request_target(std::string_view target) {
     const auto value = decode_percent_escapes(parameter);
     PROOFLEDGER_RETURN_IF_ERROR(name);
     PROOFLEDGER_RETURN_IF_ERROR(value);
-    if (!name->empty()) request.query[*name] = *value;
+    if (!name->empty() && !request.query.emplace(*name, *value).second) {
+      return make_error("target_invalid", "the query parameter {} occurs more than once", *name);
+    }
   }
   return request;
 }
