@@ -155,6 +155,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [balance-files-misread](balance-files-misread.md): Balance and genesis account files were misread
 - [batch-loses-row-results](batch-loses-row-results.md): An executed batch could get no row results
 - [benchmark-ok-with-missed-targets](benchmark-ok-with-missed-targets.md): The failure benchmark said `ok` when it missed a target
+- [buffered-heartbeats-misdate-blocks](buffered-heartbeats-misdate-blocks.md): Heartbeats that were buffered during a pause counted as current clocks
 - [bulk-status-rests-on-one-claim](bulk-status-rests-on-one-claim.md): One producer could hide a receipt from `fetch_statuses`
 - [certificate-repair-tore-header](certificate-repair-tore-header.md): A power loss during the repair of a certificate destroyed an intact header
 - [change-starved-under-overload](change-starved-under-overload.md): A membership change starved under overload
@@ -217,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [explorer-pruned-statement](explorer-pruned-statement.md): A pruning producer showed no statement
 - [explorer-scroll-and-restart](explorer-scroll-and-restart.md): The explorer misled on phones and after a restart
 - [export-balances-stale](export-balances-stale.md): `export balances` omitted a payment that had a receipt
+- [export-repeats-downloads](export-repeats-downloads.md): `export balances` downloaded each block from every producer
 - [failed-draft-loses-outcome](failed-draft-loses-outcome.md): A failed draft is reported as a duplicate
 - [failed-open-discarded-index](failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
@@ -246,8 +248,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [holder-lock-on-corrupt-block](holder-lock-on-corrupt-block.md): Holders stayed locked on a corrupt block through every recovery
 - [holder-lock-on-lost-block](holder-lock-on-lost-block.md): Holders stayed locked on a lost block through every recovery
 - [honest-snapshot-source-banned](honest-snapshot-source-banned.md): An honest source of a large snapshot was banned
+- [http-ambiguous-requests](http-ambiguous-requests.md): The HTTP server accepted requests with two readings
 - [http-cancelled-nonce-called-applied](http-cancelled-nonce-called-applied.md): The HTTP API called a cancelled nonce `applied`
 - [http-header-limit-bypassed](http-header-limit-bypassed.md): The HTTP header limit was not cumulative
+- [http-idle-time-shortens-timeout](http-idle-time-shortens-timeout.md): Idle time counted toward the next HTTP request's timeout
 - [index-ingestion-read-error](index-ingestion-read-error.md): A failed read during ingestion listed payments twice
 - [index-log-write-abort](index-log-write-abort.md): A failed write to RocksDB's text log aborted the producer
 - [index-table-boundary-error](index-table-boundary-error.md): A flipped bit in an index table hid credits
