@@ -59,6 +59,13 @@ class InputFileTest(ClusterTestCase):
 
     def test_balance_file_has_one_reading(self):
         for index, (text, code) in enumerate([("wallet,balance,note\n1,1,250\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,500 USD\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,500USD\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,50 $\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,500.00 net\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,500.-\n", "csv_invalid"),
+                                              ("wallet,balance,note\n1,2,500 Main Street\n", None),
+                                              ("wallet,balance,note\n1,2,3rd branch\n", None),
                                               ("balance,wallet,note\n1,2,7\n", "csv_invalid"),
                                               ("wallet,balance,currency\n1,150,JPY\n", "currency_mismatch"),
                                               ("wallet,balance,unit\n1,150,jpy\n", "currency_mismatch"),

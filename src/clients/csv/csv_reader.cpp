@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "csv/amount_suffix.hpp"
 #include "csv/currency_column.hpp"
 #include "csv/currency_text.hpp"
 #include "csv/record_parser.hpp"
@@ -45,6 +46,20 @@ Result<char> find_delimiter(std::string_view first_block, const CsvTableHandler&
 
 Error add_position(const std::filesystem::path& path, size_t line_number, const Error& error) {
   return {error.code, fmt::format("{} line {}: {}", path.string(), line_number, error.message)};
+}
+
+size_t count_leading_digits(std::string_view field) {
+  return std::min(field.find_first_not_of("0123456789"), field.size());
+}
+
+/// Returns true for a number, also before a unit or a remark, as in "500 USD" and "500 net".
+bool may_end_amount(std::string_view field) {
+  const std::string_view number = field.substr(0, field.find_first_not_of("0123456789."));
+  if (number.empty() || std::ranges::count(number, '.') > 1) return false;
+  const std::string_view suffix = field.substr(number.size() - (number.ends_with('.') ? 1 : 0));
+  const bool is_group = count_leading_digits(field) == 3;
+  const SuffixKind kind = classify_suffix(suffix, is_group);
+  return kind == SuffixKind::words ? is_group && !is_proper_name(suffix) : kind != SuffixKind::name;
 }
 
 /// Passes on the fields of the columns that have the given names.
@@ -134,13 +149,8 @@ class ColumnSelector : public CsvTableHandler {
     size_t unlisted_index = amount_index;
     while (is_selected(unlisted_index)) ++unlisted_index;
     if (unlisted_index >= fields.size()) return {};
-    const auto is_number = [](const std::string& field) {
-      return !field.empty() && field.find_first_not_of("0123456789.") == std::string::npos &&
-             std::ranges::count(field, '.') < 2;
-    };
     const std::string& next_field = fields[amount_index + 1];
-    if (!is_number(next_field) || std::min(next_field.find('.'), next_field.size()) > 3 ||
-        !is_number(fields[unlisted_index]))
+    if (!may_end_amount(next_field) || count_leading_digits(next_field) > 3 || !may_end_amount(fields[unlisted_index]))
       return {};
     return make_error("csv_invalid",
                       "{} {} and the next field {} may be one number; write it without a comma, or if they are two "

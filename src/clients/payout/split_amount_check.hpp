@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "csv/amount_suffix.hpp"
 #include "payout/payout_table.hpp"
 
 namespace proofledger {
@@ -17,26 +18,10 @@ class SplitAmountCheck {
   void finish_file() const;
 
  private:
-  /// What follows the number.
-  enum class SuffixKind : uint8_t {
-    /// As in "250 EUR" or "250/-". The row is refused.
-    unit,
-    /// As in "123A" or "20%". The row is accepted.
-    name,
-    // The row is refused, unless the amounts are declared integers, or an unsplit row has a suffix of the same kind.
-    none,
-    /// As in "1.", "1.- Wages" or "071***".
-    ordinal,
-    /// As in "250 net" or "250+VAT".
-    words,
-  };
-
   struct TentativeError {
     std::optional<std::pair<uint64_t, Error>> first_occurrence;
     bool is_refuted = false;
   };
-
-  static SuffixKind classify_suffix(std::string_view suffix, bool follows_group);
 
   const Currency& currency_;
   bool has_integer_amounts_;
