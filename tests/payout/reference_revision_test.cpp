@@ -165,6 +165,33 @@ TEST(ReferenceRevision, AnotherRecipientsSerialNumberOrSharedReferenceIsNoRevisi
   EXPECT_EQ(count_matches({{1, "INV-1"}, {1, "INV-1 v2"}}, {{3, "INV-1 v3"}}), 1);
 }
 
+TEST(ReferenceRevision, AnAddedMarkerRevisesAnyReferenceOfAnyRecipient) {
+  for (const char* paid : {"R-12", "V12", "Fix 12", "INV-1\nMarch", "A\tB 1", "New hire bonus", "New York", "Bug fix",
+                           "Room R12", "INV-1 R1", "***", "Invoice \"2027-0123\"...)"}) {
+    for (const char* pattern : marked_patterns) {
+      const std::string row = fmt::format(fmt::runtime(pattern), paid);
+      for (const AccountId recipient : {1, 2}) EXPECT_TRUE(is_revision(paid, row, recipient)) << row << recipient;
+    }
+  }
+  EXPECT_TRUE(is_revision("給与", "給与v2", 2));
+  EXPECT_TRUE(is_revision("給与v1", "給与v2"));
+  EXPECT_TRUE(is_revision("A\t1 v1", "A\t1 v2", 2));
+  EXPECT_TRUE(is_revision("New York office 2027", "New York office 2027b", 2));
+  EXPECT_FALSE(is_revision("Mär 26", "Mär 27"));
+}
+
+TEST(ReferenceRevision, AnotherRecipientsMarkerIsReplacedOnlyOnAStemWithANumber) {
+  EXPECT_FALSE(is_revision("Bug fix 12", "Bug fix 37", 2));
+  EXPECT_FALSE(is_revision("Fixed fee", "New fee", 2));
+  EXPECT_TRUE(is_revision("INV-1 v2", "Corrected INV-1", 2));
+  EXPECT_TRUE(is_revision("Rent Rev. 1", "Rent Rev 2", 2));
+  EXPECT_TRUE(is_revision("Room R12 Rev 1", "Room R12 Rev 2", 2));
+}
+
+TEST(ReferenceRevision, ASharedReferenceDoesNotHideAUniqueOneWithItsStem) {
+  EXPECT_EQ(count_matches({{1, "INV-1"}, {1, "INV-1"}, {1, "INV-1 v2"}}, {{3, "INV-1 v3"}}), 1);
+}
+
 TEST(ReferenceRevision, FindsTheEarlierRevisionsOfOnlyTheSameOriginal) {
   const std::vector<std::string> originals{
       "INV-1", "INV-11", "42", "PO-1A", "PO-1B", "New York Co.", "[A-1]", "給与", "Invoice 2027-000123"};

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 
 #include "payout/row_store.hpp"
+#include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
@@ -54,6 +56,23 @@ TEST(RowTable, AgreesWithANestedLoop) {
     for (const auto& [index, paid] : std::move(table).take_matches()) nonces[index] = paid.nonce;
     ASSERT_EQ(nonces, expected_nonces) << "seed " << seed;
   }
+}
+
+/// Returns the CPU time to compare rows of `row_reference` with as many payments of "Cashback R1" to other recipients.
+std::clock_t measure_comparison(std::string_view row_reference) {
+  constexpr AccountId row_count = 50'000;
+  std::vector<Transfer> rows(row_count, {0, 1, encode_reference(row_reference).value()});
+  for (AccountId index = 0; index < row_count; ++index) rows[index].recipient = index;
+  const std::clock_t start_time = std::clock();
+  RowTable table(rows, MatchRule::similar);
+  for (AccountId index = 0; index < row_count; ++index)
+    table.match_transfer({{row_count + index, 1, encode_reference("Cashback R1").value()}, index});
+  EXPECT_TRUE(std::move(table).take_matches().empty());
+  return std::clock() - start_time;
+}
+
+TEST(RowTable, ASharedStemTakesLinearTime) {
+  EXPECT_LT(measure_comparison("Cashback R2"), (20 * measure_comparison("Cashback W2")) + (CLOCKS_PER_SEC / 2));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <set>
 
 #include "wallet/reference.hpp"
@@ -20,8 +21,12 @@ constexpr size_t revision_digit_count_max = 2;
 /// At each end of a reference.
 constexpr size_t marker_count_max = 3;
 constexpr size_t added_word_count_max = 2;
+/// A run of punctuation is split only this many bytes from one of its ends.
+constexpr size_t punctuation_size_max = 8;
 /// Bounds the number of earlier revisions that are hashed for one row.
 constexpr int revision_distance_max = 9;
+
+using TokenList = boost::container::small_vector<std::string_view, text_size_max>;
 
 bool is_digit(char byte) {
   return byte >= '0' && byte <= '9';
@@ -49,14 +54,23 @@ size_t get_separator_size(std::string_view text) {
   return is_number(text) || (byte >= 'a' && byte <= 'z') || byte >= 0x80 ? 0 : 1;
 }
 
+/// Returns true if `offset` > 0 is between an ASCII character and another one, except for the "r" of "Mär 27".
+bool is_script_boundary(std::string_view text, size_t offset) {
+  const auto get_byte = [&](size_t index) { return static_cast<uint8_t>(text[index]); };
+  if (get_byte(offset - 1) < 0x80) return get_byte(offset) >= 0x80;
+  const bool follows_two_byte_letter = get_byte(offset - 2) >= 0xC0;
+  return get_byte(offset) < 0x80 && (text[offset] != 'r' || !follows_two_byte_letter);
+}
+
 /// Returns the runs of digits and of letters in the valid UTF-8 `text`.
-boost::container::small_vector<std::string_view, text_size_max> split_reference(std::string_view text) {
-  boost::container::small_vector<std::string_view, text_size_max> tokens;
+TokenList split_reference(std::string_view text, bool splits_scripts = false) {
+  TokenList tokens;
   while (!text.empty()) {
     size_t size = get_separator_size(text);
     if (size == 0) {
       while (size < text.size() && is_digit(text[size]) == is_number(text) &&
-             get_separator_size(text.substr(size)) == 0)
+             get_separator_size(text.substr(size)) == 0 &&
+             (!splits_scripts || size == 0 || !is_script_boundary(text, size)))
         ++size;
       tokens.push_back(text.substr(0, size));
     }
@@ -75,7 +89,7 @@ bool is_revision_word(std::string_view token) {
 
 /// Returns true for a revision number or letter.
 bool is_counter(std::string_view token) {
-  return token.size() <= (is_number(token) ? revision_digit_count_max : 1);
+  return token.size() <= (is_number(token) ? revision_digit_count_max : 1) && get_separator_size(token) == 0;
 }
 
 /// Returns true if `tokens` end like "v2.1" or "Rev 2.0". "Rev 2.1" may be the revenue of a date.
@@ -158,37 +172,104 @@ std::set<std::string> list_case_variants(const std::string& word) {
   return {word, lower_case, upper_case, upper_case.front() + lower_case.substr(1)};
 }
 
+/// Returns true if `word`, which follows `stem`, may start a serial number, as in "Room R12" and "Villa V12".
+bool is_serial_prefix(std::string_view word, Tokens stem) {
+  return equals_word(word, "r") || (equals_word(word, "v") && std::ranges::none_of(stem, is_number));
+}
+
+bool is_identifier(Tokens stem) {
+  return std::ranges::any_of(stem, is_number) && !std::ranges::all_of(stem, is_number);
+}
+
+/// Returns true if the markers of `tokens` may replace those of another recipient's reference with `stem`. That needs
+/// a number: "New fee" does not revise "Fixed fee".
+bool may_replace_markers(Tokens tokens, Tokens stem) {
+  return std::ranges::any_of(stem, is_number) &&
+         std::none_of(stem.data() + stem.size(), tokens.data() + tokens.size(),
+                      [&](std::string_view word) { return is_serial_prefix(word, stem); });
+}
+
+/// "INV-1b" revises "INV-1". Its letter stays in the stem, because it is an instalment after "INV-1a".
+bool has_letter_suffix(Tokens tokens) {
+  return tokens.size() > 1 && tokens.back().size() == 1 && !is_number(tokens.back()) &&
+         is_number(tokens.last(2).front());
+}
+
+/// Calls `visit` for `tokens`, and for each range that lacks some of their markers and letter suffixes.
+void visit_originals(Tokens tokens, const std::function<void(Tokens)>& visit) {
+  for (size_t suffix_count = 0; suffix_count <= marker_count_max; ++suffix_count) {
+    const Tokens stem = remove_markers(tokens, visit);
+    if (!has_letter_suffix(stem)) return;
+    tokens = {tokens.data(), &stem.back()};
+  }
+}
+
+/// Returns tokens for the markers that a stem keeps: those that adjoin a non-ASCII letter, and those of a
+/// reference that has only symbols besides, as in "*** v2".
+TokenList split_adjoining_markers(std::string_view text) {
+  TokenList tokens = split_reference(text, /*splits_scripts=*/true);
+  TokenList padded_tokens = tokens;
+  padded_tokens.insert(padded_tokens.begin(), "stem");
+  bool has_only_markers = false;
+  visit_originals({padded_tokens.data(), padded_tokens.size()},
+                  [&](Tokens original) { has_only_markers |= original.size() == 1; });
+  if (!has_only_markers) return tokens;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const std::string_view symbol = text.substr(offset, get_separator_size(text.substr(offset)));
+    if (symbol.find_first_not_of(" -_./,:;([") == std::string_view::npos || symbol.size() > 1) continue;
+    tokens.insert(
+        std::ranges::upper_bound(tokens, symbol.begin(), {}, [](std::string_view token) { return token.begin(); }),
+        symbol);
+    break;
+  }
+  return tokens;
+}
+
 /// Collects the earlier references of the row with the reference `text`.
 struct ReferenceCollector {
   std::string_view text;
   Tokens all_tokens;
   std::vector<EarlierReference> references;
 
-  /// Adds the stem of `tokens`, and their hashed spellings with fewer markers or a lower counter.
+  /// Adds each original of `tokens` under its own stem, which may differ from theirs, as in "Corrected R-12".
   void add_revisions(Tokens tokens, RevisionScope scope) {
-    const std::string stem = join_tokens(remove_markers(tokens, [&](Tokens range) { add_spellings(range, scope); }));
-    if (stem.size() <= text_size_max) references.push_back({encode_reference(stem).value(), scope});
+    visit_originals(tokens, [&](Tokens original) {
+      const Tokens stem = find_stem(original);
+      if (scope == RevisionScope::same_recipient_if_unique && !is_identifier(stem)) return;
+      const RevisionScope stem_scope =
+          may_replace_markers(tokens, stem) ? scope : std::min(scope, RevisionScope::any_recipient_if_markers_equal);
+      if (const std::string stem_text = join_tokens(stem); stem_text.size() <= text_size_max)
+        add_stem({encode_reference(stem_text).value(), encode_reference(join_tokens(original)).value()}, stem_scope);
+      add_spellings(original, scope, /*is_stem_sufficient=*/stem_scope == scope);
+    });
   }
 
-  /// Any part of the adjacent punctuation may belong to the earlier reference, as in "Acme Inc. (v2)".
-  void add_spellings(Tokens tokens, RevisionScope scope) {
-    if (text.size() <= text_size_max) return;
-    constexpr size_t punctuation_size_max = 3;
+  /// Any part of the adjacent punctuation may belong to the earlier reference, as in "Acme Inc. (v2)". With
+  /// `is_stem_sufficient`, omits the spellings that have a stem.
+  void add_spellings(Tokens tokens, RevisionScope scope, bool is_stem_sufficient) {
     const size_t index = tokens.data() - all_tokens.data();
     const size_t end_index = index + tokens.size();
     const std::string_view before(index == 0 ? text.begin() : all_tokens[index - 1].end(), tokens.front().begin());
     const std::string_view after(tokens.back().end(),
                                  end_index == all_tokens.size() ? text.end() : all_tokens[end_index].begin());
-    const auto is_boundary = [&](const char* cursor) { return cursor == text.end() || (*cursor & 0xC0) != 0x80; };
-    for (size_t prefix_size = 0; prefix_size <= std::min(before.size(), punctuation_size_max); ++prefix_size) {
-      for (size_t suffix_size = 0; suffix_size <= std::min(after.size(), punctuation_size_max); ++suffix_size) {
-        const std::string_view spelling(before.end() - prefix_size, after.begin() + suffix_size);
-        if (spelling.size() <= text_size_max || spelling.starts_with(' ') || spelling.ends_with(' ') ||
-            !is_boundary(spelling.begin()) || !is_boundary(spelling.end())) {
+    const auto is_boundary = [&](std::string_view punctuation, size_t offset) {
+      const char* cursor = punctuation.begin() + offset;
+      return std::min(offset, punctuation.size() - offset) <= punctuation_size_max &&
+             (cursor == text.end() || (*cursor & 0xC0) != 0x80);
+    };
+    for (size_t offset = 0; offset <= before.size(); ++offset) {
+      if (!is_boundary(before, offset)) continue;
+      for (size_t suffix_size = 0; suffix_size <= after.size(); ++suffix_size) {
+        const std::string_view spelling(before.begin() + offset, after.begin() + suffix_size);
+        const bool has_stem =
+            spelling.size() <= text_size_max && spelling.find_first_of("\t\n") == std::string_view::npos;
+        if ((has_stem && is_stem_sufficient) || spelling.starts_with(' ') || spelling.ends_with(' ') ||
+            !is_boundary(after, suffix_size)) {
           continue;
         }
-        if (spelling != text) add_hashed_reference(spelling, scope);
-        if (end_index < all_tokens.size() || suffix_size == after.size()) add_lower_counters(spelling, tokens, scope);
+        if (spelling != text) add_spelling(spelling, scope);
+        if (end_index < all_tokens.size() || suffix_size == after.size() || index != 0)
+          add_lower_counters(spelling, tokens, scope);
       }
     }
   }
@@ -198,9 +279,8 @@ struct ReferenceCollector {
       const Tokens marker = tokens.last(get_trailing_marker_size(tokens));
       tokens = tokens.first(tokens.size() - marker.size());
       if (marker.size() < 2) continue;
-      // A hash does not show its marker.
       const RevisionScope marked_scope =
-          scope == RevisionScope::unmarked_of_any_recipient ? RevisionScope::same_recipient : scope;
+          is_serial_prefix(marker[0], tokens) ? std::min(scope, RevisionScope::same_recipient) : scope;
       const std::vector<std::string> counters = list_lower_counters(marker[1]);
       std::string earlier_text;
       for (const std::string& word : list_case_variants(std::string(marker[0]))) {
@@ -208,46 +288,55 @@ struct ReferenceCollector {
           earlier_text.assign(spelling.begin(), marker[0].begin())
               .append(word)
               .append(marker[0].end(), marker[1].begin());
-          add_hashed_reference(earlier_text.append(counter).append(marker[1].end(), spelling.end()), marked_scope);
+          add_spelling(earlier_text.append(counter).append(marker[1].end(), spelling.end()), marked_scope);
         }
       }
     }
   }
 
-  void add_hashed_reference(std::string_view spelling, RevisionScope scope) {
-    // The bytes of a hash may be printable too.
-    if (spelling.size() > text_size_max)
-      references.push_back({compute_reference_stem(encode_reference(spelling).value()).value, scope});
+  void add_spelling(std::string_view spelling, RevisionScope scope) {
+    add_stem(compute_reference_stem(encode_reference(spelling).value()),
+             std::min(scope, RevisionScope::any_recipient_if_markers_equal));
+  }
+
+  void add_stem(const ReferenceStem& stem, RevisionScope scope) {
+    const bool is_redundant =
+        !references.empty() && references.back().scope >= scope &&
+        (references.back().stem == stem ||
+         (references.back().stem.value == stem.value && scope != RevisionScope::any_recipient_if_markers_equal));
+    if (!is_redundant) references.push_back({stem, scope});
   }
 };
 
-RevisionScope choose_scope(Tokens tokens, Tokens stem) {
-  if (stem.size() == tokens.size()) return RevisionScope::same_recipient;
-  const bool may_be_serial_number = std::any_of(stem.end(), tokens.end(), [&](std::string_view token) {
-    return equals_word(token, "r") || (equals_word(token, "v") && std::ranges::none_of(stem, is_number));
-  });
-  return may_be_serial_number ? RevisionScope::unmarked_of_any_recipient : RevisionScope::any_recipient;
+RevisionScope choose_scope(Tokens tokens) {
+  const bool has_marker = find_stem(tokens).size() < tokens.size() || has_letter_suffix(tokens);
+  return has_marker ? RevisionScope::any_recipient : RevisionScope::same_recipient;
 }
 
 }  // namespace
 
 ReferenceStem compute_reference_stem(const ClientReference& reference) {
-  const auto tokens = split_reference(find_reference_text(reference).value_or(""));
-  if (tokens.empty()) return {reference};
-  const Tokens stem = find_stem({tokens.data(), tokens.size()});
-  return {encode_reference(join_tokens(stem)).value(), stem.size() < tokens.size()};
+  const TokenList token_list = split_reference(find_reference_text(reference).value_or(""));
+  const Tokens tokens(token_list.data(), token_list.size());
+  if (tokens.empty()) return {reference, reference};
+  return {encode_reference(join_tokens(find_stem(tokens))).value(), encode_reference(join_tokens(tokens)).value()};
 }
 
 std::vector<EarlierReference> list_earlier_references(std::string_view reference) {
   const auto token_list = split_reference(reference);
   const Tokens tokens(token_list.data(), token_list.size());
   if (tokens.empty()) return {};
+  ReferenceCollector collector{reference};
+  const TokenList adjoining_tokens = split_adjoining_markers(reference);
+  if (adjoining_tokens.size() != tokens.size()) {
+    collector.all_tokens = {adjoining_tokens.data(), adjoining_tokens.size()};
+    visit_originals(collector.all_tokens, [&](Tokens original) {
+      collector.add_spellings(original, choose_scope(collector.all_tokens), /*is_stem_sufficient=*/false);
+    });
+  }
+  collector.all_tokens = tokens;
+  collector.add_revisions(tokens, choose_scope(tokens));
   const Tokens stem = find_stem(tokens);
-  ReferenceCollector collector{reference, tokens};
-  collector.add_revisions(tokens, choose_scope(tokens, stem));
-  // "INV-1b" revises "INV-1". Its letter stays in the stem, because it is an instalment after "INV-1a".
-  if (stem.size() > 1 && stem.back().size() == 1 && !is_number(stem.back()) && is_number(stem.last(2).front()))
-    collector.add_revisions(stem.first(stem.size() - 1), RevisionScope::any_recipient);
   // Words around an identifier may be a marker in any language. The next period replaces a token instead.
   const auto count_words = [](const auto& begin, const auto& end) {
     return std::min<size_t>(std::find_if(begin, end, is_number) - begin, added_word_count_max);
@@ -256,9 +345,7 @@ std::vector<EarlierReference> list_earlier_references(std::string_view reference
   for (size_t prefix_size = 0; prefix_size <= count_words(stem.begin(), stem.end()); ++prefix_size) {
     for (size_t suffix_size = 0; suffix_size <= count_words(stem.rbegin(), stem.rend()); ++suffix_size) {
       const Tokens rest = stem.subspan(prefix_size, stem.size() - prefix_size - suffix_size);
-      const Tokens identifier = find_stem(rest);
-      if (rest.size() < stem.size() && std::ranges::any_of(identifier, is_number) &&
-          !std::ranges::all_of(identifier, is_number))
+      if (rest.size() < stem.size() && is_identifier(find_stem(rest)))
         collector.add_revisions(rest, RevisionScope::same_recipient_if_unique);
     }
   }

@@ -2,7 +2,7 @@
 
 // The stem of a reference is its words and numbers, without ASCII case, punctuation and revision markers at either end.
 // "INV-1 Rev. 1" and "Corrected ( inv 1 )" have one stem. The ledger has only the hash of a reference of over 16 bytes,
-// so the earlier spellings of such a one are enumerated.
+// so the earlier spellings of such a one are enumerated, like those with a tab, a newline or only punctuation.
 
 #include <string_view>
 #include <vector>
@@ -14,7 +14,10 @@ namespace proofledger {
 struct ReferenceStem {
   /// The reference itself if it is no text.
   ClientReference value;
-  bool has_marker = false;
+  /// The same with the markers.
+  ClientReference marked_value;
+
+  bool operator==(const ReferenceStem&) const = default;
 };
 
 /// The cached fingerprints depend on the result, so a change needs a new `segment_domain`.
@@ -26,13 +29,13 @@ enum class RevisionScope : uint8_t {
   /// Those to its recipient, if no other row has its reference.
   same_recipient_if_unique,
   same_recipient,
-  /// Also another recipient's without a marker. "Room R12" and "Room R13" may be serial numbers.
-  unmarked_of_any_recipient,
+  /// Also another recipient's with the same ReferenceStem::marked_value.
+  any_recipient_if_markers_equal,
   any_recipient,
 };
 
 struct EarlierReference {
-  ClientReference stem;
+  ReferenceStem stem;
   RevisionScope scope = RevisionScope::same_recipient;
 };
 

@@ -10,6 +10,9 @@ namespace {
 constexpr uint32_t end_of_list = UINT32_MAX;
 /// No account has this id.
 constexpr AccountId any_recipient_id = UINT32_MAX;
+/// After so many repetitions of other recipients' references, a stem is no identifier, and they are not fetched
+/// further.
+constexpr uint32_t repetition_count_max = 1000;
 
 uint64_t make_key(uint32_t stem_hash, AccountId recipient) {
   return uint64_t{stem_hash} << 32 | recipient;
@@ -32,10 +35,15 @@ void RevisionTable::add_row(const Transfer& transfer, std::string_view reference
   rows_.push_back({transfer.reference, transfer.recipient, !is_new});
   rows_[first_row->second].is_reference_shared = !is_new;
   for (const EarlierReference& earlier : list_earlier_references(reference_text)) {
+    // The markers of the row's own recipient are not compared.
+    if (!is_new && !entries_.empty() && entries_.back().row_index == row_index &&
+        entries_.back().earlier.stem.value == earlier.stem.value)
+      continue;
     const AccountId recipient =
         is_new && includes_other_recipients(earlier.scope) ? any_recipient_id : transfer.recipient;
     uint32_t& first_entry =
-        first_entries_.try_emplace(make_key(hash_reference_stem(earlier.stem), recipient), end_of_list).first->second;
+        first_entries_.try_emplace(make_key(hash_reference_stem(earlier.stem.value), recipient), end_of_list)
+            .first->second;
     entries_.push_back({earlier, row_index, std::exchange(first_entry, static_cast<uint32_t>(entries_.size()))});
   }
 }
@@ -81,27 +89,28 @@ bool RevisionTable::match_entry(uint32_t entry_index, const PaidTransfer& paid, 
   RevisionScope& scope = entry.earlier.scope;
   if (row.is_closed || (row.is_reference_shared && scope == RevisionScope::same_recipient_if_unique)) return false;
   if (row.is_reference_shared) scope = RevisionScope::same_recipient;
-  if (entry.earlier.stem != stem.value) return true;
+  if (entry.earlier.stem.value != stem.value) return true;
   const bool is_revision = paid.transfer.reference != row.reference;
   if (paid.transfer.recipient == row.recipient) {
     row.is_closed = true;
     if (is_revision) matches_.emplace_back(entry.row_index, paid);
     return false;
   }
-  if (!is_revision || !includes_other_recipients(scope) || (stem.has_marker && scope != RevisionScope::any_recipient))
+  if (!is_revision || !includes_other_recipients(scope) ||
+      (stem != entry.earlier.stem && scope != RevisionScope::any_recipient))
     return true;
-  const PaidTransfer& first = tentative_matches_.try_emplace(entry_index, paid).first->second;
-  if (first.nonce != paid.nonce && first.transfer.reference == paid.transfer.reference) {
-    tentative_matches_.erase(entry_index);
-    scope = RevisionScope::same_recipient;
-  }
+  std::optional<PaidTransfer>& first =
+      tentative_matches_.try_emplace({entry_index, paid.transfer.reference}, paid).first->second;
+  if (first && first->nonce == paid.nonce) return true;
+  first.reset();
+  if (++entry.repetition_count == repetition_count_max) scope = RevisionScope::same_recipient;
   return true;
 }
 
 std::vector<MatchTable::Match> RevisionTable::take_matches() && {
-  for (const auto& [entry_index, paid] : tentative_matches_) {
-    const uint32_t row_index = entries_[entry_index].row_index;
-    if (!std::exchange(rows_[row_index].is_closed, true)) matches_.emplace_back(row_index, paid);
+  for (const auto& [key, paid] : tentative_matches_) {
+    const uint32_t row_index = entries_[key.first].row_index;
+    if (paid && !std::exchange(rows_[row_index].is_closed, true)) matches_.emplace_back(row_index, *paid);
   }
   std::ranges::sort(matches_, {}, &Match::first);
   return std::move(matches_);

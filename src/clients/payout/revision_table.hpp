@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "payout/match_table.hpp"
 #include "payout/reference_revision.hpp"
@@ -34,6 +35,7 @@ class RevisionTable final : public MatchTable {
     EarlierReference earlier;
     uint32_t row_index = 0;
     uint32_t next_entry = 0;
+    uint32_t repetition_count = 0;
   };
 
   /// Returns false if no later payment can match the entry.
@@ -47,8 +49,8 @@ class RevisionTable final : public MatchTable {
   /// A linked list of entries for each fingerprint of a stem, with the recipient unless another one may match.
   boost::unordered_flat_map<uint64_t, uint32_t> first_entries_;
   std::vector<Match> matches_;
-  /// By entry index: a payment to another recipient whose reference no other transaction has had so far.
-  boost::unordered_flat_map<uint32_t, PaidTransfer> tentative_matches_;
+  /// By entry index and paid reference: a payment to another recipient, or none if several transactions have it.
+  std::map<std::pair<uint32_t, ClientReference>, std::optional<PaidTransfer>> tentative_matches_;
 };
 
 }  // namespace proofledger

@@ -20,6 +20,11 @@ uint64_t join_words(uint32_t high, uint32_t low) {
   return uint64_t{high} << 32 | low;
 }
 
+/// Is independent of the Bloom filter's hash.
+uint32_t hash_key(uint64_t key) {
+  return static_cast<uint32_t>(((key ^ (key >> 29)) * 0xD6E8FEB86659FD93) >> 32);
+}
+
 size_t get_key_count(MatchRule rule) {
   return rule == MatchRule::equal ? 1 : 4;
 }
@@ -47,8 +52,10 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
       is_matched_(rows_.size()) {
   const std::vector<bool> is_reference_shared = find_shared_references(rows_);
   first_entries_.reserve(next_entries_.size());
+  entry_counts_.reserve(next_entries_.size());
   for (size_t row_index = rows_.size(); row_index-- > 0;) {
     const Keys keys = compute_keys(compute_fingerprint(rows_[row_index]));
+    const Keys exact_keys = compute_exact_keys(rows_[row_index]);
     size_t row_key_count = key_count_;
     if (rule_ == MatchRule::similar && is_reference_shared[row_index]) row_key_count = reference_key_index;
     // The keys after the first cover the reference.
@@ -56,9 +63,10 @@ RowTable::RowTable(std::vector<Transfer> rows, MatchRule rule)
     for (size_t key_index = 0; key_index < row_key_count; ++key_index) {
       const auto [word_index, bits] = locate_filter_bits(keys[key_index]);
       filter_words_[word_index] |= bits;
+      ++entry_counts_[hash_key(keys[key_index])];
       const auto entry = static_cast<uint32_t>(row_index * key_count_ + key_index);
       next_entries_[entry] =
-          std::exchange(first_entries_.try_emplace(keys[key_index], end_of_list).first->second, entry);
+          std::exchange(first_entries_.try_emplace(hash_key(exact_keys[key_index]), end_of_list).first->second, entry);
     }
   }
 }
@@ -68,6 +76,17 @@ inline RowTable::Keys RowTable::compute_keys(const Fingerprint& fingerprint) con
   if (rule_ == MatchRule::equal) return {join_words(recipient ^ amount, reference)};
   return {join_words(recipient, amount), join_words(reference, recipient), join_words(amount, reference),
           join_words(UINT32_MAX, reference)};
+}
+
+RowTable::Keys RowTable::compute_exact_keys(const Transfer& transfer) const {
+  Fingerprint fingerprint = compute_fingerprint({transfer.recipient, transfer.amount});
+  fingerprint.reference = hash_reference_stem(transfer.reference);
+  return compute_keys(fingerprint);
+}
+
+void RowTable::unlink_entry(uint32_t& link) {
+  --entry_counts_.at(hash_key(compute_keys(compute_fingerprint(rows_[link / key_count_]))[link % key_count_]));
+  link = next_entries_[link];
 }
 
 inline std::pair<size_t, uint64_t> RowTable::locate_filter_bits(uint64_t key) const {
@@ -80,7 +99,7 @@ bool RowTable::may_match_any_row(const Fingerprint& fingerprint) const {
   const Keys keys = compute_keys(fingerprint);
   for (size_t key_index = 0; key_index < key_count_; ++key_index) {
     const auto [word_index, bits] = locate_filter_bits(keys[key_index]);
-    if ((filter_words_[word_index] & bits) == bits && first_entries_.contains(keys[key_index])) return true;
+    if ((filter_words_[word_index] & bits) == bits && entry_counts_.contains(hash_key(keys[key_index]))) return true;
   }
   return false;
 }
@@ -88,17 +107,17 @@ bool RowTable::may_match_any_row(const Fingerprint& fingerprint) const {
 bool RowTable::may_match_open_row(const Fingerprint& fingerprint) const {
   const Keys keys = compute_keys(fingerprint);
   return !is_fully_matched() && std::ranges::any_of(std::span(keys).first(key_count_), [&](uint64_t key) {
-    const auto list = first_entries_.find(key);
-    return list != first_entries_.end() && list->second != end_of_list;
+    const auto count = entry_counts_.find(hash_key(key));
+    return count != entry_counts_.end() && count->second != 0;
   });
 }
 
 // The entries of matched rows are unlinked, so many equal rows and transfers take linear time.
 void RowTable::match_transfer(const PaidTransfer& paid) {
-  const Keys keys = compute_keys(compute_fingerprint(paid.transfer));
+  const Keys keys = compute_exact_keys(paid.transfer);
   if (rule_ == MatchRule::similar) match_reference(keys[reference_key_index], paid);
   for (const uint64_t key : std::span(keys).first(std::min(key_count_, reference_key_index))) {
-    const auto list = first_entries_.find(key);
+    const auto list = first_entries_.find(hash_key(key));
     if (list == first_entries_.end()) continue;
     for (uint32_t* link = &list->second; *link != end_of_list;) {
       const auto row_index = static_cast<uint32_t>(*link / key_count_);
@@ -106,7 +125,7 @@ void RowTable::match_transfer(const PaidTransfer& paid) {
         link = &next_entries_[*link];
         continue;
       }
-      *link = next_entries_[*link];
+      unlink_entry(*link);
       if (is_matched_[row_index]) continue;
       is_matched_[row_index] = true;
       matches_.emplace_back(row_index, paid);
@@ -116,7 +135,7 @@ void RowTable::match_transfer(const PaidTransfer& paid) {
 }
 
 void RowTable::match_reference(uint64_t key, const PaidTransfer& paid) {
-  const auto list = first_entries_.find(key);
+  const auto list = first_entries_.find(hash_key(key));
   if (list == first_entries_.end()) return;
   for (uint32_t* link = &list->second; *link != end_of_list;) {
     const auto row_index = static_cast<uint32_t>(*link / key_count_);
@@ -127,7 +146,7 @@ void RowTable::match_reference(uint64_t key, const PaidTransfer& paid) {
     if (is_matched_[row_index] || is_match(rule_, rows_[row_index], paid.transfer) ||
         reference_matches_.try_emplace(row_index, paid).first->second.nonce != paid.nonce) {
       reference_matches_.erase(row_index);
-      *link = next_entries_[*link];
+      unlink_entry(*link);
     } else {
       link = &next_entries_[*link];
     }

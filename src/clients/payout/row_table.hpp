@@ -35,6 +35,10 @@ class RowTable final : public MatchTable {
 
   /// Transfers that match have the same key at one of the first key_count_ indexes.
   Keys compute_keys(const Fingerprint& fingerprint) const;
+  /// Unlike those of a fingerprint, these keys distinguish the references that have one stem.
+  Keys compute_exact_keys(const Transfer& transfer) const;
+  /// Removes the entry that `link` points to from its list.
+  void unlink_entry(uint32_t& link);
   /// Returns an index in filter_words_, and the bits of that word that `key` sets.
   std::pair<size_t, uint64_t> locate_filter_bits(uint64_t key) const;
   void match_reference(uint64_t key, const PaidTransfer& paid);
@@ -42,10 +46,12 @@ class RowTable final : public MatchTable {
   std::vector<Transfer> rows_;
   MatchRule rule_;
   size_t key_count_;
-  /// A blocked Bloom filter of the keys.
+  /// A blocked Bloom filter of the fingerprints' keys.
   std::vector<uint64_t> filter_words_;
-  /// For each key, a linked list of entries. An entry is row index * key_count_ + key index.
-  boost::unordered_flat_map<uint64_t, uint32_t> first_entries_;
+  /// For each hash of a fingerprint's key, the number of linked entries.
+  boost::unordered_flat_map<uint32_t, uint32_t> entry_counts_;
+  /// For each hash of an exact key, a linked list of entries. An entry is row index * key_count_ + key index.
+  boost::unordered_flat_map<uint32_t, uint32_t> first_entries_;
   std::vector<uint32_t> next_entries_;
   std::vector<bool> is_matched_;
   std::vector<Match> matches_;
