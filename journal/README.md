@@ -142,6 +142,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [archive-removed-before-first-pruning](archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
+- [backfilled-index-not-flushed](backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
 - [backup-after-block-repair](backup-after-block-repair.md): No backup was complete after a block had been repaired
 - [backup-after-interrupted-restore](backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
@@ -186,12 +187,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [data-directory-of-another-role](data-directory-of-another-role.md): A producer deleted its blocks after a validator had run on its directory
 - [dead-holder-not-replaceable](dead-holder-not-replaceable.md): A dead holder of the default four could not be replaced
 - [deal-below-lost-block](deal-below-lost-block.md): The search for a deal omitted the blocks below a lost one
+- [deal-between-lost-blocks](deal-between-lost-blocks.md): The search for a deal omitted the blocks between two lost ones
 - [deal-drafted-twice](deal-drafted-twice.md): A deal that was drafted again executed twice
 - [deal-hidden-by-one-producer](deal-hidden-by-one-producer.md): One producer could hide a deal of an earlier version
 - [deal-identity](deal-identity.md): One sequence of nonces for each deal
 - [deal-repeated-by-default-sender](deal-repeated-by-default-sender.md): A default draft repeated a deal of another sender
 - [deal-repeats-pending-deal](deal-repeats-pending-deal.md): A draft repeated a pending deal that left a party's balance unchanged
 - [deal-rows-reordered](deal-rows-reordered.md): A deal executed twice if its rows were reordered
+- [deal-search-late-archives](deal-search-late-archives.md): The search for a deal did not wait for archives
 - [deep-search-without-order-tips](deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [default-cluster-copies](default-cluster-copies.md): The default cluster had two copies if one holder lies
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
@@ -236,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [full-store-volume](full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [future-statement-is-final](future-statement-is-final.md): A statement that begins in the future was called final
 - [genesis-clock-redates-blocks](genesis-clock-redates-blocks.md): A genesis from a fast clock redated blocks
+- [genesis-split-balance-with-unit](genesis-split-balance-with-unit.md): A genesis balance of `2,500 USD` was read as 2
 - [halt-moves-validators](halt-moves-validators.md): A long halt moved the validators to the producers
 - [halted-survivor-recovery-fork](halted-survivor-recovery-fork.md): A survivor with a full disk counted as empty in a recovery
 - [handover-only-on-removed-members](handover-only-on-removed-members.md): The chain halted if only removed members had the hand-over
@@ -306,6 +310,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
+- [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
+- [payout-stem-regressions](payout-stem-regressions.md): Comparing stems paid revisions that had been refused
 - [permanent-refusal-of-salting](permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [power-loss-tore-old-header](power-loss-tore-old-header.md): A power loss destroyed an old, durable header
 - [producer-endpoints-overwritten](producer-endpoints-overwritten.md): `cluster remove` overwrote `producer_endpoints`

@@ -13,4 +13,4 @@ A wallet's opening excuses only the gaps below it.
 
 **Cost.** A silent producer delays each gap by up to 10 s, or a quarter of `--timeout`.
 
-**Open.** A producer serves nothing from its first lost block to its last, so intact blocks between two lost ones count as lost. The error names that range.
+**Later.** The search also omitted the blocks [between two lost ones](deal-between-lost-blocks.md).

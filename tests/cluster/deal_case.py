@@ -3,7 +3,7 @@
 import itertools
 import json
 
-from api_client import call_operation
+from api_client import call_operation, sign_transactions
 from currency_case import CurrencyCase
 from harness import wait_until, write_csv
 
@@ -75,3 +75,10 @@ class DealCase(CurrencyCase):
         self.assertFalse(output["ok"], output)
         self.assert_error(output, code)
         return output["error"]["message"]
+
+    def apply_brokered_deal(self, nonce=5):
+        """Applies a deal of wallet 10 that wallet 12 sends. Returns a command that repeats it with `nonce`."""
+        operation = make_old_exchange(10, 12) | {"legs": [{"sender": 10, "recipient": 11, "amount": "400"}],
+                                                 "cosignatures": make_cosignatures([10])}
+        post_transaction(self.cluster, *sign_transactions(self.cluster, [(12, 900, operation)]))
+        return "transfer", "--legs", self.write_legs([(10, 11, 4)]), "--reference", "old", "--nonce", nonce

@@ -1,7 +1,7 @@
 """The search for a deal that precedes a lost block."""
 
-from api_client import sign_transactions
-from deal_case import DealCase, make_cosignatures, make_old_exchange, post_transaction
+from deal_case import DealCase
+from known_failure import expect_known_failure
 from lost_block_case import LostBlockCase
 
 
@@ -9,12 +9,36 @@ class DealBelowLostBlockTest(DealCase, LostBlockCase):
     def test_nonce_does_not_accept_intact_blocks_below_a_lost_one(self):
         cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4,
                                                               set="producer.snapshot_interval_transactions=1000")
-        operation = make_old_exchange(10, 12) | {"legs": [{"sender": 10, "recipient": 11, "amount": "400"}],
-                                                 "cosignatures": make_cosignatures([10])}
-        post_transaction(cluster, *sign_transactions(cluster, [(12, 900, operation)]))
-        command = "transfer", "--legs", self.write_legs([(10, 11, 4)]), "--reference", "old", "--nonce", 5
+        command = self.apply_brokered_deal()
         self.assert_refused("possible_duplicate", *command)
         self.lose_block(cluster, cluster.transfer(1, 2, 1)["height"])
         self.try_command(*command)
         balance = self.get_balance(10)
         self.assertEqual(balance, "999996.00")
+
+    def lose_blocks_around_deal(self):
+        """Returns a command that repeats the deal."""
+        cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4,
+                                                              set="producer.snapshot_interval_transactions=1000")
+        first_height = cluster.transfer(1, 2, 1)["height"]
+        command = self.apply_brokered_deal()
+        self.lose_block(cluster, first_height, cluster.transfer(1, 2, 1)["height"])
+        return command
+
+    def test_outcomes_above_a_lost_block_survive_a_restart(self):
+        command = self.lose_blocks_around_deal()
+        self.assert_refused("possible_duplicate", *command)
+        self.cluster.stop()
+        self.cluster.start()
+        self.try_command(*command)
+        balance = self.get_balance(10)
+        with expect_known_failure("a backfilled index is written only with the next snapshot"):
+            self.assertEqual(balance, "999996.00")
+
+    def test_nonce_does_not_accept_intact_blocks_between_two_lost_ones(self):
+        command = self.lose_blocks_around_deal()
+        self.assert_refused("possible_duplicate", *command)
+        self.cluster.kill_node("producer-0")
+        self.assert_refused("possible_duplicate", *command)
+        new_command = "transfer", "--legs", self.write_legs([(10, 11, 4)]), "--reference", "new", "--nonce", 6
+        self.assertEqual(self.run_command(*new_command)["outcome"], "applied")

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "history/outcome_database.hpp"
 #include "history/outcome_index.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_chain.hpp"
@@ -20,6 +21,27 @@ TEST(OutcomeIndexPruningTest, PrunedHeightSurvivesARestartUntilTheIndexIsDiscard
   EXPECT_EQ(index->get_indexed_height(), 0);
   index->discard_if_pruned_above(0);
   EXPECT_EQ(index->get_discard_count(), 1);
+}
+
+TEST(OutcomeIndexGapTest, FindsEachSkippedRange) {
+  IndexGap gap;
+  for (const Height height : {2, 3, 6, 8, 9}) gap.add_block({.height = height, .is_skipped = true});
+  const std::vector<std::array<Height, 2>> expected_ranges{{2, 3}, {2, 3}, {2, 3}, {6, 6}, {6, 6},
+                                                           {6, 6}, {8, 9}, {8, 9}, {8, 9}};
+  for (Height height = 1; height <= 9; ++height) EXPECT_EQ(gap.find_skipped_range(height), expected_ranges[height - 1]);
+}
+
+TEST(OutcomeIndexGapTest, IntactRangesSurviveARestart) {
+  const TemporaryDirectory directory;
+  for (const bool is_reopened : {false, true}) {
+    const auto database = OutcomeDatabase::open(directory.get_path(), make_test_hash(1), nullptr).value();
+    for (Height height = 1; height <= 3 && !is_reopened; ++height) {
+      const auto block =
+          std::make_shared<const BlockSummary>(BlockSummary{.height = height, .is_skipped = height != 2});
+      database->ingest_blocks({&block, 1});
+    }
+    EXPECT_EQ(database->get_gap().find_skipped_range(2).front(), 3);
+  }
 }
 
 TEST(OutcomeIndexGapTest, GapSurvivesARestartUntilTheIndexIsDiscarded) {

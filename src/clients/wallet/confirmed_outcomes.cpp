@@ -26,6 +26,12 @@ struct PageResults {
   Pages pages;
   /// By producer index. Only those that overlap the query.
   std::map<uint32_t, MissingRange> missing_ranges;
+  /// The producers that the client has no address for.
+  size_t unknown_count = 0;
+
+  bool has_answer(uint32_t producer_index) const {
+    return pages.contains(producer_index) || missing_ranges.contains(producer_index);
+  }
 
   /// Returns, in descending order, the last height up to which each producer offers a non-empty prefix of `query`.
   std::vector<Height> list_prefix_ends(const OutcomesQuery& query) const {
@@ -68,9 +74,12 @@ struct Responses {
   }
 
   void add_error(uint32_t producer_index, const OutcomesQuery& query, const Error& error) {
-    if (error.code == "producer_unknown") return;
+    if (error.code == "producer_unknown") {
+      ++results.unknown_count;
+      return;
+    }
     last_error = error.message;
-    const std::optional<MissingRange> range = parse_missing_range(error);
+    const std::optional<MissingRange> range = parse_first_missing_range(error);
     if (range && range->first_height <= query.last_height && range->last_height >= query.first_position.height)
       results.missing_ranges.insert_or_assign(producer_index, *range);
     if (error.code == "forbidden") {
@@ -119,8 +128,9 @@ std::vector<OutcomePosition> list_page_ends(const Pages& pages) {
 }
 
 /// Returns at least two pages or, with `accepts_gaps`, a missing range. Asks the producers of `previous_pages` first.
+/// A gap does not wait again for `silent_indexes`.
 Result<PageResults> fetch_pages(Client& client, const OutcomesQuery& query, const Pages& previous_pages,
-                                Duration timeout, bool accepts_gaps) {
+                                Duration timeout, bool accepts_gaps, const std::set<uint32_t>& silent_indexes) {
   const uint32_t producer_count = client.get_epochs().get_chain()->get_member_count(NodeRole::producer);
   const Clock::time_point start_time = Clock::now();
   const auto responses = std::make_shared<Responses>();
@@ -136,9 +146,12 @@ Result<PageResults> fetch_pages(Client& client, const OutcomesQuery& query, cons
     const bool is_complete = responses->completed_indexes.size() == producer_count;
     if (ends.empty() && results.missing_ranges.empty() && responses->forbidden_count >= (is_complete ? 1 : 2))
       return make_error("forbidden", "{}", responses->forbidden_message);
+    const bool awaits_only_silent = std::ranges::all_of(std::views::iota(0U, producer_count), [&](uint32_t index) {
+      return responses->completed_indexes.contains(index) || silent_indexes.contains(index);
+    });
     // A silent producer may take a quarter of `timeout`, so that the rest remains for the heights above the gap.
     if (accepts_gaps && ends.size() < 2 && results.missing_ranges.size() >= (is_complete ? 1 : 2) &&
-        (is_complete || age >= timeout / 4 ||
+        (awaits_only_silent || age >= timeout / 4 ||
          (age >= agreement_timeout && results.list_prefix_ends(query).size() >= 2))) {
       return results;
     }
@@ -168,14 +181,18 @@ Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height firs
                       .last_height = last_height,
                       .account_id = account_id,
                       .entry_count_max = initial_page_size};
+  const uint32_t producer_count = client.get_epochs().get_chain()->get_member_count(NodeRole::producer);
   Pages previous_pages;
+  std::set<uint32_t> silent_indexes;
   for (bool is_first_query = true; query.first_position.height <= last_height; is_first_query = false) {
     if (!is_first_query && deadline && Clock::now() >= *deadline) {
       return make_error("timeout", "the timeout ended at height {} of {}", query.first_position.height, last_height);
     }
     if (query.first_position.height > query.last_height) query.last_height = last_height;
-    Result<PageResults> results = fetch_pages(client, query, previous_pages, timeout, visit_gap != nullptr);
+    Result<PageResults> results =
+        fetch_pages(client, query, previous_pages, timeout, visit_gap != nullptr, silent_indexes);
     PROOFLEDGER_RETURN_IF_ERROR(results);
+    std::erase_if(silent_indexes, [&](uint32_t index) { return results->has_answer(index); });
     for (const auto& [producer_index, page] : results->pages) {
       for (const OutcomeEntry& entry : page.entries) visit(producer_index, entry);
       query.entry_count_max = choose_next_page_size(query.entry_count_max, page.entries.size());
@@ -189,7 +206,12 @@ Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height firs
       query.last_height = prefix_ends[std::min<size_t>(1, prefix_ends.size() - 1)];
     } else {
       const MissingRange gap = choose_gap(*results, query);
-      visit_gap(gap.error);
+      const bool is_retryable = gap.error.code != "unavailable" &&
+                                results->missing_ranges.size() + results->unknown_count + 2 <= producer_count;
+      visit_gap({query.first_position.height, gap.last_height, gap.error, is_retryable});
+      for (uint32_t index = 0; index < producer_count; ++index) {
+        if (!results->has_answer(index)) silent_indexes.insert(index);
+      }
       query.first_position = {gap.last_height + 1, 0};
     }
     previous_pages = results->pages.size() >= 2 ? std::move(results->pages) : Pages();

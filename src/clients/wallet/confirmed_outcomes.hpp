@@ -7,9 +7,17 @@
 namespace proofledger {
 
 using OutcomeVisitor = std::function<void(uint32_t producer_index, const OutcomeEntry&)>;
-/// Receives the cause of an omitted range: "unavailable" only if two producers have lost it, and otherwise "pruned" or
-/// "answer_unconfirmed".
-using GapVisitor = std::function<void(const Error&)>;
+
+/// An inclusive range that a scan has omitted.
+struct OutcomeGap {
+  Height first_height = 0;
+  Height last_height = 0;
+  /// "unavailable" only if two producers have lost the range, and otherwise "pruned" or "answer_unconfirmed".
+  Error error;
+  /// The range is not lost, and two producers have not reported it as missing.
+  bool is_retryable = false;
+};
+using GapVisitor = std::function<void(const OutcomeGap&)>;
 
 /// Visits the outcomes of `account_id` in a final, inclusive range, once or more for each producer that lists them.
 /// Fails with "answer_unconfirmed" if fewer than two producers serve a part of the range within `timeout`, and with

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "ledger/effects.hpp"
 #include "wallet/confirmed_outcomes.hpp"
@@ -9,6 +10,8 @@
 
 namespace proofledger {
 namespace {
+
+constexpr Duration gap_retry_delay = 100ms;
 
 struct DealSearch {
   /// The error for an applied transaction of the deal.
@@ -73,9 +76,9 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   std::map<Nonce, Witnesses> nonce_witnesses;
   Witnesses opening_witnesses;
   Witnesses duplicate_witnesses;
-  std::optional<Error> gap_error;
-  const auto visit_gap = [&](const Error& error) {
-    if (!gap_error || gap_error->code == "unavailable") gap_error = error;
+  std::vector<OutcomeGap> gaps;
+  const auto visit_gap = [&](const OutcomeGap& gap) {
+    gaps.push_back(gap);
     opening_witnesses.clear();
   };
   const auto visit_entry = [&](uint32_t producer_index, const OutcomeEntry& entry) {
@@ -89,7 +92,7 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
     if (record.outcome != Outcome::applied) return;
     if (is_opening(entry, party.get_id())) opening_witnesses.insert(producer_index);
     // No block before its opening has a deal of the party.
-    if (opening_witnesses.size() >= 2) gap_error.reset();
+    if (opening_witnesses.size() >= 2) gaps.clear();
     if (!is_same_deal(entry.operation, transaction.operation)) return;
     if (record.sender == transaction.sender && !is_deal(transaction)) return;
     duplicate_witnesses.insert(producer_index);
@@ -102,11 +105,26 @@ DealSearch search_statement(Wallet& party, const Transaction& transaction, Durat
   const Height height = party.get_observed_height();
   const Status status =
       scan_confirmed_outcomes(party.get_client(), party.get_id(), 1, height, timeout, visit_entry, deadline, visit_gap);
-  if (gap_error && find_kind<Redeem>(transaction.operation) != nullptr &&
+  if (!gaps.empty() && find_kind<Redeem>(transaction.operation) != nullptr &&
       search_issuer_receipts(party.get_client(), transaction.operation, height, timeout, search))
     return search;
   if (!status) set_failure(status.error());
-  if (gap_error) set_failure(*gap_error);
+  // The scan did not wait for silent archives, so that it could reach the newest block. They get the remaining time.
+  const auto get_remaining_time = [&] {
+    return std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
+  };
+  while (status && !search.duplicate && get_remaining_time() > gap_retry_delay &&
+         std::ranges::any_of(gaps, &OutcomeGap::is_retryable)) {
+    std::this_thread::sleep_for(gap_retry_delay);
+    for (const OutcomeGap& gap : std::exchange(gaps, {})) {
+      if (!gap.is_retryable ||
+          !scan_confirmed_outcomes(party.get_client(), party.get_id(), gap.first_height, gap.last_height,
+                                   get_remaining_time(), visit_entry, deadline, visit_gap))
+        visit_gap(gap);
+    }
+  }
+  std::ranges::stable_partition(gaps, [](const OutcomeGap& gap) { return gap.error.code != "unavailable"; });
+  if (!gaps.empty()) set_failure(gaps.front().error);
   return search;
 }
 

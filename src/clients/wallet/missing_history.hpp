@@ -16,13 +16,22 @@ struct MissingRange {
   Error error;
 };
 
-/// Only the text of `error` has the heights.
+/// Returns the range from the first missing height to the last. Only the text of `error` has them.
 inline std::optional<MissingRange> parse_missing_range(const Error& error) {
   static const std::regex pattern(R"((?:height (\d{1,18})|heights up) to (\d{1,18}))");
   std::smatch match;
   if ((error.code != "unavailable" && error.code != "pruned") || !std::regex_search(error.message, match, pattern))
     return std::nullopt;
   return MissingRange{match[1].matched ? std::stoull(match[1]) : 1, std::stoull(match[2]), error};
+}
+
+/// Like parse_missing_range(), but ends before the next intact block if the producer names it.
+inline std::optional<MissingRange> parse_first_missing_range(const Error& error) {
+  static const std::regex pattern(R"(first lost range is (\d{1,18}) to (\d{1,18}))");
+  std::smatch match;
+  if (error.code != "unavailable" || !std::regex_search(error.message, match, pattern))
+    return parse_missing_range(error);
+  return MissingRange{std::stoull(match[1]), std::stoull(match[2]), error};
 }
 
 inline std::optional<Height> parse_last_missing_height(const Error& error) {

@@ -110,6 +110,22 @@ size_t BlockSummary::get_memory_size() const {
          std::span(outline.results.results).size_bytes() + std::span(outline.chunks).size_bytes();
 }
 
+void IndexGap::add_block(const BlockSummary& block) {
+  if (!block.is_skipped) return;
+  if (first_height == 0) {
+    first_height = block.height;
+  } else if (block.height > last_height + 1) {
+    intact_ranges.push_back({last_height + 1, block.height - 1});
+  }
+  last_height = block.height;
+}
+
+std::array<Height, 2> IndexGap::find_skipped_range(Height height) const {
+  const auto next = std::ranges::upper_bound(intact_ranges, height, {}, [](const auto& range) { return range[0]; });
+  return {next == intact_ranges.begin() ? first_height : std::prev(next)->back() + 1,
+          next == intact_ranges.end() ? last_height : next->front() - 1};
+}
+
 BlockSummaryPtr summarize_block(const CommittedBlock& block) {
   if (!block.executed) {
     return std::make_shared<const BlockSummary>(BlockSummary{.height = block.header.height, .is_skipped = true});

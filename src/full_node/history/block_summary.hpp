@@ -82,13 +82,13 @@ using BlockSummaryPtr = std::shared_ptr<const BlockSummary>;
 struct IndexGap {
   Height first_height = 0;
   Height last_height = 0;
+  /// The ascending, inclusive ranges between them without a skipped block. An index of an earlier version lists none.
+  std::vector<std::array<Height, 2>> intact_ranges;
 
   /// Blocks must be added by ascending height.
-  void add_block(const BlockSummary& block) {
-    if (!block.is_skipped) return;
-    if (first_height == 0) first_height = block.height;
-    last_height = block.height;
-  }
+  void add_block(const BlockSummary& block);
+  /// Returns the first inclusive range of skipped blocks that ends at or above `height`, which is at most last_height.
+  std::array<Height, 2> find_skipped_range(Height height) const;
 };
 
 /// Returns what the index takes instead of a block whose outcomes are lost.

@@ -18,11 +18,14 @@ Status HistoryReader::check_heights(Height first_height, Height last_height) con
     return make_error("index_lagging", "the index is at height {}, but the query needs height {}", indexed_height,
                       last_height);
   }
-  if (gap.last_height != 0 && first_height <= gap.last_height && gap.first_height <= last_height) {
-    return make_error("unavailable", "the query needs blocks from height {} to {}, of which some are lost",
-                      gap.first_height, gap.last_height);
-  }
-  return {};
+  if (gap.last_height == 0 || first_height > gap.last_height) return {};
+  const auto [first_skipped, last_skipped] = gap.find_skipped_range(first_height);
+  if (first_skipped > last_height) return {};
+  // Clients parse both ranges.
+  return make_error(
+      "unavailable", "the query needs blocks from height {} to {}, of which some are lost{}", gap.first_height,
+      gap.last_height,
+      gap.intact_ranges.empty() ? "" : fmt::format(" (its first lost range is {} to {})", first_skipped, last_skipped));
 }
 
 Error HistoryReader::explain_failure(Height height, const Error& cause) const {

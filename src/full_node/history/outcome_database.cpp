@@ -261,7 +261,11 @@ Status OutcomeDatabase::load() {
   gap_ = {};
   if (const rocksdb::Status status = database_->Get(read_once, gap_key, &value); !status.IsNotFound()) {
     PROOFLEDGER_RETURN_IF_ERROR(convert_status(status));
-    gap_ = Reader(as_byte_span(value)).read<IndexGap>();
+    Reader reader(as_byte_span(value));
+    gap_.first_height = reader.read<Height>();
+    gap_.last_height = reader.read<Height>();
+    // The value of an earlier version ends here.
+    if (reader.get_remaining_size() != 0) gap_.intact_ranges = reader.read<decltype(gap_.intact_ranges)>();
   }
   const rocksdb::Status status = database_->Get(read_once, metadata_key, &value);
   if (status.IsNotFound()) {
