@@ -33,6 +33,24 @@ class PayoutLostHistoryTest(LostBlockCase):
         self.assert_nonce_accepts_lost_blocks_for_uncosigned_legs(cluster)
         self.assert_sole_issuer_drafts_a_redemption(cluster)
 
+    def test_cosigned_leg_below_a_lost_block_is_compared(self):
+        cluster = self.workspace.start_cluster("intact-leg", producers=5, validators=4,
+                                               set="producer.snapshot_interval_transactions=1000")
+        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(7, 8, "1"), (50, 10, "5")])
+        cluster.run_command("transfer", legs=legs, reference="INV-1")
+        lost_height = int(cluster.transfer(20, 21, "1")["height"])
+        self.lose_block(cluster, lost_height)
+
+        def run_payout(recipient, **options):
+            file = write_csv(self.get_path("rows.csv"), ["recipient", "amount", "reference"],
+                             [(recipient, "5.00", f"INV-{recipient - 9}")])
+            return cluster.run_command("payout", file, "--from", 50, **options)
+
+        self.assert_error(run_payout(10, expected_exit_code=1), "unavailable")
+        self.assert_error(run_payout(10, cosigned_from_height=lost_height + 1, expected_exit_code=1),
+                          "payout_similar", "cosigned")
+        self.assertEqual(run_payout(11, cosigned_from_height=lost_height + 1)["paid_row_count"], 1)
+
     def assert_later_wallet_needs_no_option(self, cluster, file):
         key_file = self.get_path("payer.key")
         run_command("key", "create", key_file)

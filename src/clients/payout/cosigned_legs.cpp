@@ -8,9 +8,42 @@
 namespace proofledger {
 namespace {
 
+using EntryVisitor = std::function<void(const OutcomeEntry&)>;
+
+/// Returns a visitor that appends each cosigned leg of `account_id` to `legs` once.
+EntryVisitor make_leg_collector(AccountId account_id, std::vector<PaidTransfer>& legs) {
+  return [account_id, &legs, encoded_legs = std::make_shared<std::set<Bytes>>()](const OutcomeEntry& entry) {
+    const OutcomeRecord& record = entry.record;
+    const auto* atomic = find_kind<AtomicTransfer>(entry.operation);
+    if (atomic == nullptr || record.sender == account_id || record.outcome != Outcome::applied) return;
+    for (const Leg& leg : atomic->legs) {
+      const PaidTransfer paid{.transfer = {leg.recipient, leg.amount, atomic->reference},
+                              .nonce = record.first_nonce,
+                              .height = entry.position.height,
+                              .foreign_sender = record.sender};
+      if (leg.sender == account_id && encoded_legs->insert(encode(paid)).second) legs.push_back(paid);
+    }
+  };
+}
+
+/// Visits the statement outside the ranges that the producers report as lost or pruned.
+Status scan_available_entries(Wallet& wallet, Height first_height, Height last_height, const EntryVisitor& visit) {
+  std::vector<std::pair<Height, Height>> ranges{{first_height, last_height}};
+  while (!ranges.empty()) {
+    const auto [first, last] = ranges.back();
+    ranges.pop_back();
+    Status status = wallet.scan_statement(first, last, visit);
+    if (status) continue;
+    const std::optional<MissingRange> gap = parse_missing_range(status.error());
+    if (!gap || std::max(first, gap->first_height) > std::min(last, gap->last_height)) return status;
+    if (gap->first_height > first) ranges.emplace_back(first, gap->first_height - 1);
+    if (gap->last_height < last) ranges.emplace_back(gap->last_height + 1, last);
+  }
+  return {};
+}
+
 /// Visits the entries that any producer lists. Omits lost blocks only if two producers list a later opening.
-Status scan_entries(Wallet& wallet, Height first_height, Height last_height,
-                    const std::function<void(const OutcomeEntry&)>& visit) {
+Status scan_entries(Wallet& wallet, Height first_height, Height last_height, const EntryVisitor& visit) {
   Status gap_status;
   for (Status status; !(status = wallet.scan_statement(first_height, last_height, visit));) {
     const std::optional<Height> missing_height = parse_last_missing_height(status.error());
@@ -42,25 +75,23 @@ Result<std::vector<PaidTransfer>> CosignedLegs::fetch_legs(Height first_height) 
   if (range->end_height == 0 || first_height < range->first_height || first_height > range->end_height)
     range = CosignedLegRange{first_height, first_height};
   if (const Height last_height = wallet_.get_observed_height(); last_height != 0 && range->end_height <= last_height) {
-    std::set<Bytes> encoded_legs;
-    const auto add_legs = [&](const OutcomeEntry& entry) {
-      const OutcomeRecord& record = entry.record;
-      const auto* atomic = find_kind<AtomicTransfer>(entry.operation);
-      if (atomic == nullptr || record.sender == wallet_.get_id() || record.outcome != Outcome::applied) return;
-      for (const Leg& leg : atomic->legs) {
-        const PaidTransfer paid{.transfer = {leg.recipient, leg.amount, atomic->reference},
-                                .nonce = record.first_nonce,
-                                .height = entry.position.height,
-                                .foreign_sender = record.sender};
-        if (leg.sender == wallet_.get_id() && encoded_legs.insert(encode(paid)).second) range->legs.push_back(paid);
-      }
-    };
-    PROOFLEDGER_RETURN_IF_ERROR(scan_entries(wallet_, range->end_height, last_height, add_legs));
+    PROOFLEDGER_RETURN_IF_ERROR(
+        scan_entries(wallet_, range->end_height, last_height, make_leg_collector(wallet_.get_id(), range->legs)));
     range->end_height = last_height + 1;
     save_range(*range);
   }
   range_ = std::move(*range);
   return range_.legs;
+}
+
+Result<std::vector<PaidTransfer>> fetch_available_legs(Wallet& wallet, Height first_height, Height end_height) {
+  std::vector<PaidTransfer> legs;
+  first_height = std::max<Height>(first_height, 1);
+  if (first_height < end_height) {
+    PROOFLEDGER_RETURN_IF_ERROR(
+        scan_available_entries(wallet, first_height, end_height - 1, make_leg_collector(wallet.get_id(), legs)));
+  }
+  return legs;
 }
 
 void CosignedLegs::save_range(CosignedLegRange range) const {

@@ -34,4 +34,7 @@ class CosignedLegs {
   CosignedLegRange range_;
 };
 
+/// Returns the legs from `first_height` to below `end_height`, except those of lost or pruned blocks. Uses no cache.
+Result<std::vector<PaidTransfer>> fetch_available_legs(Wallet& wallet, Height first_height, Height end_height);
+
 }  // namespace proofledger

@@ -1,5 +1,7 @@
 #include "payout/repeat_check.hpp"
 
+#include <set>
+
 #include <ranges>
 #include <set>
 
@@ -46,8 +48,9 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
         detect_unrecorded_skips().map([&](bool has_skips) { set.has_unrecorded_skips = has_skips; }));
   }
   if (options_.allows_repeats && !options_.skips_paid_rows) return set;
-  Result<std::vector<PaidTransfer>> legs = history_.fetch_cosigned_legs(
-      std::max(set.first_height, std::min(options_.first_cosigned_height, checked_height_ + 1)));
+  const Height first_required_height =
+      std::max(set.first_height, std::min(options_.first_cosigned_height, checked_height_ + 1));
+  Result<std::vector<PaidTransfer>> legs = history_.fetch_cosigned_legs(first_required_height);
   if (!legs && legs.error().code == "unavailable") {
     legs.error().message +=
         ". Only the statement shows the legs that the wallet has cosigned in other wallets' atomic transfers. If "
@@ -57,6 +60,13 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
   }
   PROOFLEDGER_RETURN_IF_ERROR(legs);
   set.cosigned_legs = std::move(*legs);
+  legs = fetch_available_legs(wallet_, set.first_height, first_required_height);
+  PROOFLEDGER_RETURN_IF_ERROR(legs);
+  // The cache may have legs below first_required_height.
+  std::set<Height> cached_heights;
+  for (const PaidTransfer& paid : set.cosigned_legs) cached_heights.insert(paid.height);
+  std::ranges::copy_if(*legs, std::back_inserter(set.cosigned_legs),
+                       [&](const PaidTransfer& paid) { return !cached_heights.contains(paid.height); });
   return set;
 }
 

@@ -169,7 +169,7 @@ void add_identity_options(CLI::App& command, PayoutOptions& options) {
       ->excludes(predecessor_name);
   command
       .add_option("--cosigned-from-height", options.first_cosigned_height,
-                  "Compares no cosigned leg below this height, if blocks are lost")
+                  "Accepts lost blocks below this height in the search for cosigned legs")
       ->transform(make_decimal_range(0, UINT64_MAX))
       ->type_name("N");
 }
