@@ -53,5 +53,18 @@ TEST(AnchorTracker, KeepsTheHighestReceiptOfEachConnection) {
   EXPECT_THAT(tracker.take_anchors(), testing::ElementsAre(has_height(first_height)));
 }
 
+TEST(AnchorTracker, KeepsAnAccountProofAboveTheHighestReceipt) {
+  SimulatedClient client({.producer_indexes = {0}});
+  const Height first_height = client.submit_and_wait(client.make_transfer({.nonce = 0})).get_height();
+  const Height second_height = client.submit_and_wait(client.make_transfer({.nonce = 1})).get_height();
+  AnchorTracker& tracker = client.get_core().get_anchor_tracker();
+  tracker.start_tracking();
+  ASSERT_TRUE(client.run_query(AccountProofQuery{0}));
+  ASSERT_TRUE(client.run_query(LookupQuery{{0, 0}}));
+  EXPECT_THAT(tracker.take_anchors(),
+              testing::ElementsAre(testing::Field(&ChainAnchor::height, first_height),
+                                   testing::Field(&ChainAnchor::height, testing::Ge(second_height))));
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -252,6 +252,63 @@ class PayoutRestoreTest(ClusterTestCase):
         self.assertEqual(len(fetch_executed_nonces(cluster, SENDER)), 0)
         self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
 
+    def suspend_before_first_receipt(self, cluster, **options):
+        """Returns a run under SIGSTOP. The restore has lost the blocks that it compared, but none of its receipts."""
+        backups = self.create_backups(cluster)
+        for _ in range(20):
+            cluster.transfer(3, 4, "0.01")
+        used_nonces = fetch_executed_nonces(cluster, SENDER)
+        with pause_finality(cluster):
+            command = self.start_payout(cluster, range(5), timeout=TIMEOUT_SECONDS - 10, **options)
+            self.addCleanup(command.process.kill)
+            wait_until("the entry is pending", lambda: fetch_executed_nonces(cluster, SENDER) != used_nonces)
+            command.process.send_signal(signal.SIGSTOP)
+            for node in cluster.list_nodes("producer"):
+                cluster.send_signal(node["name"], signal.SIGKILL)
+        cluster.stop()
+        self.restore_cluster(cluster, backups)
+        return command
+
+    def resume_above_lost_height(self, cluster, command):
+        for _ in range(30):
+            cluster.transfer(3, 4, "0.01")
+        command.process.send_signal(signal.SIGCONT)
+        wait_until("the run has ended", lambda: command.process.poll() is not None)
+
+    def assert_transfer_after_restore_is_not_repeated(self, cluster, **options):
+        command = self.suspend_before_first_receipt(cluster, **options)
+        cluster.transfer(SENDER, RECIPIENT, "0.01", reference="INV-0")
+        self.resume_above_lost_height(cluster, command)
+        self.assertEqual(self.count_paid_rows(cluster), 1)
+        self.assert_error(command.wait_for_json(1), "chain_mismatch", "restore")
+        self.assert_error(self.start_payout(cluster, range(5), **options).wait_for_json(1), "payout_similar")
+
+    def test_first_payout_detects_the_loss_of_its_compared_blocks(self):
+        self.assert_transfer_after_restore_is_not_repeated(self.workspace.start_cluster(validators=4))
+
+    def test_later_payout_detects_the_loss_of_its_compared_blocks(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.start_other_payout(cluster, 3).wait_for_json(0)
+        self.assert_transfer_after_restore_is_not_repeated(cluster)
+
+    def test_payout_with_a_checkpoint_detects_the_loss_of_its_compared_blocks(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        self.start_other_payout(cluster, 3).wait_for_json(0)
+        cluster.run_command("cluster", "add", "validator")
+        cluster.transfer(3, 4, "0.01")
+        self.assert_transfer_after_restore_is_not_repeated(
+            cluster, checkpoint=self.assert_audit_passes(cluster)["checkpoint"])
+
+    def test_run_caches_no_cosigned_legs_of_a_lost_chain(self):
+        cluster = self.workspace.start_cluster(validators=4)
+        command = self.suspend_before_first_receipt(cluster)
+        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"],
+                         [(0, 8, "1.00"), (SENDER, 5, "0.02")])
+        cluster.run_command("transfer", legs=legs, reference="P-0")
+        self.resume_above_lost_height(cluster, command)
+        kill_command(command)
+        self.assert_error(self.start_other_payout(cluster, 1).wait_for_json(1), "payout_similar", "cosigned")
+
     def test_run_continues_after_a_restore_that_loses_nothing(self):
         cluster = self.workspace.start_cluster(validators=4)
         command = self.start_payout(cluster, token_file=self.issue_token(cluster), timeout=TIMEOUT_SECONDS - 10)

@@ -9,13 +9,16 @@ void AnchorTracker::record_block(uint64_t connection_id, const FinalityProof& pr
                                  std::optional<TransactionKey> key) {
   const BlockHeader& header = proof.headers.front();
   if (!is_tracking_ || header.height == 0) return;
-  ChainAnchor& anchor = anchors_[connection_id];
-  if (header.height > anchor.height) anchor = {header.height, hash_header(header), key};
+  ConnectionAnchors& anchors = anchors_[connection_id];
+  ChainAnchor& anchor = key ? anchors.receipt : anchors.header;
+  if (header.height > anchor.height) anchor = {header.height, hash_header(header), key, connection_id};
 }
 
 void AnchorTracker::record_answer(uint64_t connection_id, const Query& query, const Answer& answer) {
   if (const auto* headers = std::get_if<FinalityProof>(&answer)) {
     record_block(connection_id, *headers, std::nullopt);
+  } else if (const auto* account = std::get_if<AccountProofAnswer>(&answer)) {
+    record_block(connection_id, account->finality, std::nullopt);
   } else if (const auto* lookup = std::get_if<LookupAnswer>(&answer); lookup != nullptr && lookup->receipt) {
     record_block(connection_id, lookup->receipt->proof.finality, std::get<LookupQuery>(query).key);
   } else if (const auto* bulk = std::get_if<BulkLookupAnswer>(&answer); bulk != nullptr && is_tracking_) {
@@ -32,8 +35,10 @@ void AnchorTracker::record_answer(uint64_t connection_id, const Query& query, co
 
 std::vector<ChainAnchor> AnchorTracker::take_anchors() {
   std::vector<ChainAnchor> anchors;
-  anchors.reserve(anchors_.size());
-  for (const auto& [connection_id, anchor] : std::exchange(anchors_, {})) anchors.push_back(anchor);
+  for (const auto& [connection_id, highest] : std::exchange(anchors_, {})) {
+    if (highest.receipt.height != 0) anchors.push_back(highest.receipt);
+    if (highest.header.height > highest.receipt.height) anchors.push_back(highest.header);
+  }
   return anchors;
 }
 

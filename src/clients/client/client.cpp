@@ -289,6 +289,11 @@ void Client::stop_submissions() {
   state_->host->post([&core = *state_->core] { core.stop_submissions(); });
 }
 
+std::map<uint64_t, uint32_t> Client::list_connections() {
+  return state_->wait_for_callback<std::map<uint64_t, uint32_t>>(
+      [&](const auto& on_done) { on_done(state_->core->list_connections()); });
+}
+
 void Client::start_anchor_tracking() {
   state_->host->post([&core = *state_->core] { core.get_anchor_tracker().start_tracking(); });
 }

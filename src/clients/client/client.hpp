@@ -96,6 +96,8 @@ class Client {
   void limit_submissions(uint64_t connection_count);
   /// Sends no further submission. The current and all later ones end as `timed_out`.
   void stop_submissions();
+  /// Returns the producer index of each connection that can take a query, by connection id.
+  std::map<uint64_t, uint32_t> list_connections();
   /// See AnchorTracker.
   void start_anchor_tracking();
   std::vector<ChainAnchor> take_anchors();

@@ -119,4 +119,12 @@ void ClientCore::handle_tick() {
   submissions_.handle_tick();
 }
 
+std::map<uint64_t, uint32_t> ClientCore::list_connections() {
+  std::map<uint64_t, uint32_t> connections;
+  for (const uint32_t index : list_candidates()) {
+    if (pool_.is_connected(index)) connections[pool_.get_connection_id(index)] = index;
+  }
+  return connections;
+}
+
 }  // namespace proofledger

@@ -29,6 +29,8 @@ class ClientCore final : public TransportHandler {
   uint64_t get_connection_count() const { return pool_.get_connection_count(); }
   void limit_submissions(uint64_t connection_count) { submissions_.limit_submissions(connection_count); }
   void stop_submissions() { submissions_.stop_submissions(); }
+  /// See Client.
+  std::map<uint64_t, uint32_t> list_connections();
   AnchorTracker& get_anchor_tracker() { return anchors_; }
 
   size_t get_in_flight_count() const { return submissions_.get_in_flight_count(); }

@@ -11,6 +11,7 @@ ChainMonitor::ChainMonitor(const Wallet& wallet, Client& anchor_client)
     : client_(wallet.get_client()),
       anchor_client_(anchor_client),
       confirmed_connection_count_(client_.get_connection_count()),
+      confirmed_anchor_connection_count_(anchor_client_.get_connection_count()),
       wallet_(client_, wallet.get_id(), std::nullopt, wallet.get_timeout()),
       verified_connection_count_(confirmed_connection_count_) {
   client_.limit_submissions(verified_connection_count_);
@@ -27,10 +28,15 @@ void ChainMonitor::require_used_nonces(NonceSet nonces, Height height) {
 Status ChainMonitor::confirm_chain() {
   const std::scoped_lock lock(verification_mutex_);
   const uint64_t connection_count = client_.get_connection_count();
-  if (connection_count == confirmed_connection_count_) return {};
+  const uint64_t anchor_connection_count = anchor_client_.get_connection_count();
+  if (connection_count == confirmed_connection_count_ && anchor_connection_count == confirmed_anchor_connection_count_)
+    return {};
   // An older connection may have delivered a receipt after poll_connections() verified the newest.
   Status status = verify_connections(connection_count);
-  if (status) confirmed_connection_count_ = connection_count;
+  if (status) {
+    confirmed_connection_count_ = connection_count;
+    confirmed_anchor_connection_count_ = anchor_connection_count;
+  }
   is_restore_suspected_ = !permanent_status_ || connection_count != verified_connection_count_;
   return status;
 }
@@ -54,7 +60,7 @@ Status ChainMonitor::verify_connections(uint64_t connection_count) {
   }
   if (is_same_chain || is_same_chain.error().code == "unknown_account") {
     permanent_status_ = make_error("chain_mismatch",
-                                   "the chain has lost final transactions of wallet {} during this run, as after a "
+                                   "the chain has lost final blocks that this run has read for wallet {}, as after a "
                                    "restore of the cluster",
                                    wallet_.get_id());
   } else if (is_same_chain.error().code == "timeout") {
@@ -68,27 +74,49 @@ Status ChainMonitor::verify_connections(uint64_t connection_count) {
 
 Result<bool> ChainMonitor::verify_chain() {
   for (Client* client : {&client_, &anchor_client_}) {
-    for (const ChainAnchor& anchor : client->take_anchors())
-      anchors_.try_emplace({anchor.height, anchor.header_hash}, anchor);
+    for (const ChainAnchor& anchor : client->take_anchors()) {
+      AnchorMap& anchors = client == &client_ && !anchor.key ? header_anchors_ : anchors_;
+      anchors.try_emplace({anchor.height, anchor.header_hash}, anchor);
+    }
   }
+  AnchorMap unverified_anchors = anchors_;
+  // A query for headers costs a hundred account proofs under a quota.
+  if (!header_anchors_.empty() && !has_uninterrupted_connection())
+    unverified_anchors.insert(header_anchors_.begin(), header_anchors_.end());
+
   std::unique_lock lock(used_nonces_mutex_);
   UsedNonces expected = used_nonces_;
   lock.unlock();
-  for (const auto& [block, anchor] : anchors_) {
+  for (const auto& [block, anchor] : unverified_anchors) {
     if (anchor.key) expected.nonces += anchor.key->nonce;
     expected.height = std::max(expected.height, anchor.height);
   }
   if (Result<bool> has_nonces = verify_used_nonces(expected); !has_nonces.value_or(false)) return has_nonces;
-  for (const auto& [block, anchor] : anchors_) {
+  for (const auto& [block, anchor] : unverified_anchors) {
     if (Result<bool> has_block = verify_anchor(anchor); !has_block.value_or(false)) return has_block;
   }
   // All are on one chain, so the highest commits to the others.
-  if (!anchors_.empty()) anchors_.erase(anchors_.begin(), std::prev(anchors_.end()));
+  for (AnchorMap* anchors : {&anchors_, &header_anchors_}) {
+    if (!anchors->empty()) anchors->erase(anchors->begin(), std::prev(anchors->end()));
+  }
+  if (!anchors_.empty())
+    header_anchors_.erase(header_anchors_.begin(), header_anchors_.upper_bound(anchors_.begin()->first));
   return true;
+}
+
+bool ChainMonitor::has_uninterrupted_connection() {
+  const std::map<uint64_t, uint32_t> connections = client_.list_connections();
+  if (connections.empty()) return false;
+  const auto [connection_id, producer_index] = *connections.begin();
+  for (const auto& [block, anchor] : header_anchors_) {
+    if (connection_id > std::max(anchor.connection_id, verified_connection_count_)) return false;
+  }
+  return client_.prove_nonces({wallet_.get_id()}, producer_index) && client_.list_connections().contains(connection_id);
 }
 
 Result<bool> ChainMonitor::verify_used_nonces(const UsedNonces& expected) {
   wallet_.observe_final_height(expected.height);
+  if (expected.nonces.empty() && expected.height != 0) PROOFLEDGER_RETURN_IF_ERROR(wallet_.prove_account());
   // Each proof covers the nonces up to the next omitted range, so the cost does not depend on the wallet's other
   // nonces.
   for (NonceSet nonces = expected.nonces; !nonces.empty();) {

@@ -2,7 +2,7 @@
 
 // A signed transaction names no block, and a receipt stays valid after a restore of the cluster has replaced its block.
 // A restore closes every connection, however. So a run submits on a connection only after a verification that started
-// once the connection existed has found all receipts of the run on the chain.
+// once the connection existed has found the blocks of all receipts and account proofs of the run on the chain.
 
 #include <condition_variable>
 #include <mutex>
@@ -15,8 +15,8 @@ namespace proofledger {
 /// Verifies the chain after each new connection, on its own thread, and stops the submissions if the chain differs.
 class ChainMonitor {
  public:
-  /// Covers the receipts and headers that the client of `wallet` and `anchor_client` verify from now on. The former
-  /// never submits on a connection that it establishes after the monitor's destruction.
+  /// Covers the receipts, account proofs and headers that the client of `wallet` and `anchor_client` verify from now
+  /// on. The former never submits on a connection that it establishes after the monitor's destruction.
   ChainMonitor(const Wallet& wallet, Client& anchor_client);
 
   /// Also requires `nonces`, which a proof at `height` showed to be used. Replaces those of the previous call.
@@ -30,6 +30,9 @@ class ChainMonitor {
   bool is_restore_suspected() const { return is_restore_suspected_; }
 
  private:
+  /// By height and header hash.
+  using AnchorMap = std::map<std::pair<Height, Hash>, ChainAnchor>;
+
   struct UsedNonces {
     NonceSet nonces;
     Height height = 0;
@@ -39,12 +42,16 @@ class ChainMonitor {
   /// Allows submissions on the first `connection_count` connections if verify_chain() holds.
   Status verify_connections(uint64_t connection_count);
   Result<bool> verify_chain();
+  /// Returns true if a connection that is verified, or older than all header_anchors_, still delivers an account proof.
+  /// No restore has then followed those anchors.
+  bool has_uninterrupted_connection();
   Result<bool> verify_used_nonces(const UsedNonces& expected);
   Result<bool> verify_anchor(const ChainAnchor& anchor);
 
   Client& client_;
   Client& anchor_client_;
   uint64_t confirmed_connection_count_;
+  uint64_t confirmed_anchor_connection_count_;
   bool is_restore_suspected_ = false;
 
   std::mutex used_nonces_mutex_;
@@ -54,8 +61,10 @@ class ChainMonitor {
   std::mutex verification_mutex_;
   Wallet wallet_;
   uint64_t verified_connection_count_;
-  /// By height and header hash.
-  std::map<std::pair<Height, Hash>, ChainAnchor> anchors_;
+  /// The anchors of client_ that have no key.
+  AnchorMap header_anchors_;
+  /// All other anchors.
+  AnchorMap anchors_;
   Status permanent_status_;
   std::condition_variable_any stop_condition_;
   /// Last, so that it ends before the other members are destroyed.

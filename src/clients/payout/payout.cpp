@@ -30,7 +30,7 @@ struct BatchRequest {
 ///  2. An entry is appended only when all nonces of all earlier entries are used, and it covers only the rows that
 ///     the earlier batches of its payout did not pay.
 ///  3. A row that resembles a transfer outside its payout is sent only if the user has declared it a new payment.
-///  4. Nothing is sent to a chain that lacks a transaction which the run has seen: see ChainMonitor.
+///  4. Nothing is sent to a chain that lacks a block which the run has seen: see ChainMonitor.
 /// Each step decides from verified state alone. If that state is stale, the entry's nonce is taken, and it repeats.
 class PayoutRun {
  public:
