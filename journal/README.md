@@ -458,6 +458,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cancelled-row-verifies-as-applied](payout-cancelled-row-verifies-as-applied.md): A cancelled row verified as `applied`
 - [payout-checkpoint-without-cache](payout-checkpoint-without-cache.md): With `--checkpoint` and no cache, a wallet with earlier payouts could not pay
 - [payout-concurrent-skip-paid](payout-concurrent-skip-paid.md): Of two concurrent `--skip-paid` runs, one reported paid rows as unpaid
+- [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
+- [payout-compared-blocks-lost](payout-compared-blocks-lost.md): A payout relied on a comparison with blocks that a restore had lost
+- [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized

@@ -124,15 +124,15 @@ void BatchExchange::report_invalid_batches(OrderedBlockPtr block, uint32_t begin
       });
 }
 
-void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message) {
+void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message, bool accepts_lane_batch) {
   // A dropped batch is forwarded again, and a dropped block is requested again.
   if (queued_sizes_[sender_index] > queued_size_max_per_holder) return;
   const size_t charged_size = message.size() + 1024;
   queued_sizes_[sender_index] += charged_size;
   run_job(
       check_queue_.get_sender_queue(sender_index),
-      [this, sender_index, bytes = Bytes(message.begin(), message.end()), signers = signers_] {
-        return check_message(sender_index, bytes, signers);
+      [this, sender_index, bytes = Bytes(message.begin(), message.end()), signers = signers_, accepts_lane_batch] {
+        return check_message(sender_index, bytes, signers, accepts_lane_batch);
       },
       [this, sender_index, charged_size](const Continuation& continuation) {
         queued_sizes_[sender_index] -= charged_size;
@@ -146,11 +146,12 @@ void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message) {
 }
 
 // Runs on a worker thread. Only the returned callback, which runs on the protocol thread, touches mutable state.
-BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, ByteSpan bytes,
-                                                         const Signers& signers) {
+BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers,
+                                                         bool accepts_lane_batch) {
   auto message = decode<BulkMessage>(bytes);
   PROOFLEDGER_RETURN_IF_ERROR(message);
   const auto check_lane_batch = [&](LaneBatch& lane_batch) -> Continuation {
+    if (!accepts_lane_batch) return [] {};
     CheckedBatch checked = check_batch(hash_batch(std::move(lane_batch.batch)), signers);
     // A forwarder in another epoch knows other producers.
     if (!checked.signer && !lane_batch.is_forwarded)

@@ -40,8 +40,9 @@ class BatchExchange {
   /// them to all holders as evidence.
   void report_invalid_batches(OrderedBlockPtr block, uint32_t begin, uint32_t end);
 
-  /// Decodes in the background, and disconnects the sender of a malformed message.
-  void handle_message(uint32_t sender_index, ByteSpan message);
+  /// Decodes in the background, and disconnects the sender of a malformed message. Drops a lane batch unless
+  /// `accepts_lane_batch`.
+  void handle_message(uint32_t sender_index, ByteSpan message, bool accepts_lane_batch = true);
 
   /// Returns the hashes of the batches in the executed tail that make their blocks unprovable.
   const std::set<Hash>& get_invalid_batches() const { return invalid_batches_; }
@@ -66,7 +67,7 @@ class BatchExchange {
   void reset_signers();
   static CheckedBatch check_transactions(BatchPtr batch, const Signers& signers);
   static CheckedBatch check_batch(BatchPtr batch, const Signers& signers);
-  Continuation check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers);
+  Continuation check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers, bool accepts_lane_batch);
   void recheck_batches(std::function<std::vector<BatchPtr>()> get_batches);
   /// Returns true if the batch is signed by a producer of the current epoch, which may be later than its job's.
   bool is_signed(const CheckedBatch& checked) const;

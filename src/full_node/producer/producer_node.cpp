@@ -153,7 +153,7 @@ Status ProducerNode::on_message(NodeId peer, Channel channel, ByteSpan message) 
   if (channel == Channel::ordering && is_producer) return handle_ordering_message(peer, message);
   if (channel == Channel::snapshot && is_producer) return recovery_.handle_message(peer.index, message);
   if (channel == Channel::bulk && is_producer) {
-    ordering_.get_exchange().handle_message(peer.index, message);
+    ordering_.get_exchange().handle_message(peer.index, message, consensus_->has_adopted_recovery(peer));
     return {};
   }
   return make_error("channel_not_allowed", "a {} may not use channel {}", get_role_name(peer.role),

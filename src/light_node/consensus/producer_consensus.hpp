@@ -117,6 +117,8 @@ class ProducerConsensus : public TransportHandler {
   virtual void set_leader_preference(LeaderPreference preference) = 0;
   /// See Node.
   virtual bool is_slot_outdated() const = 0;
+  /// See RecoveryExchange.
+  virtual bool has_adopted_recovery(NodeId peer) const = 0;
 };
 
 }  // namespace proofledger

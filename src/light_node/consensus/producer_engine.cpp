@@ -108,6 +108,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     schedule_update(0ms);
   }
 
+  bool may_hold_submissions() const override { return has_reported_recovery_; }
+
   NodeStatus get_status() const override {
     NodeStatus status;
     follower_.add_status(status);

@@ -141,7 +141,8 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     if (created->writes_to_disk && monitor.find_deleted_directory()) {
       end = RunEnd::data_deleted;
     } else if (created->node->is_slot_outdated()) {
-      runtime.logger.info("the node's membership entry or disk space has changed: starting again");
+      runtime.logger.info(
+          "the node's membership entry or disk space has changed, or it missed a recovery: starting again");
       end = RunEnd::slot_outdated;
     } else if (created->writes_to_disk && is_disk_full(environment.config.data_directory)) {
       // RocksDB can abort after a failed write, so the node stops before one fails.
