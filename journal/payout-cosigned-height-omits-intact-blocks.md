@@ -10,4 +10,4 @@
 
 **Test.** `test_cosigned_leg_below_a_lost_block_is_compared` fails without the fix.
 
-**Cost.** That part is neither cached nor confirmed by a second producer. An intact block between two lost ones is in the reported range, and is still omitted.
+**Cost.** That part is not cached. An intact block between two lost ones is in the reported range, and is still omitted.

@@ -35,6 +35,13 @@ Status scan_available_entries(Wallet& wallet, Height first_height, Height last_h
     Status status = wallet.scan_statement(first, last, visit);
     if (status) continue;
     const std::optional<MissingRange> gap = parse_missing_range(status.error());
+    if (gap && gap->first_height > last) {
+      // A statement also needs the later blocks, unlike a list of outcomes.
+      PROOFLEDGER_RETURN_IF_ERROR(scan_confirmed_outcomes(wallet.get_client(), wallet.get_id(), first, last,
+                                                          wallet.get_timeout(),
+                                                          [&](uint32_t, const OutcomeEntry& entry) { visit(entry); }));
+      continue;
+    }
     if (!gap || std::max(first, gap->first_height) > std::min(last, gap->last_height)) return status;
     if (gap->first_height > first) ranges.emplace_back(first, gap->first_height - 1);
     if (gap->last_height < last) ranges.emplace_back(gap->last_height + 1, last);
