@@ -7,10 +7,10 @@ resumed, up to 1,310 of 60,000 rows were paid again, before it aborted on the co
 
 **Cause.** A holder sends its unordered batches on every new link, and a batch names no block.
 
-**Fix.** A holder that has a recovery accepts lane batches only on a link on which the peer has announced it. A holder that may have accepted submissions, and has reported to no survey since its last recovery,
+**Fix.** A holder that has a recovery accepts lane batches only on a link on which the peer has announced it. A holder that may have accepted submissions, and has reported to no survey since its last recovery or at its final height,
 restarts instead of announcing it. That closes its client connections and drops every queue. Dropping the submissions on receipt of the recovery would not suffice: the batches leave before it arrives.
 
-**Test.** `test_lane_of_the_lost_chain_is_dropped` fails without the fix.
+**Test.** `test_lane_from_before_the_recovery_is_dropped` fails without the fix.
 
 **Cost.** A running holder that a survey does not reach restarts once. After a recovery, a batch that overtakes the announcement on a new link is dropped, and waits until it is forwarded again.
 

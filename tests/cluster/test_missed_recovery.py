@@ -19,10 +19,9 @@ class MissedRecoveryTest(ClusterTestCase):
     def setUp(self):
         cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4)
         backup = self.get_path(f"{self.id()}-backup")
-        cluster.run_command("backup", node="producer-0", output=backup)
-        for _ in range(40):
-            cluster.transfer(3, 4, "0.01")
         self.survivor = cluster.get_node("producer-3" if cluster.wait_for_leader() == "producer-4" else "producer-4")
+        # The backup has all final blocks, so that no abort on a conflicting header races with the survivor's batches.
+        cluster.run_command("backup", node=self.survivor["name"], output=backup)
         self.other_nodes = [node for node in cluster.list_nodes() if node["name"] != self.survivor["name"]]
         self.transaction, = sign_transactions(cluster, [(SENDER, 0, make_transfer(RECIPIENT, 1))])
         wait_until("the lane has the transaction", self.submit_without_peers)
@@ -67,9 +66,10 @@ class MissedRecoveryTest(ClusterTestCase):
         self.cluster.transfer(3, 4, "0.01")
         return self.count_payments()
 
-    def test_lane_of_the_lost_chain_is_dropped(self):
+    def test_lane_from_before_the_recovery_is_dropped(self):
         self.assertEqual(self.count_payments_after_resume(), 0)
         self.assertIn("missed the recovery", Path(self.survivor["log_file"]).read_text())
+        self.cluster.wait_until_ready(self.survivor["name"])
 
     def test_lane_is_dropped_after_all_other_nodes_have_restarted(self):
         self.kill_other_nodes()

@@ -47,6 +47,7 @@ Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_s
   if (survey.sequence > latest.survey.sequence && limiter.try_admit(runtime.scheduler.get_time())) {
     if (!process_id_) runtime.random.fill_bytes(process_id_.emplace().bytes);
     is_surveyed_ = true;
+    reported_height_ = engine.get_consensus_state().final_height;
     latest = {.survey = survey, .signature = signed_survey.signature};
     latest.reports[self_] = encode_halt_message(
         sign_report(*chain, identity_key, {survey.nonce, self_, *process_id_, engine.get_consensus_state()}));
@@ -95,7 +96,10 @@ Status RecoveryExchange::handle_recovery(NodeId peer, const SignedRecovery& sign
   if (recovery.lock.vote.epoch == chain->membership.epoch && recovery.view_floor > view_floor_) {
     PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*chain, signed_recovery));
     if (has_missed_recovery_) return {};
-    if (!std::exchange(is_surveyed_, false) && engine.may_hold_submissions()) {
+    // Several drafts of one halt can all precede its first recovery.
+    const bool has_reported =
+        std::exchange(is_surveyed_, false) || reported_height_ == engine.get_consensus_state().final_height;
+    if (!has_reported && engine.may_hold_submissions()) {
       has_missed_recovery_ = true;
       runtime.logger.warn("this holder missed the recovery with view floor {}: restarting to drop its submissions",
                           recovery.view_floor);

@@ -71,6 +71,8 @@ class RecoveryExchange {
   std::optional<Hash> process_id_;
   /// This process has reported to a survey since it last adopted a recovery.
   bool is_surveyed_ = false;
+  /// The final height of its last report.
+  std::optional<Height> reported_height_;
   bool has_missed_recovery_ = false;
   std::map<NodeId, MemberLink> members_;
   /// Each signer displaces only its own surveys.
