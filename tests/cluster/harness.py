@@ -129,14 +129,15 @@ class Cluster:
 
     def run_command(self, *arguments, **options):
         output = run_command(*arguments, cluster=self.directory, **options)
-        if arguments[:2] == ("cluster", "up") and "error" not in output:
+        if arguments[:2] in [("genesis",), ("cluster", "create"), ("cluster", "up")] and "error" not in output:
             self.reserve_port_block()
         return output
 
     def reserve_port_block(self):
         """Listens on the unused last port of the block, so that no new cluster takes it while all nodes are stopped."""
         base_port = json.loads((self.directory / "deployment.json").read_text())["base_port"]
-        if self.port_reservation is None and 2 * len(self.list_nodes()) < PORT_BLOCK_SIZE:
+        node_count = len(list(self.directory.glob("config/*.toml")))
+        if self.port_reservation is None and 2 * node_count < PORT_BLOCK_SIZE:
             # A copy of this cluster may have reserved the block already.
             with contextlib.suppress(OSError):
                 self.port_reservation = socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1))
