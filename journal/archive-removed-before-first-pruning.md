@@ -11,6 +11,9 @@ has executed. Neither saw the other in time.
 **Fix.** A heartbeat says whether its sender can prune: it has a retention limit, and the membership has enough archives. The guard
 counts such a holder as having pruned the first block. That does not depend on when the pruning begins.
 
-**Cost.** With retention, one of four archives cannot be removed before the first pruning either. Replace it, or turn retention off first.
+A model tester of this fix found that it refused to replace a dead one of three archives. The rule now applies only if the change
+names a live holder, because a silent one passes no custody check (`StoppedArchiveIsReplacedBeforeTheFirstPruning`).
+
+**Cost.** A running archive is protected before the first pruning as it is afterwards. To remove it then, turn retention off first.
 
 **Test.** `ArchiveThatPruningNeedsIsNotRemovedBeforeTheFirstPruning` fails without the rule. The seed passes.

@@ -361,7 +361,7 @@ MUTATIONS = [
              "return is_safe || pending_views_.size() > 2;",
              [make_scenario("ArchiveRemovalTest.RemovalStaysRefusedThroughManyViewsWithoutFinality")]),
     Mutation("removal-before-pruning", "src/full_node/recovery/holder_monitor.cpp",
-             "status.history.can_prune ? 1 : 0", "0",
+             "status.history.can_prune", "false",
              [make_scenario("HolderRemovalTest.ArchiveThatPruningNeedsIsNotRemovedBeforeTheFirstPruning")]),
     Mutation("receipt-copies", "src/full_node/availability/release_tracker.cpp",
              "if (heights.size() < block_copy_count_min) return 0;", "if (!heights.empty()) return UINT64_MAX;",

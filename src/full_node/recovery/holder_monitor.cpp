@@ -76,13 +76,17 @@ bool HolderMonitor::removes_needed_copies(const MembershipDelta& delta, uint32_t
   std::set<uint32_t> current_domains;
   std::set<uint32_t> removed_indexes;
   std::map<uint32_t, HeightSet> holdings_by_domain;
+  // A silent holder passes no custody check, so no further pruning relies on it.
+  const bool changes_live_holder = std::ranges::any_of(delta.producers, [&](const ProducerUpdate& update) {
+    return update.index < holders.size() && peers.is_live(update.index);
+  });
   for (uint32_t index = 0; index < holders.size(); ++index) {
     const ProducerMember& holder = holders[index];
     if (holder.is_vacant()) continue;
     current_domains.insert(holder.failure_domain);
     const HolderStatus status = peers.is_live(index) ? peers.get_status(index) : HolderStatus();
     // The first pruning can follow this check, or precede the heartbeat that reports it.
-    const Height assumed_pruned_height = status.history.can_prune ? 1 : 0;
+    const Height assumed_pruned_height = changes_live_holder && status.history.can_prune ? 1 : 0;
     HeightSet heights = get_held_heights(status) - HeightInterval(0, assumed_pruned_height + 1);
     const auto update = std::ranges::find(delta.producers, index, &ProducerUpdate::index);
     const ProducerMember next = update == delta.producers.end() ? holder : update->member.value_or(ProducerMember());

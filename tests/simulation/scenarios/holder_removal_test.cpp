@@ -59,6 +59,20 @@ TEST(HolderRemovalTest, ArchiveThatPruningNeedsIsNotRemovedBeforeTheFirstPruning
   }
 }
 
+TEST(HolderRemovalTest, StoppedArchiveIsReplacedBeforeTheFirstPruning) {
+  ClusterOptions options = make_retention_options();
+  options.chain.archive_count = options.settings.producer.retention_archive_count = 3;
+  options.settings.producer.retention_block_count = 10'000;
+  SimulatedCluster cluster(options);
+  cluster.wait_until_ready();
+  cluster.start_load({.transactions_per_second = 10});
+  cluster.get_member(make_producer_id(first_archive_index)).host.crash();
+  cluster.run_for(2s);
+  cluster.change_membership({.producers = {{first_archive_index, cluster.get_plan().create_producer(0, true)}}});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_final_epoch(), 1);
+}
+
 TEST(HolderRemovalTest, HolderWithAStalledDiskIsNoCopyOfLaterBlocks) {
   SimulatedCluster cluster({.chain = {.governance_key_count = 1}});
   cluster.wait_until_ready();
