@@ -6,6 +6,6 @@
 
 **Cause.** The backfilled outcomes were only in memory: neither the end of a backfill nor a stop flushes the index. No holder can compute them again between a lost block and the next snapshot.
 
-**Open.** No fix was tried. A holder whose index has a gap should flush it after a backfill, before it is ready.
+**Fix.** A holder flushes its index after every backfill, and is ready only afterwards. It does so without a gap too, because a block may be lost later.
 
-**Test.** Expected to fail: `test_outcomes_above_a_lost_block_survive_a_restart`.
+**Test.** `test_outcomes_above_a_lost_block_survive_a_restart` failed before.

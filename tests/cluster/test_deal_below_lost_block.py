@@ -1,7 +1,6 @@
 """The search for a deal that precedes a lost block."""
 
 from deal_case import DealCase
-from known_failure import expect_known_failure
 from lost_block_case import LostBlockCase
 
 
@@ -32,8 +31,7 @@ class DealBelowLostBlockTest(DealCase, LostBlockCase):
         self.cluster.start()
         self.try_command(*command)
         balance = self.get_balance(10)
-        with expect_known_failure("a backfilled index is written only with the next snapshot"):
-            self.assertEqual(balance, "999996.00")
+        self.assertEqual(balance, "999996.00")
 
     def test_nonce_does_not_accept_intact_blocks_between_two_lost_ones(self):
         command = self.lose_blocks_around_deal()

@@ -97,6 +97,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void load_snapshot(const BlockHeader& header, std::function<void(const Status&)> on_done) override;
   void index_block(const CommittedBlockPtr& block) override { clients_->index_old_block(block); }
   size_t get_index_backlog() const override { return clients_->get_index_backlog(); }
+  void flush_index(Callback on_done) override { clients_->flush_index(std::move(on_done)); }
   TimestampIndex& get_timestamp_index() override { return clients_->get_timestamp_index(); }
 
   bool has_all_final_blocks() const;

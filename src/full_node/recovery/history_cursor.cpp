@@ -103,6 +103,7 @@ void HistoryCursor::update() {
   if (queued_height_ >= context_.pipeline.get_finalized_height()) {
     release_replayer();
     needs_all_blocks_ = false;
+    flush_backfilled_blocks();
   }
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot::State state = entry.second.state;
@@ -131,8 +132,18 @@ void HistoryCursor::feed_index() {
   }
 }
 
+void HistoryCursor::flush_backfilled_blocks() {
+  if (flushed_block_count_ == backfilled_block_count_ || std::exchange(is_flushing_, true)) return;
+  context_.host.flush_index([this, block_count = backfilled_block_count_] {
+    is_flushing_ = false;
+    flushed_block_count_ = block_count;
+    context_.holder.request_update();
+  });
+}
+
 bool HistoryCursor::is_index_complete() const {
-  return !is_discarding_ && queued_height_ >= context_.pipeline.get_finalized_height() &&
+  return !is_discarding_ && flushed_block_count_ == backfilled_block_count_ &&
+         queued_height_ >= context_.pipeline.get_finalized_height() &&
          context_.outcome_index.get_indexed_height() >= fed_height_ &&
          context_.outcome_index.get_discard_count() == discard_count_;
 }

@@ -32,7 +32,7 @@ class HistoryCursor {
   void handle_results(uint32_t sender_index, ResultsResponse response);
   /// Returns the height up to which the index has, or has queued, all blocks.
   Height get_queued_height() const { return queued_height_; }
-  /// Returns true if the index has taken all old blocks, and follows the pipeline.
+  /// Returns true if the index has stored all old blocks durably, and follows the pipeline.
   bool is_index_complete() const;
   /// Returns true once this process has read every block that an earlier one indexed. Replay and the backfill read the
   /// others.
@@ -63,6 +63,8 @@ class HistoryCursor {
   void discard_incomplete_index();
   void skip_block(Height height, Slot& slot);
   void feed_index();
+  /// Results below the newest snapshot cannot be recomputed after a lost block, so they must not stay in memory.
+  void flush_backfilled_blocks();
   void add_backfill_slots();
   void add_scrub_slots();
   ptrdiff_t count_scrub_slots() const { return std::distance(slots_.begin(), slots_.upper_bound(queued_height_)); }
@@ -93,6 +95,9 @@ class HistoryCursor {
   size_t live_transaction_count_ = 0;
   /// The last block that this object has queued for the index.
   Height fed_height_ = 0;
+  /// The value of `backfilled_block_count_` at the start of the last completed flush.
+  uint64_t flushed_block_count_ = 0;
+  bool is_flushing_ = false;
   SourceSelector results_sources_;
   ResultsReplayer replayer_;
   /// When the backfill may recompute results; set once it has found no holder with them.

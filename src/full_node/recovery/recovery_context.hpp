@@ -37,6 +37,8 @@ class RecoveryHost {
   virtual void index_block(const CommittedBlockPtr& block) = 0;
   /// Returns the number of transactions in the blocks that await indexing.
   virtual size_t get_index_backlog() const = 0;
+  /// Calls `on_done` once the blocks queued so far are durable in the outcome index.
+  virtual void flush_index(Callback on_done) = 0;
   virtual TimestampIndex& get_timestamp_index() = 0;
 };
 
