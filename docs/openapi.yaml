@@ -274,10 +274,10 @@ paths:
       operationId: getOutcomes
       summary: Read the stream of final outcomes
       description: |
-        Returns the outcomes from `cursor` on, in ledger order, without gaps or repeats. Pass `next_cursor` to the next
+        Returns the outcomes from `cursor` on, in ledger order, without gaps or repeats. Pass `resume_cursor` to the next
         request, at any producer. If there is no outcome yet, the request waits for one until the timeout.
       parameters:
-        - {name: cursor, in: query, schema: {$ref: "#/components/schemas/Cursor"},
+        - {name: cursor, in: query, schema: {$ref: "#/components/schemas/ResumeCursor"},
            description: "The default is the first outcome of the chain, `1-0`."}
         - {name: account, in: query, schema: {$ref: "#/components/schemas/Uint32"},
            description: "Only the outcomes that are on the statement of this account."}
@@ -294,7 +294,11 @@ paths:
         "400":
           $ref: "#/components/responses/Problem"
           description: >-
-            `parameter_invalid`.
+            `parameter_invalid`, also if a restore of the cluster has replaced the block that `cursor` names.
+        "404":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_found`: the block that `cursor` names is not final at this node, or a restore has lost it.
         "503":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -539,6 +543,10 @@ components:
       type: string
       pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]{3})?Z)?$"
     Cursor: {type: string, pattern: "^[0-9]+-[0-9]+$", description: "HEIGHT-INDEX of the next outcome to read."}
+    ResumeCursor:
+      type: string
+      pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?$"
+      description: A `Cursor`, and the `hash_prefix` of the last block that begins before it.
     Diagnosis:
       type: object
       required: [state, summary, findings, missing_validators]
@@ -922,6 +930,19 @@ components:
       properties:
         outcomes: {type: array, items: {$ref: "#/components/schemas/OutcomeEntry"}}
         next_cursor: {$ref: "#/components/schemas/Cursor"}
+        resume_cursor: {$ref: "#/components/schemas/ResumeCursor"}
+        blocks:
+          description: |
+            The blocks of the outcomes, and those that `cursor` and `resume_cursor` name, unless the node lacks the header.
+            Versions before 0.2.1 omit this and `resume_cursor`.
+          type: array
+          items:
+            type: object
+            required: [height, hash_prefix]
+            additionalProperties: false
+            properties:
+              height: {$ref: "#/components/schemas/Height"}
+              hash_prefix: {type: string, pattern: "^[0-9a-f]{16}$", description: "The first 8 bytes of `header_hash`."}
         finalized_height: {$ref: "#/components/schemas/Height"}
         receipts:
           $ref: "#/components/schemas/BatchResponse"

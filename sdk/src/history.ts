@@ -37,7 +37,7 @@ export interface StreamOptions {
 }
 
 export interface StreamedOutcome extends OutcomeEntry {
-  /** Resumes the stream after this outcome, at any producer. That of a verified outcome names its block too. */
+  /** Resumes the stream after this outcome, at any producer. It names the outcome's block too. */
   cursor: string;
   receipt?: FinalOutcome["receipt"];
 }
@@ -57,7 +57,10 @@ const streamFields: FieldTypes<StreamOptions> = {
   signal: ["object"],
 };
 
-type Position = Pick<OutcomeEntry, "height" | "index">;
+export interface Position extends Pick<OutcomeEntry, "height" | "index"> {
+  /** Of the header at `getCursorHeight`, if known. */
+  hashPrefix?: string;
+}
 
 interface StreamQuery {
   account: number | undefined;
@@ -70,10 +73,12 @@ interface StreamPage {
   producer: Producer;
   outcomes: StreamedOutcome[];
   nextPosition: Position;
+  /** Whether the producer has another block than the start position names, or has not finalized its height. */
+  startState: "intact" | "replaced" | "not_final";
   isCaughtUp: boolean;
 }
 
-/** The height, the index and, in the cursor of a verified outcome, a prefix of the header hash. */
+/** The height, the index and, except in a cursor of an earlier version, a prefix of the header hash. */
 const cursorPattern = /^(\d{1,15})-(\d{1,10})(?:-([0-9a-f]{16}))?$/;
 /** A `time_ms` without bounds is accurate to about a minute. */
 const timeAccuracyMs = 60_000;
@@ -121,17 +126,26 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
   const { follow = true, verify = true, signal } = options;
   const account = options.account === undefined ? undefined : parseAccountName(options.account);
   let lastCursor = options.cursor ?? "1-0";
-  let position = parseCursor(lastCursor);
   await checkCursorBlock(session, lastCursor);
   // Nothing proves that the range up to a `next_cursor` is empty, so one producer's cursor applies only to that producer.
   const claimedPositions = new Map<Producer, Position>();
   const pageLimit = new PageLimit(verify ? 1000 : 10_000, session.timeouts.attemptTimeoutMs);
-  const queryProducer = async (producer: Producer) => {
-    const start = getLaterPosition(position, claimedPositions.get(producer));
+  const queryProducer = async (producer: Producer): Promise<StreamPage> => {
+    const lastPosition = parseCursor(lastCursor);
+    const confirmedPosition = [...claimedPositions.values()].sort(comparePositions).at(-2);
+    const start = getLaterPosition(getLaterPosition(lastPosition, claimedPositions.get(producer)), confirmedPosition);
     const page = await pageLimit.fetchPage((limit) =>
       fetchStreamPage(session, producer, start, { account, verify, follow, limit }),
     );
-    claimedPositions.set(producer, page.nextPosition);
+    // A producer that lags lacks the blocks of the others' claims, but only a restore takes that of its own.
+    const isLost =
+      page.startState === "replaced" || (page.startState === "not_final" && start === claimedPositions.get(producer));
+    if (isLost && start !== lastPosition) {
+      // Only empty pages covered the lost blocks, so their heights are read again.
+      for (const [claimant, position] of claimedPositions) if (position === start) claimedPositions.delete(claimant);
+      return queryProducer(producer);
+    }
+    if (page.startState === "intact") claimedPositions.set(producer, page.nextPosition);
     // A producer that has stopped finalizing also returns empty pages.
     if (page.outcomes.length === 0) session.pool.reportFailure(producer);
     return page;
@@ -143,11 +157,9 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
       : session.pool.runSecondQuery(caughtUpProducer, queryProducer));
     if (page === undefined) return;
     if (verify) await verifyTimes(session, page, account);
-    const confirmedPosition = [...claimedPositions.values()].sort(comparePositions).at(-2);
     const pageCursor = page.outcomes.at(-1)?.cursor;
-    if (pageCursor !== undefined) await checkCursorBlock(session, lastCursor);
+    if (pageCursor !== undefined || page.startState === "replaced") await checkCursorBlock(session, lastCursor);
     lastCursor = pageCursor ?? lastCursor;
-    position = getLaterPosition(pageCursor === undefined ? position : parseCursor(pageCursor), confirmedPosition);
     yield* page.outcomes;
     if (follow || !page.isCaughtUp) continue;
     if (caughtUpProducer !== undefined) return;
@@ -157,8 +169,10 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
 
 /** A restore of the cluster can replace the block of `cursor`, and put new outcomes below its position. */
 async function checkCursorBlock(session: Session, cursor: string): Promise<void> {
-  const [, height = "", , hashPrefix] = cursorPattern.exec(cursor) ?? [];
-  if (hashPrefix === undefined || !(await session.isHeaderReplaced(BigInt(height), hashPrefix))) return;
+  const position = parseCursor(cursor);
+  const { hashPrefix } = position;
+  if (hashPrefix === undefined || !(await session.isHeaderReplaced(BigInt(getCursorHeight(position)), hashPrefix)))
+    return;
   throw new LedgerError(
     "cursor_invalid",
     `the chain no longer has the block of cursor ${cursor}, as after a restore of the cluster. The outcomes of lost ` +
@@ -166,7 +180,7 @@ async function checkCursorBlock(session: Session, cursor: string): Promise<void>
   );
 }
 
-async function fetchStreamPage(
+export async function fetchStreamPage(
   session: Session,
   producer: Producer,
   start: Position,
@@ -189,7 +203,26 @@ async function fetchStreamPage(
     const receipts = await session.verifyOutcomes(producer, outcomes, response.receipts ?? { results: [], proofs: [] });
     addReceipts(producer, outcomes, receipts, account);
   }
-  return { producer, outcomes, nextPosition, isCaughtUp };
+  const hashPrefixes = new Map(response.blocks?.map(({ height, hash_prefix }) => [height, hash_prefix]));
+  for (const outcome of verify ? [] : outcomes) {
+    if (hashPrefixes.has(outcome.height)) outcome.cursor += `-${hashPrefixes.get(outcome.height)}`;
+  }
+  nextPosition.hashPrefix = hashPrefixes.get(getCursorHeight(nextPosition));
+  const startPrefix = hashPrefixes.get(getCursorHeight(start));
+  const isReplaced = startPrefix !== undefined && startPrefix !== (start.hashPrefix ?? startPrefix);
+  const isFinal = getCursorHeight(start) <= response.finalized_height;
+  return {
+    producer,
+    outcomes,
+    nextPosition,
+    isCaughtUp,
+    startState: isReplaced ? "replaced" : isFinal ? "intact" : "not_final",
+  };
+}
+
+/** Returns the height of the last block that begins before the position. */
+function getCursorHeight({ height, index }: Position): number {
+  return index === 0 ? height - 1 : height;
 }
 
 /**
@@ -295,9 +328,9 @@ function getLaterPosition(position: Position, other = position): Position {
 }
 
 function parseCursor(cursor: string): Position {
-  const [, height, index] = cursorPattern.exec(cursor) ?? [];
+  const [, height, index, hashPrefix] = cursorPattern.exec(cursor) ?? [];
   if (index === undefined) throw createArgumentError("cursor_invalid", "cursor", cursor, "HEIGHT-INDEX");
-  return { height: Number(height), index: Number(index) };
+  return { height: Number(height), index: Number(index), hashPrefix };
 }
 
 function formatCursor({ height, index }: Position): string {

@@ -1,4 +1,5 @@
 import { LedgerError, VerificationError } from "./errors.js";
+import { type FinalityProof, hashHeader, type Header } from "./format/chain.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
@@ -14,6 +15,7 @@ import {
   handoverPage,
 } from "./transport/responses.js";
 import { isHistoryUnreachable } from "./transport/retry.js";
+import { SilenceTracker } from "./transport/silence-tracker.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
 import {
   type FinalAccount,
@@ -23,6 +25,7 @@ import {
   VerifiedRecords,
   verifyAccountProof,
 } from "./verification/proofs.js";
+import { provesLoss } from "./verification/recovery.js";
 import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
 /** Only `final` is verified. The others are the producers' claims, and never show non-payment. */
@@ -53,9 +56,15 @@ const headerProbeTimeoutMs = 1000;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
-  /** The highest block that this session has verified. */
+  /** The highest block that this session has verified. It falls if a certificate proves that a restore has lost that. */
   verifiedHeight = 0;
+  /** The highest view of any epoch that this session has verified. */
+  highestView = 0n;
+  /** The last proof of `verifiedHeight`. */
+  #highestProof: FinalityProof | undefined;
   readonly #statusPageLimit: PageLimit;
+  readonly #accountSilence: SilenceTracker;
+  readonly #headerSilence: SilenceTracker;
 
   constructor(
     readonly chain: ChainVerifier,
@@ -63,6 +72,38 @@ export class Session {
     readonly timeouts: Timeouts,
   ) {
     this.#statusPageLimit = new PageLimit(statusRowCountMax, timeouts.attemptTimeoutMs);
+    this.#accountSilence = new SilenceTracker(timeouts.attemptTimeoutMs);
+    this.#headerSilence = new SilenceTracker(timeouts.attemptTimeoutMs);
+  }
+
+  #isKnownLost(proof: FinalityProof): boolean {
+    return this.#highestProof !== undefined && provesLoss(this.#highestProof, proof);
+  }
+
+  #recordProof(proof: FinalityProof): void {
+    if (this.#isKnownLost(proof)) return;
+    const { highestView } = this.chain.getTime(proof);
+    if (highestView > this.highestView) this.highestView = highestView;
+    const isRestored = this.#highestProof !== undefined && provesLoss(proof, this.#highestProof);
+    // The producer chooses the first header, so only the certified one is a lower bound for the restored chain.
+    const headers = isRestored ? proof.headers.slice(-1) : proof.headers;
+    const height = Number(headers[0]?.height);
+    if (isRestored || height > this.verifiedHeight)
+      [this.verifiedHeight, this.#highestProof] = [height, { ...proof, headers }];
+  }
+
+  /** Records the verified proof of a state. Throws if that is lost, or older than `heightMin` on the same chain. */
+  #acceptState(producer: Producer, subject: string, proof: FinalityProof, heightMin: number): void {
+    this.#recordProof(proof);
+    const expectedHeight = Math.min(heightMin, this.verifiedHeight);
+    if (this.#isKnownLost(proof))
+      throw new VerificationError(
+        "proof_invalid",
+        `${producer.url} proved ${subject} in a block that a restore has lost`,
+      );
+    if (Number(proof.headers[0]?.height) >= expectedHeight) return;
+    const message = `${producer.url} did not prove ${subject} at height ${expectedHeight} or above`;
+    throw new VerificationError("proof_invalid", message);
   }
 
   runQuery<Value>(query: (producer: Producer) => Promise<Value>): Promise<Value> {
@@ -95,9 +136,9 @@ export class Session {
     };
     const { verifiedHeight } = this;
     const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
-    const second =
-      (await this.pool.runSecondQuery(first.producer, (producer) => queryProducer(producer, 0), accountHedgeDelayMs)) ??
-      first;
+    const querySecondProducer = (other: Producer) =>
+      this.#accountSilence.runUnlessSilent(other, (producer) => queryProducer(producer, 0));
+    const second = (await this.pool.runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
     return { account, pendingStates: [first.report.pending, second.report.pending] };
   }
@@ -111,11 +152,9 @@ export class Session {
     const { currency } = report.account_proof.proof.account;
     if (findDecimalCount(this.chain, currency) === undefined) await this.#fetchRegistry(producer, 0);
     const account = await verifyAccountProof(this.chain, report.account_proof, this.#createHandoverSource(producer));
-    if (account.accountId !== accountId || account.height < heightMin) {
-      const expected = `account ${accountId} at height ${heightMin} or above`;
-      throw new VerificationError("proof_invalid", `${producer.url} did not prove ${expected}`);
-    }
-    this.verifiedHeight = Math.max(this.verifiedHeight, account.height);
+    if (account.accountId !== accountId)
+      throw new VerificationError("proof_invalid", `${producer.url} did not prove account ${accountId}`);
+    this.#acceptState(producer, `account ${accountId}`, account.proof.finality, heightMin);
     const decimalCount = getDecimalCount(this.chain, account.currency);
     return { ...account, pendingBalance: formatAmount(BigInt(report.pending.balance), decimalCount) };
   }
@@ -124,16 +163,21 @@ export class Session {
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
    * must agree unless there is only one, and a tie gives true. It is undefined if the header is pruned at every reachable producer.
    */
-  async isHeaderReplaced(height: bigint, hashPrefix: string): Promise<boolean | undefined> {
+  async isHeaderReplaced(
+    height: bigint,
+    hashPrefix: string,
+    timeoutMs = this.timeouts.timeoutMs,
+  ): Promise<boolean | undefined> {
     const queryProducer = async (producer: Producer) => {
       const request = {
         path: `/v1/blocks/${height}`,
         response: blockReport,
         timeoutMs: this.timeouts.attemptTimeoutMs,
       };
-      return { producer, isReplaced: !(await producer.sendRequest(request)).header_hash.startsWith(hashPrefix) };
+      const report = await this.#headerSilence.trackRequest(producer, producer.sendRequest(request));
+      return { producer, isReplaced: !report.header_hash.startsWith(hashPrefix) };
     };
-    const first = await this.pool.runOptionalQuery(this.timeouts.timeoutMs, queryProducer);
+    const first = await this.pool.runOptionalQuery(timeoutMs, queryProducer);
     if (first === undefined) return undefined;
     let disagreementCount = 0;
     const confirmAnswer = async (producer: Producer) => {
@@ -141,9 +185,19 @@ export class Session {
       disagreementCount++;
       throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
     };
-    const confirmation = await this.pool.runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs);
+    const confirmation = await this.pool.runSecondQuery(
+      first.producer,
+      (producer) => this.#headerSilence.runUnlessSilent(producer, confirmAnswer),
+      accountHedgeDelayMs,
+    );
     if (confirmation !== undefined || disagreementCount === 0) return first.isReplaced;
     return disagreementCount === 1 || !first.isReplaced;
+  }
+
+  /** The same for the first header of the verified `proof`, also while the restored chain is lower. */
+  async isProofLost(proof: FinalityProof, timeoutMs?: number): Promise<boolean | undefined> {
+    const header = proof.headers[0] as Header;
+    return this.#isKnownLost(proof) || this.isHeaderReplaced(BigInt(header.height), hashHeader(header), timeoutMs);
   }
 
   /** Returns "unreachable" if no producer serves the header at `height`, but not all of them deny having it. */
@@ -163,24 +217,19 @@ export class Session {
     const timeoutMs = this.timeouts.attemptTimeoutMs;
     const proof = await producer.sendRequest({ path: "/v1/registry", response: registryProofCodec, timeoutMs });
     const registry = await verifyRegistryProof(this.chain, proof, this.#createHandoverSource(producer));
-    if (registry.height < heightMin) {
-      throw new VerificationError(
-        "proof_invalid",
-        `${producer.url} did not prove the registry at height ${heightMin} or above`,
-      );
-    }
-    this.verifiedHeight = Math.max(this.verifiedHeight, registry.height);
+    this.#acceptState(producer, "the registry", proof.finality, heightMin);
     return registry;
   }
 
   /** Returns one producer's unverified claim. */
   #fetchAccountReport(producer: Producer, accountId: number, firstNonce?: bigint) {
-    return producer.sendRequest({
+    const request = producer.sendRequest({
       path: `/v1/accounts/${accountId}`,
       query: { first_nonce: firstNonce?.toString() },
       response: accountReport,
       timeoutMs: this.timeouts.attemptTimeoutMs,
     });
+    return this.#accountSilence.trackRequest(producer, request);
   }
 
   async fetchStatus(sender: number, nonce: bigint): Promise<TransactionStatus> {
@@ -312,6 +361,7 @@ export class Session {
       const group = proofs.slice(blocks.length, blocks.length + Math.min(blocks.length + 1, concurrentProofCountMax));
       blocks.push(...(await Promise.all(group.map((proof) => VerifiedRecords.verifyProof(this.chain, proof, source)))));
     }
+    for (const { finality } of proofs) this.#recordProof(finality);
     return results.map((result, index) => {
       if (result.status !== "final" && result.status !== "conflict") return undefined;
       const key = keys[index] as NonceKey;
@@ -321,9 +371,7 @@ export class Session {
         const message = `${producer.url} returned no receipt for nonce ${key.nonce} of account ${key.sender}`;
         throw new VerificationError("response_invalid", message);
       }
-      const outcome = block.extractOutcome(result.record_index ?? -1, transaction);
-      this.verifiedHeight = Math.max(this.verifiedHeight, outcome.height);
-      return outcome;
+      return block.extractOutcome(result.record_index ?? -1, transaction);
     });
   }
 

@@ -5,12 +5,12 @@ import { copyFileSync, readFileSync, renameSync, rmSync, statSync, writeFileSync
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 
 import { open } from "lmdb";
 
 import { FileStore } from "../src/index.js";
 import { createTemporaryDirectory, runProgram } from "./support/cluster.js";
-import { expectKnownFailure } from "./support/known-failure.js";
 import { WorkerGroup } from "./support/workers.js";
 
 function createStoreDirectory(context: TestContext) {
@@ -111,7 +111,7 @@ test("a store refuses every call once its data file is replaced, but not its who
   await assert.rejects(store.reserveNonces("wallet", requests, 0n), error);
   await assert.rejects(store.findReservations("wallet", ["a"]), error);
   await assert.rejects(store.getNextNonce("wallet"), error);
-  assert.throws(() => [...store.listReservations("wallet")], error);
+  await assert.rejects(store.listReservations("wallet")[Symbol.asyncIterator]().next(), error);
 
   renameSync(otherDirectory, `${otherDirectory}.old`);
   renameSync(directory, otherDirectory);
@@ -154,7 +154,7 @@ test("a process that exits during a reservation terminates, and releases the sto
 
 test("a thread that is terminated during a reservation releases the store", async (context) => {
   const directory = createStoreDirectory(context);
-  // The store reads `operation` inside its transaction.
+  // A store in this thread would read `operation` inside its transaction.
   const threadScript = `const { parentPort, workerData } = await import("node:worker_threads");
     const { FileStore } = await import("${new URL("../src/index.js", import.meta.url).href}");
     const request = { idempotencyKey: "a", get operation() { parentPort.postMessage("locked"); for (;;); } };
@@ -174,9 +174,63 @@ test("a thread that is terminated during a reservation releases the store", asyn
     () => "opened",
     (error: unknown) => ((error as { killed?: boolean }).killed ? "timed out" : assert.fail(error as Error)),
   );
-  expectKnownFailure("lmdb deadlocks in the cleanup of a thread that has a synchronous transaction", () => {
-    assert.equal(result, "opened");
+  assert.equal(result, "opened");
+});
+
+test("threads that are terminated while they open and commit lose no reservation, and leave no process", async (context) => {
+  const threadScript = `const { parentPort, workerData } = await import("node:worker_threads");
+    const { FileStore } = await import("${new URL("../src/index.js", import.meta.url).href}");
+    parentPort.postMessage(0n);
+    const store = new FileStore(workerData);
+    for (;;) {
+      const requests = Array.from({ length: 500 }, () => ({ idempotencyKey: String(Math.random()), operation: "00" }));
+      parentPort.postMessage((await store.reserveNonces("wallet", requests, 0n)).at(-1).nonce + 1n);
+    }`;
+  const script = `const { Worker } = await import("node:worker_threads");
+    const threadUrl = new URL(${JSON.stringify(`data:text/javascript,${encodeURIComponent(threadScript)}`)});
+    for (let index = 0; index < 8; index++) {
+      const thread = new Worker(threadUrl, { workerData: process.argv[1], execArgv: [] });
+      let nextNonce = 0n;
+      await new Promise((resolve) => thread.on("message", (nonce) => (nextNonce = nonce) >= index % 4 && resolve()));
+      await new Promise((resolve) => setTimeout(resolve, 3 * index));
+      await thread.terminate();
+      console.log((await store.getNextNonce("wallet")) >= nextNonce);
+      await store.reserveNonces("other", [], 0n);
+    }`;
+  // A remaining store process would keep the standard error open.
+  const { stdout, stderr } = await runProgram(
+    process.execPath,
+    createScriptArguments(createStoreDirectory(context), script),
+    {
+      timeout: 120_000,
+      killSignal: "SIGKILL",
+    },
+  );
+  assert.deepEqual([stdout, stderr], ["true\n".repeat(8), ""]);
+});
+
+test("a thread reads, writes and refuses what the main thread does, and ends without closing its store", async (context) => {
+  const [directory, damagedDirectory] = [createStoreDirectory(context), createStoreDirectory(context)];
+  const damaged = open<string, string>({ path: damagedDirectory, noSubdir: false, encoding: "string" });
+  damaged.putSync("format_version", "9");
+  await damaged.close();
+  const keys = ["\ud800", "\u2028\n", "absent"];
+  const threadScript = `const { parentPort, workerData: [directory, damagedDirectory, keys] } = await import("node:worker_threads");
+    const { FileStore } = await import("${new URL("../src/index.js", import.meta.url).href}");
+    const store = new FileStore(directory);
+    await store.reserveNonces("wallet", keys.slice(0, 2).map((idempotencyKey) => ({ idempotencyKey, operation: "00" })), 7n);
+    const results = [await store.findReservations("wallet", keys), await store.getNextNonce("wallet")];
+    for await (const page of store.listReservations("wallet")) results.push(page.length);
+    await new FileStore(directory).close();
+    try { new FileStore(damagedDirectory); } catch (error) { results.push(error.code); }
+    parentPort.postMessage(results);`;
+  const thread = new Worker(new URL(`data:text/javascript,${encodeURIComponent(threadScript)}`), {
+    workerData: [directory, damagedDirectory, keys],
   });
+  const [message, exitCode] = await Promise.all([once(thread, "message"), once(thread, "exit")]);
+  const reservations = [{ operation: "00", nonce: 7n }, { operation: "00", nonce: 8n }, undefined];
+  assert.deepEqual([message, exitCode], [[[reservations, 9n, 2, "store_invalid"]], [0]]);
+  assert.deepEqual(await new FileStore(directory).findReservations("wallet", keys), reservations);
 });
 
 test("a commit that cannot be written rejects only its own promise, and later ones succeed", async (context) => {

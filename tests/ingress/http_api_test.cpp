@@ -120,6 +120,25 @@ TEST_F(HttpApiTest, StreamContinuesPastAPageOfEmptyBlocks) {
   EXPECT_TRUE(take_body(200).at("outcomes").as_array().empty());
 }
 
+TEST_F(HttpApiTest, StreamRefusesTheCursorOfAnotherChain) {
+  commit_block({make_transfer()});
+  run_for(10s);
+  const json::value page = get("/v1/outcomes", 200);
+  const std::string hash_prefix(page.at("blocks").as_array().back().at("hash_prefix").as_string());
+  EXPECT_EQ(page.at("next_cursor"), "2-0");
+  EXPECT_EQ(page.at("resume_cursor").as_string(), "2-0-" + hash_prefix);
+  const auto resume_stream = [&](const std::string& cursor, unsigned expected_status) {
+    send({"GET", "/v1/outcomes", {{"cursor", cursor}}});
+    return take_body(expected_status);
+  };
+  for (const std::string position : {"1-1-", "2-0-"}) {
+    EXPECT_EQ(resume_stream(position + hash_prefix, 200).at("resume_cursor"), page.at("resume_cursor"));
+    for (const char* invalid_prefix : {"0123456789abcdef", "", "7"})
+      expect_problem(resume_stream(position + invalid_prefix, 400), "parameter_invalid", false);
+  }
+  expect_problem(resume_stream("3-0-" + hash_prefix, 404), "not_found", true);
+}
+
 TEST_F(HttpApiTest, TimeoutWaitsForTheReceiptOfAFinalRow) {
   post(make_transfer(), {{"wait", "final"}, {"timeout_ms", "150"}});
   scheduler->pause_queue("receipts");

@@ -64,19 +64,28 @@ export class ProducerPool {
     }
   }
 
-  /** Like `runQuery`, but returns undefined once `isHistoryUnreachable` accepts the errors of a round of attempts. */
+  /**
+   * Like `runQuery`, but returns undefined once `isHistoryUnreachable` accepts the errors of a round of attempts. With
+   * `firstProducer`, it asks only the others, and also returns undefined if there are none.
+   */
   async runOptionalQuery<Value>(
     timeoutMs: number,
     query: (producer: Producer) => Promise<Value>,
+    firstProducer?: Producer,
   ): Promise<Value | undefined> {
     const retryState = this.createRetryState(timeoutMs);
     for (let roundCount = 1; ; roundCount++) {
       const errors: Error[] = [];
-      for (const producer of this.#listProducers(this.#currentIndex)) {
+      for (const producer of this.#listProducers(
+        firstProducer === undefined ? this.#currentIndex : this.#secondIndex,
+      )) {
+        if (producer === firstProducer) continue;
         this.#checkOpen();
+        if (firstProducer !== undefined) this.#secondIndex = this.#producers.indexOf(producer);
         try {
           return await query(producer);
         } catch (error) {
+          if (error instanceof LedgerError && error.code === "unreachable") this.reportFailure(producer);
           errors.push(toError(error));
         }
       }

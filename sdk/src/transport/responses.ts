@@ -7,6 +7,7 @@ import {
   createJsonError,
   currencyCode,
   defineEnumeration,
+  defineFixedBytes,
   defineListParser,
   defineOptionalParser,
   defineResponse,
@@ -90,6 +91,10 @@ export type OutcomeEntry = ValueOf<typeof outcomeEntry>;
 export const outcomePage = defineResponse({
   outcomes: defineListParser(outcomeEntry),
   next_cursor: text,
+  /** Absent before version 0.2.1. */
+  blocks: defineOptionalParser(
+    defineListParser(defineResponse({ height: safeInteger, hash_prefix: defineFixedBytes(8) })),
+  ),
   finalized_height: safeInteger,
   receipts: defineOptionalParser(batchResponse),
 });

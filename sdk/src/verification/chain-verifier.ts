@@ -12,6 +12,7 @@ import {
 import { applyMembershipDelta, hashMembership, type Membership } from "../format/membership.js";
 import { createArgumentError } from "../format/text.js";
 import { verifyCertificate, verifyFinalityLinkage } from "./finality.js";
+import type { ChainTime } from "./recovery.js";
 
 /** Returns some consecutive hand-overs from `firstEpoch` on, or none if it has no more. They are not trusted. */
 export type HandoverSource = (firstEpoch: number) => Promise<Handover[]>;
@@ -68,6 +69,15 @@ export class ChainVerifier {
   /** Returns the hand-overs that lead to the epoch of a verified `proof`. */
   listHandovers(proof: FinalityProof): Handover[] {
     return this.#epochs.slice(0, Number(proof.certificate.vote.epoch) + 1).flatMap(({ handover }) => handover ?? []);
+  }
+
+  /** Each epoch has its own views, so `highestView` includes the last view of each epoch before the verified `proof`. */
+  getTime(proof: FinalityProof): ChainTime {
+    const views = [proof, ...this.listHandovers(proof).map(({ finality }) => finality)].map(({ certificate }) =>
+      BigInt(certificate.vote.rank.view),
+    );
+    const highestView = views.reduce((left, right) => (left > right ? left : right));
+    return { timestampMs: BigInt((proof.headers[0] as Header).timestamp_ms), highestView };
   }
 
   /**

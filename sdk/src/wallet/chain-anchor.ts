@@ -2,20 +2,22 @@
 // a log of anchors: headers at or above every receipt that its records rest on. If the chain lacks the last one, the
 // store starts a new generation, in which only its reservations and signed transactions remain.
 
-import { hashHeader, type Header } from "../format/chain.js";
+import { type FinalityProof, hashHeader, type Header } from "../format/chain.js";
 import type { Session } from "../session.js";
+import { type ChainTime, hasRecoverySince } from "../verification/recovery.js";
 import { StaleViewError, type StoreView } from "./store-view.js";
 
-export interface Anchor {
+export interface Anchor extends ChainTime {
   /** The position in the log, from 1. */
   index: number;
   generation: number;
   height: bigint;
-  timestampMs: bigint;
   headerHash: string;
   /** The last earlier anchor whose header no reachable producer had, and which remains to be checked, or 0. */
   uncheckedIndex: number;
 }
+
+type AnchoredBlock = ChainTime & Pick<Anchor, "height" | "headerHash">;
 
 const probeOffsets = Array.from({ length: 24 }, (_, exponent) => 2 ** exponent);
 /** A restore and a recovery of the cluster take longer, so a check of this age still holds. */
@@ -40,31 +42,33 @@ export async function loadAnchor(view: StoreView): Promise<Anchor | undefined> {
 }
 
 /**
- * Anchors the store at `header`, a recent one, if its chain has `anchor`. Otherwise starts a generation, and throws
- * `StaleViewError`. Returns false if `header` is too old to decide that. Must complete before the store records anything
- * about the transactions up to `header`.
+ * Anchors the store at the header of `proof`, a recent one, if its chain has `anchor`. If that is lost, or pruned since
+ * a recovery, starts a generation, and throws `StaleViewError`. Returns false if the header is too old to decide that.
+ * Must complete before the store records anything about the transactions up to the header.
  */
 export async function verifyAnchor(
   session: Session,
   view: StoreView,
   anchor: Anchor | undefined,
-  header: Header,
+  proof: FinalityProof,
 ): Promise<boolean> {
+  const header = proof.headers[0] as Header;
+  const block = describeBlock(session, proof);
   let uncheckedIndex = anchor?.uncheckedIndex ?? 0;
   if (anchor !== undefined && anchor.headerHash !== hashHeader(header)) {
     const isAbove = BigInt(header.height) > anchor.height;
     // A header that is lower and yet later is of another chain.
     if (BigInt(header.height) < anchor.height && BigInt(header.timestamp_ms) <= anchor.timestampMs) return false;
     const isReplaced = !isAbove || (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
-    if (isReplaced === true) await startGeneration(view, anchor, header);
+    if (isReplaced ?? hasRecoverySince(anchor, block.highestView)) await startGeneration(view, anchor, block);
     if (isReplaced === undefined) uncheckedIndex = anchor.index;
   }
   for (;;) {
     checkGeneration(view);
     if (view.anchor !== undefined && view.anchor.height >= BigInt(header.height)) return true;
     // A successor of `anchor` can be of a lost block, so it needs its own check.
-    if (view.anchor !== anchor) return verifyAnchor(session, view, view.anchor, header);
-    await appendAnchor(view, { ...describeHeader(header), generation: view.generation ?? 0, uncheckedIndex });
+    if (view.anchor !== anchor) return verifyAnchor(session, view, view.anchor, proof);
+    await appendAnchor(view, { ...block, generation: view.generation ?? 0, uncheckedIndex });
   }
 }
 
@@ -75,12 +79,11 @@ export async function verifyAnchor(
 export async function anchorProof(
   session: Session,
   view: StoreView,
-  proof: { finality: { headers: readonly Header[] } },
+  { finality }: { finality: FinalityProof },
 ): Promise<void> {
-  const header = proof.finality.headers[0] as Header;
-  const { height, headerHash } = describeHeader(header);
-  await verifyAnchor(session, view, view.anchor, header);
-  if (view.anchor?.headerHash !== headerHash && (await session.isHeaderReplaced(height, headerHash))) discardView(view);
+  await verifyAnchor(session, view, view.anchor, finality);
+  const isAnchor = view.anchor?.headerHash === hashHeader(finality.headers[0] as Header);
+  if (!isAnchor && (await session.isProofLost(finality))) discardView(view);
 }
 
 /**
@@ -94,15 +97,17 @@ export async function confirmAnchor(session: Session, view: StoreView, accountId
   const startTimeMs = Date.now();
   if (anchor === undefined || Math.abs(startTimeMs - view.anchorCheckTimeMs) < anchorCheckAgeMaxMs) return;
   // This waits for a recovery to end. Until then, producers can deny having any header.
-  const header = (await session.fetchAccount(accountId)).proof.finality.headers[0] as Header;
-  if (hashHeader(header) !== anchor.headerHash && (await session.isHeaderReplaced(anchor.height, anchor.headerHash))) {
-    discardView(view);
+  const block = describeBlock(session, (await session.fetchAccount(accountId)).proof.finality);
+  if (block.height < anchor.height && hasRecoverySince(anchor, block.highestView)) discardView(view);
+  if (block.headerHash !== anchor.headerHash) {
+    const isReplaced = await session.isHeaderReplaced(anchor.height, anchor.headerHash);
+    if (isReplaced ?? hasRecoverySince(anchor, block.highestView)) discardView(view);
   }
   view.anchorCheckTimeMs = startTimeMs;
 }
 
 /** Checks the anchors that were replaced unchecked, as while an archive was down. Throws like `verifyAnchor`. */
-export async function verifyUncheckedAnchors(session: Session, view: StoreView, header: Header): Promise<void> {
+export async function verifyUncheckedAnchors(session: Session, view: StoreView, proof: FinalityProof): Promise<void> {
   for (let last = view.anchor; last !== undefined && last.uncheckedIndex !== 0; last = view.anchor) {
     const [record] = await view.findReservations(`${view.walletId}/anchors`, [String(last.uncheckedIndex)]);
     if (record === undefined) return;
@@ -112,7 +117,7 @@ export async function verifyUncheckedAnchors(session: Session, view: StoreView, 
     const isReplaced =
       availability === "available" && (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
     if (isReplaced === undefined) return;
-    if (isReplaced) await startGeneration(view, anchor, header);
+    if (isReplaced) await startGeneration(view, anchor, describeBlock(session, proof));
     checkGeneration(view);
     const current = view.anchor as Anchor;
     if (current.uncheckedIndex === anchor.index)
@@ -121,14 +126,15 @@ export async function verifyUncheckedAnchors(session: Session, view: StoreView, 
   }
 }
 
-async function startGeneration(view: StoreView, { generation }: Anchor, header: Header): Promise<void> {
+async function startGeneration(view: StoreView, { generation }: Anchor, block: AnchoredBlock): Promise<void> {
   while (view.anchor?.generation === generation) {
-    await appendAnchor(view, { ...describeHeader(header), generation: generation + 1, uncheckedIndex: 0 });
+    await appendAnchor(view, { ...block, generation: generation + 1, uncheckedIndex: 0 });
   }
 }
 
-function describeHeader(header: Header) {
-  return { height: BigInt(header.height), timestampMs: BigInt(header.timestamp_ms), headerHash: hashHeader(header) };
+function describeBlock(session: Session, proof: FinalityProof): AnchoredBlock {
+  const header = proof.headers[0] as Header;
+  return { ...session.chain.getTime(proof), height: BigInt(header.height), headerHash: hashHeader(header) };
 }
 
 /** If another worker has taken the next index, the view advances to the end of the log instead. */
@@ -138,7 +144,7 @@ async function appendAnchor(view: StoreView, anchor: Omit<Anchor, "index">): Pro
   const operation =
     [anchor.generation, anchor.height, anchor.timestampMs].map(formatNumber).join("") +
     anchor.headerHash +
-    formatNumber(anchor.uncheckedIndex);
+    [anchor.uncheckedIndex, anchor.highestView].map(formatNumber).join("");
   const request = { idempotencyKey: String(index), operation };
   const [record] = await view.reserveNonces(`${view.walletId}/anchors`, [request], 0n);
   if (record?.operation === operation) adoptAnchor(view, index, operation);
@@ -159,6 +165,7 @@ function parseAnchor(index: number, value: string): Anchor {
     timestampMs: parseNumber(2 * digitCount),
     headerHash: value.slice(3 * digitCount, hashEnd),
     uncheckedIndex: Number(parseNumber(hashEnd)),
+    highestView: parseNumber(hashEnd + digitCount),
   };
 }
 
@@ -166,7 +173,7 @@ function checkGeneration(view: StoreView): void {
   if ((view.anchor?.generation ?? 0) !== view.generation) discardView(view);
 }
 
-function discardView(view: StoreView): never {
+export function discardView(view: StoreView): never {
   view.isStale = true;
   throw new StaleViewError();
 }

@@ -1,5 +1,4 @@
 import { LedgerError } from "../errors.js";
-import type { Header } from "../format/chain.js";
 import { encodeOperation, getLastNonce } from "../format/ledger.js";
 import { type Session, statusRowCountMax } from "../session.js";
 import { isHistoryUnavailable } from "../transport/retry.js";
@@ -92,9 +91,9 @@ export class ExternalHistory {
       const account = options.waitsForPending
         ? await this.#waitForPendingNonces(view)
         : (await session.fetchRecentAccount(accountId)).account;
-      const header = account.proof.finality.headers[0] as Header;
-      if (await verifyAnchor(session, view, anchor, header)) {
-        await verifyUncheckedAnchors(session, view, header);
+      const { finality } = account.proof;
+      if (await verifyAnchor(session, view, anchor, finality)) {
+        await verifyUncheckedAnchors(session, view, finality);
         view.anchorCheckTimeMs = startTimeMs;
         return account;
       }

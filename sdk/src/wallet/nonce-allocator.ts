@@ -83,10 +83,15 @@ export class NonceAllocator {
           this.#processBatch(view, attempts, retryState, ownTurn),
         );
       }
+      await this.windowOwner.fenceLostClaims(view, usedRanges);
       // Assigning precedes the fence, so that a worker that starts meanwhile does not cancel these nonces.
       await this.#assignNonces(view, unassigned, usedRanges, retryState, turn);
       results = await this.#readResults(view, intents, usedRanges);
     }
+
+    // The receipt of a claim can be the first proof of a recovery.
+    if (results.some(({ isSignable, isUsed }) => isSignable && !isUsed))
+      await this.windowOwner.fenceLostClaims(view, usedRanges);
 
     const nonces = results.flatMap(({ reservation, isSignable }) =>
       isSignable && reservation ? reservation.nonce : [],
@@ -106,10 +111,10 @@ export class NonceAllocator {
     const isReplacedByHash = new Map<string, boolean | undefined>();
     for (const attempt of attempts) {
       if (attempt.conflict === undefined) continue;
-      const header = attempt.conflict.outcome.receipt.proof.finality.headers[0] as Header;
-      const hash = hashHeader(header);
+      const { finality } = attempt.conflict.outcome.receipt.proof;
+      const hash = hashHeader(finality.headers[0] as Header);
       if (!isReplacedByHash.has(hash))
-        isReplacedByHash.set(hash, await this.dependencies.session.isHeaderReplaced(BigInt(header.height), hash));
+        isReplacedByHash.set(hash, await this.dependencies.session.isProofLost(finality));
       if (isReplacedByHash.get(hash) === true) delete attempt.conflict;
     }
   }

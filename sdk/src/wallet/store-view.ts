@@ -28,6 +28,8 @@ export class StoreView implements PaymentStore {
   ownedWindow: bigint | undefined;
   /** The sequence number of the first claim id that this view stored. */
   firstClaimSequence: bigint | undefined;
+  /** The claims that a recovery up to this time may have lost are fenced. No restore of the store changes that. */
+  fencedRecoveryTimeMs = 0n;
   /** The last anchor that this view has seen. */
   anchor: Anchor | undefined;
   /** The `Date.now()` at the start of the last check that found the anchor on the chain. */
@@ -123,7 +125,9 @@ export function getView(store: PaymentStore, walletId: string): StoreView {
   const views = viewsByStore.get(store) ?? new Map<string, StoreView>();
   let view = views.get(walletId);
   if (view === undefined || view.isStale) {
+    const fencedRecoveryTimeMs = view?.fencedRecoveryTimeMs ?? 0n;
     view = new StoreView(store, walletId);
+    view.fencedRecoveryTimeMs = fencedRecoveryTimeMs;
     viewsByStore.set(store, views.set(walletId, view));
   }
   return view;

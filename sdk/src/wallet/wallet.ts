@@ -1,5 +1,4 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
-import { hashHeader, type Header } from "../format/chain.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { encodeOperation, type Transaction } from "../format/ledger.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
@@ -20,10 +19,12 @@ import {
   type SupplyRequest,
 } from "./currency-requests.js";
 import { CurrencyCache } from "./currency-cache.js";
+import { lockDeal } from "./deal-lock.js";
 import { DealSearch } from "./deal-search.js";
 import { ExternalHistory, type WalletDependencies } from "./external-history.js";
 import { type ExternalTransaction, findByReference } from "./external-index.js";
 import { getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
+import { findLostProofs } from "./lost-outcomes.js";
 import { NonceAllocator, type ReservationAttempt, type ReservationResult } from "./nonce-allocator.js";
 import { findRange, mergeRanges, skippedNonceEndMax } from "./nonce-gaps.js";
 import { OutcomeReader } from "./outcome-reader.js";
@@ -169,7 +170,7 @@ export class Wallet {
     const { recordingFailureCount } = firstView;
     const rows = intents.entries();
     const progress: BatchProgress = { lastOutcomeTimeMs: 0 };
-    const { timeoutMs } = this.#session.timeouts;
+    const { timeoutMs, attemptTimeoutMs } = this.#session.timeouts;
     const deadline = new Deadline(timeoutMs, progress);
     let failure: Error | undefined;
     const executeRows = async () => {
@@ -186,41 +187,22 @@ export class Wallet {
     };
     await Promise.all(Array.from({ length: Math.min(intents.length, activeRowCountMax) }, executeRows));
     // The detection of a restore of the cluster makes the view stale.
-    if (firstView.isStale) await this.#replaceLostOutcomes(intents, results);
-    else if (firstView.recordingFailureCount > recordingFailureCount && !deadline.isExpired())
-      await this.#replaceLostOutcomes(intents, results, deadline);
-    return results;
-  }
-
-  /** Makes each row unresolved whose block the producers report as replaced. Without an answer, its receipt counts. */
-  async #replaceLostOutcomes(
-    intents: Intent[],
-    results: (FinalOutcome | UnresolvedRow)[],
-    deadline?: Deadline,
-  ): Promise<void> {
-    const isReplacedByHash = new Map<string, boolean | undefined>();
-    for (const [index, row] of results.entries()) {
-      if (row.status !== "final") continue;
-      const hash = hashHeader(row.receipt.proof.finality.headers[0] as Header);
-      try {
-        if (!isReplacedByHash.has(hash)) {
-          let query = this.#session.isHeaderReplaced(BigInt(row.height), hash);
-          // An outage must not extend the batch beyond `deadline`. One answer shows that there is none.
-          if (deadline !== undefined && isReplacedByHash.size === 0)
-            query = deadline.limitPromise(query, () => new Error("isHeaderReplaced timed out"));
-          isReplacedByHash.set(hash, await query);
-        }
-      } catch {
-        // Each further query could take another `timeoutMs`.
-        return;
-      }
-      if (isReplacedByHash.get(hash) !== true) continue;
-      const cause = new Error(`a restore of the cluster lost block ${row.height}, which had its outcome`);
-      results[index] = {
-        status: "unresolved",
-        error: new UnresolvedError((intents[index] as Intent).idempotencyKey, cause),
-      };
-    }
+    const { isStale } = firstView;
+    if (!isStale && failure === undefined && firstView.recordingFailureCount === recordingFailureCount) return results;
+    const errors = await findLostProofs(
+      this.#session,
+      results.flatMap((row) => (row.status === "final" ? row.receipt.proof.finality : [])),
+      {
+        timeoutMs: deadline.isExpired() ? attemptTimeoutMs : timeoutMs,
+        hasFailed: failure !== undefined,
+        checksEachBlock: isStale,
+      },
+    );
+    return results.map((row, index) => {
+      const cause = row.status === "final" ? errors.get(row.receipt.proof.finality) : undefined;
+      if (cause === undefined) return row;
+      return { status: "unresolved", error: new UnresolvedError((intents[index] as Intent).idempotencyKey, cause) };
+    });
   }
 
   /** Applies all legs or none. A cosigner may be asked again, for a later expiry height or after a lost nonce. */
@@ -374,6 +356,7 @@ export class Wallet {
         this.#turnQueue.createContentionError() ??
         this.#windowOwner.createContentionError() ??
         this.#externalHistory.createImportError() ??
+        this.#dealSearch.createSearchError(intent) ??
         retryState.createTimeoutError(),
     );
     const outcome = await execution.catch((error: unknown) => {
@@ -386,6 +369,7 @@ export class Wallet {
   /** Returns an error if the request is refused, and throws one if its outcome is unknown. */
   async #findOutcome(intent: Intent, retryState: RetryState): Promise<FinalOutcome | LedgerError> {
     const attempt: ReservationAttempt = { intent, lostNonceCount: 0 };
+    let lateDealError: LedgerError | undefined;
     for (;;) {
       const result = await this.#reservationBatcher.processItem(attempt, retryState);
       const { reservation, external } = result;
@@ -394,14 +378,19 @@ export class Wallet {
       }
       try {
         const needsSignature = result.isSignable && !result.isUsed;
-        const dealError = needsSignature ? await this.#dealSearch.findDuplicate(result.view, intent) : undefined;
+        const dealError = needsSignature
+          ? (lateDealError ?? (await this.#dealSearch.findDuplicate(result.view, intent)))
+          : undefined;
+        lateDealError = undefined;
         const isSignable = result.isSignable && dealError === undefined;
         const outcome = await this.#consumeReservation(attempt, { ...result, isSignable }, retryState);
         if (outcome !== undefined) return outcome;
         if (dealError !== undefined) return dealError;
         if (external !== undefined) return await this.#resolveExternalMatch(intent, external, retryState);
       } catch (error) {
-        if (!(error instanceof StaleViewError)) throw error;
+        // An earlier transaction with the nonce may be in flight, so the refusal must await its cancellation.
+        if (error instanceof LedgerError && error.code === "possible_duplicate") lateDealError = error;
+        else if (!(error instanceof StaleViewError)) throw error;
       }
       retryState.checkDeadline();
     }
@@ -417,7 +406,12 @@ export class Wallet {
     const { intent } = attempt;
     const { nonce } = reservation;
     let signature: string | undefined;
-    const recordTransaction = (transaction: Transaction) => {
+    const recordTransaction = async (transaction: Transaction) => {
+      // Another attempt of a deal can start or execute while the cosigners sign.
+      const dealError =
+        (await this.#dealSearch.findDuplicate(view, intent)) ??
+        (await lockDeal(this.#session, view, intent, transaction));
+      if (dealError !== undefined) throw dealError;
       ({ signature } = transaction);
       return this.#recordingBatcher.processItem({ view, transaction });
     };

@@ -13,7 +13,8 @@ import { getLastNonce } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { RetryState } from "../transport/retry.js";
 import type { FinalOutcome } from "../verification/proofs.js";
-import { anchorProof } from "./chain-anchor.js";
+import { getRecoveryTimeMs } from "../verification/recovery.js";
+import { anchorProof, discardView } from "./chain-anchor.js";
 import type { WalletDependencies } from "./external-history.js";
 import {
   fetchUsedRanges,
@@ -39,6 +40,10 @@ export const firstClaimNonce = 0x7a5dn << 48n;
 export const claimNonces: UsedRange = { first: firstClaimNonce, last: firstClaimNonce + windowCount - 1n };
 /** A cancellation with a lower expiry height skips its last window too. */
 const claimIdMin = 2n ** 62n;
+/** After a recovery, so many unclaimed windows are cancelled. */
+const lostWindowCountMax = 1024n;
+/** In 2004. View changes alone do not reach the view floor of this time. */
+const recoveryTimeMinMs = 2n ** 40n;
 const backoffMinMs = 250;
 const backoffMaxMs = 4000;
 
@@ -69,7 +74,7 @@ export class WindowOwner {
         if (selectWindow(ownedWindow) === ownedWindow) return getWindowRange(ownedWindow);
         retryState.checkDeadline();
 
-        const endWindow = (findRange(usedRanges, firstClaimNonce)?.last ?? firstClaimNonce - 1n) + 1n - firstClaimNonce;
+        const endWindow = findFirstUnclaimedWindow(usedRanges);
         const window = selectWindow(endWindow);
         this.#checkWindow(endWindow, window);
         const isLastClaimKnown = endWindow - 1n <= getMaximum(ownedWindow, claim?.window ?? -1n);
@@ -112,6 +117,25 @@ export class WindowOwner {
       }
       window = range.last / windowSize + 1n;
     }
+  }
+
+  /**
+   * A restore of the cluster can lose claims, while the transactions in their windows stay valid. So after a recovery, the
+   * next windows are cancelled before any claim or request. Throws `StaleViewError` if `usedRanges` precedes that.
+   */
+  async fenceLostClaims(view: StoreView, usedRanges: UsedRange[]): Promise<void> {
+    const { session, submitter, firstNonce } = this.dependencies;
+    const recoveryTimeMs = getRecoveryTimeMs(session.highestView);
+    if (recoveryTimeMs <= getMaximum(view.fencedRecoveryTimeMs, recoveryTimeMinMs)) return;
+    const endWindow = findFirstUnclaimedWindow(usedRanges);
+    const claim = endWindow === 0n ? undefined : await this.#fetchClaim(endWindow - 1n);
+    const claimTimeMs = claim === undefined ? 0n : session.chain.getTime(claim.receipt.proof.finality).timestampMs;
+    const first = getMaximum(endWindow * windowSize, firstNonce);
+    const range = { first, last: (first / windowSize + lostWindowCountMax) * windowSize - 1n };
+    const needsFence = claimTimeMs < recoveryTimeMs && subtractRanges([range], usedRanges).length > 0;
+    if (needsFence) await submitter.cancelUnusedNonces(range, (gaps) => Promise.resolve(gaps));
+    view.fencedRecoveryTimeMs = getMaximum(claimTimeMs, recoveryTimeMs);
+    if (needsFence) discardView(view);
   }
 
   /** Returns the explanation of a timeout, if another store's claims are the cause. */
@@ -158,6 +182,10 @@ export class WindowOwner {
     const outcome = await session.fetchOptionalOutcome(accountId, firstClaimNonce + window);
     return outcome && decodeClaim(outcome);
   }
+}
+
+function findFirstUnclaimedWindow(usedRanges: readonly UsedRange[]): bigint {
+  return (findRange(usedRanges, firstClaimNonce)?.last ?? firstClaimNonce - 1n) + 1n - firstClaimNonce;
 }
 
 export function getWindowRange(firstWindow: bigint, endWindow = firstWindow + 1n): UsedRange {

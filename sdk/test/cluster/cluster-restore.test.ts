@@ -12,7 +12,7 @@ import {
 } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
-import { startMockProducer } from "../support/mock-producer.js";
+import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import {
   assertPaidTotal,
   createHookedSigner,
@@ -35,7 +35,7 @@ class ListingStore extends MemoryStore {
   }
 }
 
-// Each test has its own account. The first two tests run while the restored chain is lower than the lost one.
+// Each test has its own account. The first three tests run while the restored chain is lower than the lost one.
 void describe("a store that has seen blocks which a restore of the cluster lost", () => {
   const cluster = new Cluster();
   const stores = new Map<number, MemoryStore>();
@@ -44,6 +44,13 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   let runningClient: Client;
   let runningStream: AsyncGenerator<StreamedOutcome>;
   let lostCursor: string;
+  let unverifiedCursor: string;
+  let httpCursor: string;
+  let idleStreamOutcome: Promise<IteratorResult<StreamedOutcome>>;
+  let isIdleStreamBlocked = false;
+  let lowerChainWallet: Wallet;
+  let distantTransaction: Transaction;
+  const cleanups: (() => void)[] = [];
   let inFlightPayment: Promise<unknown>;
   let isSignerBlocked = true;
   /** By account, the function that unblocks the signer of a batch and returns the nonces of its outcomes. */
@@ -98,6 +105,28 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await waitUntil(async () => (await cluster.createClient().getAccount(account)).nextNonce === 64n);
   }
 
+  /** Returns once empty pages have taken the stream past the current height, and blocks its further requests. */
+  async function startIdleStream(account: number) {
+    const height = await fetchHeight();
+    let hasPassedHeight = false;
+    const url = await startMockProducer({ after: (cleanup) => cleanups.push(cleanup) }, ({ path, forward }) => {
+      if (!hasPassedHeight && Number(/cursor=(\d+)/.exec(path)?.[1]) > height)
+        [hasPassedHeight, isIdleStreamBlocked] = [true, true];
+      if (isIdleStreamBlocked) throw new Error("the link is disconnected");
+      return forward(cluster.listUrls()[0]);
+    });
+    idleStreamOutcome = cluster
+      .createClient({ urls: [url], timeoutMs: 600_000 })
+      .streamOutcomes({ account })
+      .next();
+    await waitUntil(() => hasPassedHeight);
+  }
+
+  const resendTransaction = async ({ sender, nonce, operation, expiry_height }: Transaction) =>
+    (
+      await cluster.sendTransactions(sender, [{ nonce: BigInt(nonce), operation, expiryHeight: BigInt(expiry_height) }])
+    )[0];
+
   before(async () => {
     await cluster.start();
     for (const account of [14, 15]) await (await createWallet(account)).pay(createRequest("january", "rent"));
@@ -109,7 +138,15 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await startBlockedBatch(21);
     await startPartialBatch(23);
     lostTransaction = (await (await createWallet(22)).pay(createRequest("invoice"))).transaction;
+    const distantWallet = await cluster.createWallet(26, undefined, {
+      store: new MemoryStore(),
+      firstNonce: 2n ** 40n,
+    });
+    distantTransaction = (await distantWallet.pay(createRequest("invoice"))).transaction;
     await advanceChain((await fetchHeight()) + 30);
+    await startIdleStream(24);
+    lowerChainWallet = await createWallet(25, cluster.createClient({ timeoutMs: 60_000 }));
+    await lowerChainWallet.pay(createRequest("lost"));
     await (await cluster.createWallet(11, undefined, { store: new MemoryStore() })).pay(createRequest("invoice"));
     await cluster.sendTransactions(12, [{ nonce: payoutNonce, operation: createTransferOperation("INV-0") }]);
     await cluster.waitForProducers();
@@ -130,12 +167,20 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     runningStream = cluster.createClient().streamOutcomes({ account: 18 });
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
     lostCursor = ((await runningStream.next()).value as StreamedOutcome).cursor;
+    const unverifiedStream = cluster.createClient().streamOutcomes({ account: 18, verify: false });
+    unverifiedCursor = ((await unverifiedStream.next()).value as StreamedOutcome).cursor;
+    const page = await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=18`);
+    httpCursor = ((await page.json()) as { resume_cursor: string }).resume_cursor;
     runningClient = cluster.createClient({ timeoutMs: 20_000 });
     lostHeight = (await runningClient.getAccount(0)).height;
     await cluster.restoreBackups();
     await cluster.sendTransactions(18, [{ nonce: 0n, operation: createTransferOperation("below the cursor") }]);
+    await cluster.sendTransactions(24, [{ nonce: 0n, operation: createTransferOperation("below the position") }]);
   });
-  after(() => cluster.stop());
+  after(() => {
+    for (const cleanup of cleanups) cleanup();
+    return cluster.stop();
+  });
 
   async function assertInvoiceIsPaidOnce(wallet: Wallet) {
     const { transaction } = await (await createOtherWallet(wallet.accountId)).pay(createRequest("invoice"));
@@ -150,9 +195,12 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
       (error: unknown) => (error as LedgerError).message,
     );
     assert.match(result, /^read$|did not prove account 0 at height/);
-    expectKnownFailure("a client refuses each proof below the highest that it has verified", () => {
-      assert.equal(result, "read");
-    });
+    assert.equal(result, "read");
+  });
+
+  test("a running wallet pays its lost key again while the restored chain is lower", async () => {
+    const { outcome, height } = await lowerChainWallet.pay(createRequest("lost"));
+    assert.deepEqual([outcome, height < lostHeight], ["applied", true]);
   });
 
   test("finds a key that another store paid with a reused nonce", async () => {
@@ -178,13 +226,31 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   });
 
   test("a stream without verification does not continue from a lost block", async () => {
+    const stream = cluster.createClient().streamOutcomes({ account: 18, cursor: unverifiedCursor, verify: false });
+    await assert.rejects(stream.next(), { code: "cursor_invalid" });
+  });
+
+  test("the HTTP API does not continue from a lost block", async () => {
+    for (const cursor of [httpCursor, lostCursor]) {
+      const response = await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=18&cursor=${cursor}`);
+      assert.match(`${response.status} ${await response.text()}`, /^400 .*the chain no longer has block/);
+    }
+  });
+
+  test("a running stream reads the heights again that only its empty pages had covered", async () => {
+    await cluster.sendTransactions(24, [{ nonce: 1n, operation: createTransferOperation("above the position") }]);
+    isIdleStreamBlocked = false;
+    assert.equal(((await idleStreamOutcome).value as StreamedOutcome).nonce, "0");
+  });
+
+  test("a stream does not continue from a lost block with a cursor of version 0.2.0", async () => {
     const cursor = lostCursor.split("-", 2).join("-");
     const stream = cluster.createClient().streamOutcomes({ account: 18, cursor, verify: false });
     const result = await stream.next().then(
       () => "continued",
       (error: unknown) => (error as LedgerError).code,
     );
-    expectKnownFailure("the cursor of the HTTP API names no block", () => {
+    expectKnownFailure("a cursor of the form HEIGHT-INDEX names no block", () => {
       assert.equal(result, "cursor_invalid");
     });
   });
@@ -195,9 +261,9 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   });
 
   test("detects the restore after the outcome of a payment that was in flight during it", async () => {
+    await cluster.sendTransactions(17, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
     isSignerBlocked = false;
     await inFlightPayment;
-    await cluster.sendTransactions(17, [{ nonce: 0n, operation: createTransferOperation("INV-1") }]);
     await assert.rejects((await createWallet(17)).pay(createRequest("a", "INV-1")), { code: "possible_duplicate" });
   });
 
@@ -229,13 +295,22 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
 
   test("does not pay twice if a transaction that was sent before the restore is delivered after it", async () => {
     await (await createOtherWallet(22)).pay(createRequest("invoice"));
-    const { nonce, operation, expiry_height } = lostTransaction;
-    const [status] = await cluster.sendTransactions(22, [
-      { nonce: BigInt(nonce), operation, expiryHeight: BigInt(expiry_height) },
-    ]);
-    expectKnownFailure("no store fences a window whose claim is lost", () => {
+    assert.equal(await resendTransaction(lostTransaction), "conflict");
+  });
+
+  test("nor if the window of that transaction is far above the surviving claims", async () => {
+    await (await createOtherWallet(26)).pay(createRequest("invoice"));
+    const status = await resendTransaction(distantTransaction);
+    expectKnownFailure("a store fences only the next 1,024 windows after a recovery", () => {
       assert.equal(status, "conflict");
     });
+  });
+
+  test("cancels the unclaimed windows once for each recovery", async () => {
+    const nonces = [];
+    for (const key of ["first", "second"])
+      nonces.push((await (await createWallet(27)).pay(createRequest(key))).transaction.nonce);
+    assert.deepEqual(nonces, [1024 * 65_536, 1025 * 65_536].map(String));
   });
 
   test("detects the restore once the archive with the replaced header answers again", async (context) => {
@@ -302,8 +377,24 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
       ({ outcome }) => outcome,
       (error: unknown) => (error as LedgerError).code,
     );
-    expectKnownFailure("a store trusts its records if no producer has the header of its anchor", () => {
-      assert.notEqual(result, "applied");
-    });
+    assert.equal(result, "possible_duplicate");
+  });
+
+  test("needs no archive for a pruned anchor that follows the recovery", async (context) => {
+    const { height } = await (await createWallet(28)).pay(createRequest("first"));
+    await advanceChain(height);
+    const producerUrl = await startIncompleteProducer(
+      context,
+      cluster.listUrls()[0],
+      "pruned",
+      (other) => other <= height,
+    );
+    const url = await startMockProducer(context, ({ path, forward }) =>
+      Number(/^\/v1\/blocks\/(\d+)/.exec(path)?.[1]) <= height
+        ? { status: 410, code: "pruned", detail: "pruned", retryable: true }
+        : forward(producerUrl),
+    );
+    const wallet = await createWallet(28, cluster.createClient({ urls: [url] }));
+    assert.equal((await wallet.pay(createRequest("second"))).outcome, "applied");
   });
 });

@@ -8,6 +8,7 @@ import {
   type Cosigner,
   type FinalOutcome,
   type LedgerError,
+  type OutcomeEntry,
   readDevelopmentKey,
   type Wallet,
 } from "../../src/index.js";
@@ -106,7 +107,7 @@ void describe("an applied deal", { concurrency: true }, () => {
     test(`is refused with a new key in the same store of ${role}`, async () => {
       const request = await createDeal([firstAccount, firstAccount + 1]);
       const wallet = await cluster.createWallet(sender, await createScopedClient(sender));
-      const { transaction } = await wallet.payAtomically(request);
+      const { transaction } = await wallet.payAtomically({ ...request, allowDuplicate: sender !== firstAccount });
       await assert.rejects(wallet.payAtomically({ ...request, idempotencyKey: "retry" }), {
         code: "possible_duplicate",
       });
@@ -149,12 +150,73 @@ void describe("an applied deal", { concurrency: true }, () => {
       await getOutcomeOrErrorCode(otherWallet.payAtomically(request)),
     ].sort();
     assert.match(results.join(), /^applied,(applied|possible_duplicate)$/);
-    expectKnownFailure("two concurrent attempts of a deal have different nonces", () => {
+    assert.equal(results[1], "possible_duplicate");
+  });
+
+  test("executes once if two keys of one store send it at once", async () => {
+    const request = await createDeal([130, 131]);
+    const wallet = await cluster.createWallet(130);
+    const results = await Promise.all(
+      ["first", "second"].map((idempotencyKey) =>
+        getOutcomeOrErrorCode(wallet.payAtomically({ ...request, idempotencyKey })),
+      ),
+    );
+    assert.deepEqual(results.sort(), ["applied", "possible_duplicate"]);
+    await assertPaidTotal(wallet, 1n);
+  });
+
+  test("excludes a failed attempt, after which a new key sends it", async () => {
+    const request = await createDeal([140, 141]);
+    const wallet = await cluster.createWallet(140);
+    const cosigners = [{ account: 141, signer: await readDevelopmentKey(cluster.walletSeedPath, 142) }];
+    assert.equal((await wallet.payAtomically({ ...request, cosigners })).outcome, "wrong_cosigner_key");
+    assert.equal((await wallet.payAtomically({ ...request, idempotencyKey: "retry" })).outcome, "applied");
+  });
+
+  test("is refused while the attempt of another wallet is in flight", async (context) => {
+    const request = await createDeal([150, 151]);
+    const otherWallet = await cluster.createWallet(151);
+    let otherResult: Promise<string> | undefined;
+    const url = await startMockProducer(context, async ({ transactions, forward }) => {
+      if (transactions.some(({ operation }) => operation.kind === "atomic_transfer"))
+        await (otherResult ??= getOutcomeOrErrorCode(otherWallet.payAtomically(request)));
+      return forward(cluster.listUrls()[0]);
+    });
+    const wallet = await cluster.createWallet(150, cluster.createClient({ urls: [url] }));
+    const results = [await getOutcomeOrErrorCode(wallet.payAtomically(request)), await otherResult].sort();
+    assert.match(results.join(), /^applied,(applied|possible_duplicate)$/);
+    expectKnownFailure("the attempts of two wallets share no nonce", () => {
       assert.equal(results[1], "possible_duplicate");
     });
   });
 
-  test("is refused if the producer omits it from the statement", async (context) => {
+  test("is refused if the first of two producers omits it, and is not sent while the second is down", async (context) => {
+    const request = await applyDeal(160);
+    let [isSecondDown, liarIndex] = [true, -1];
+    const startProducer = (index: number) =>
+      startMockProducer(context, async ({ path, forward }) => {
+        const response = await forward<{ outcomes: OutcomeEntry[] }>(cluster.listUrls()[0]);
+        if (!path.startsWith("/v1/outcomes")) return response;
+        if (liarIndex === -1) liarIndex = index;
+        if (index !== liarIndex) return isSecondDown ? assert.fail("down") : response;
+        return { ...response, outcomes: response.outcomes.filter(({ sender }) => sender !== 160) };
+      });
+    const urls = await Promise.all([0, 1].map(startProducer));
+    // This entry follows the omitted one. It also claims the window outside the short timeout.
+    await assertPaidTotal(await cluster.createWallet(161), 1n);
+    const client = cluster.createClient({ urls, timeoutMs: 15_000 });
+    await assert.rejects((await cluster.createWallet(161, client)).payAtomically(request), {
+      code: "timeout",
+      message: /a second of urls must answer/,
+    });
+    client.close();
+    [isSecondDown, liarIndex] = [false, -1];
+    const wallet = await cluster.createWallet(161, cluster.createClient({ urls }));
+    await assert.rejects(wallet.payAtomically(request), { code: "possible_duplicate" });
+    await assertPaidTotal(wallet, 1n);
+  });
+
+  test("is refused if the only producer omits it from the statement", async (context) => {
     const request = await applyDeal(120);
     const url = await startMockProducer(context, async ({ path, forward }) => {
       const response = await forward<object>(cluster.listUrls()[0]);
@@ -173,9 +235,7 @@ void describe("an applied deal", { concurrency: true }, () => {
     const wallet = await cluster.createWallet(42, await createScopedClient(42));
     const result = await getOutcomeOrErrorCode(wallet.payAtomically(request));
     assert.match(result, /^(applied|possible_duplicate)$/);
-    expectKnownFailure("the SDK finds another wallet's deal only on a statement that it can read", () => {
-      assert.equal(result, "possible_duplicate");
-    });
+    assert.equal(result, "possible_duplicate");
   });
 });
 

@@ -198,7 +198,9 @@ void describe("a store of an older version", { concurrency: true }, () => {
     const requests = Array.from({ length: 5000 }, (_, index) => ({ idempotencyKey: `ü"\0${index}`, operation: "00" }));
     for (const walletId of ["list/1", "list/1/records", "list/10"])
       await cluster.store.reserveNonces(walletId, requests, 0n);
-    const nonces = [...cluster.store.listReservations("list/1")].flat().map(({ nonce }) => Number(nonce));
+    const nonces: number[] = [];
+    for await (const page of cluster.store.listReservations("list/1"))
+      nonces.push(...page.map(({ nonce }) => Number(nonce)));
     assert.deepEqual(
       nonces.sort((left, right) => left - right),
       [...requests.keys()],

@@ -5,7 +5,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type LedgerError, readDevelopmentKey, type Transaction } from "../../src/index.js";
 import { firstClaimNonce } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal, createHookedSigner, listNonces, MemoryStore } from "../support/wallets.js";
 
@@ -46,7 +45,11 @@ async function startDisconnectingBatch(context: TestContext, cluster: Cluster, a
  * Returns after the claim. `sendRows` unblocks the signer for 64 rows, and returns when the wallet writes an anchor for
  * their receipts. With `stallsAnchors`, no such write completes. `finishBatch` unblocks the last row.
  */
-async function startPartialBatch(cluster: Cluster, account: number, { stallsAnchors }: { stallsAnchors: boolean }) {
+async function startPartialBatch(
+  cluster: Cluster,
+  account: number,
+  { stallsAnchors, urls = cluster.listUrls() }: { stallsAnchors: boolean; urls?: string[] },
+) {
   let [isSigning, isSending, hasReceipts, isBlocked] = [false, false, false, true];
   class StallingStore extends MemoryStore {
     override async reserveNonces(...parameters: Parameters<MemoryStore["reserveNonces"]>) {
@@ -61,7 +64,7 @@ async function startPartialBatch(cluster: Cluster, account: number, { stallsAnch
     isSigning = true;
     return waitWhile(() => (nonce === 64n ? isBlocked : !isSending));
   });
-  const client = cluster.createClient({ timeoutMs });
+  const client = cluster.createClient({ timeoutMs, urls });
   const wallet = await cluster.createWallet(account, client, { store: new StallingStore(), signer });
   const batch = wallet.payBatch(createPayments(65, 1));
   await waitUntil(() => isSigning);
@@ -169,6 +172,12 @@ void test("a restore of the cluster between a receipt and the wallet's next read
   const lostFence = await startDisconnectingBatch(context, cluster, 11, 0n);
   const unanchoredBatch = await startPartialBatch(cluster, 12, { stallsAnchors: true });
   const expiredBatch = await startPartialBatch(cluster, 13, { stallsAnchors: false });
+  let isDisconnected = false;
+  const url = await startMockProducer(context, ({ forward }) =>
+    isDisconnected ? assert.fail("the link is disconnected") : forward(cluster.listUrls()[0]),
+  );
+  const disconnectedBatch = await startPartialBatch(cluster, 20, { stallsAnchors: false, urls: [url] });
+  const lostDeal = await startDisconnectingDeal(context, cluster, [18, 19]);
   const store = new MemoryStore();
   const lostConflict = await startDisconnectingWorker(context, cluster, 14, store);
   const secondWorker = await startDisconnectingWorker(context, cluster, 14, new MemoryStore(store.tables));
@@ -179,10 +188,12 @@ void test("a restore of the cluster between a receipt and the wallet's next read
   const fencingWallet = await cluster.createWallet(14);
   for (const request of createPayments(8, 15)) await fencingWallet.pay(request);
   const delayedPayment = await startDelayedPayment(context, cluster, 17);
-  const links = [lostClaim, lostFence, lostConflict, lostCursor].map(({ link }) => link);
+  assert.equal(await lostDeal.sendDeal("lost quote", await cluster.createWallet(19)), "applied");
+  const links = [lostClaim, lostFence, lostConflict, lostCursor, lostDeal].map(({ link }) => link);
   for (const link of links) link.isAllowed = true;
   await waitUntil(() => links.every(({ isAnswered }) => isAnswered));
-  await Promise.all([unanchoredBatch.sendRows(), expiredBatch.sendRows()]);
+  await Promise.all([unanchoredBatch.sendRows(), expiredBatch.sendRows(), disconnectedBatch.sendRows()]);
+  isDisconnected = true;
   await cluster.waitForProducers();
   const lostHeight = (await cluster.createClient().getAccount(0)).height;
   await cluster.restoreBackups();
@@ -227,6 +238,12 @@ void test("a restore of the cluster between a receipt and the wallet's next read
     assert.equal(await lostCursor.sendDeal("second quote"), "possible_duplicate");
   });
 
+  await context.test("sends a deal whose first execution its search has read and the restore has lost", async () => {
+    lostDeal.link.isReconnected = true;
+    assert.equal(await lostDeal.firstResult, "applied");
+    assert.equal(await lostDeal.sendDeal("lost quote"), "applied");
+  });
+
   await context.test("reports lost rows that no anchor covers as unresolved", async () => {
     const { finalRowCount, paidRowCount } = await unanchoredBatch.finishBatch();
     assert.ok(0 < paidRowCount && paidRowCount < 65);
@@ -240,8 +257,10 @@ void test("a restore of the cluster between a receipt and the wallet's next read
     const lastRow = rows.at(-1);
     assert.ok(lastRow?.status === "unresolved");
     assert.equal(lastRow.error.code, "timeout");
-    expectKnownFailure("a batch that has not read the restored chain returns its lost receipts", () => {
-      assert.equal(finalRowCount, paidRowCount);
-    });
+    assert.equal(finalRowCount, paidRowCount);
+
+    const disconnected = await disconnectedBatch.finishBatch();
+    assert.deepEqual([disconnected.finalRowCount, disconnected.paidRowCount], [0, 0]);
+    assert.ok(disconnected.rows.some((row) => row.status === "unresolved" && row.error.code === "answer_unconfirmed"));
   });
 });

@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { createDefaultStore, createHookedSigner } from "../support/wallets.js";
 
@@ -27,9 +26,7 @@ test("a payment does not wait for the silent one of two URLs", async (context) =
   const startTimeMs = performance.now();
   assert.equal((await sendPayment("measured")).outcome, "applied");
   const durationMs = performance.now() - startTimeMs;
-  expectKnownFailure("each batch waits for a second account proof", () => {
-    assert.ok(durationMs < 0.9 * attemptTimeoutMs, `${durationMs} ms`);
-  });
+  assert.ok(durationMs < 0.9 * attemptTimeoutMs, `${durationMs} ms`);
 });
 
 test("one of two URLs answers no header query", { concurrency: true }, async (context) => {
@@ -70,9 +67,7 @@ test("one of two URLs answers no header query", { concurrency: true }, async (co
     const delayMs = performance.now() - traffic.lastReceiptTimeMs;
     const heights = rows.map((row) => (row.status === "final" ? row.height : assert.fail(row.error)));
     assert.ok(new Set(heights).size >= blockCount);
-    expectKnownFailure("a batch checks its blocks sequentially after an anchor update has timed out", () => {
-      assert.ok(delayMs < (blockCount - 1) * attemptTimeoutMs, `${delayMs} ms`);
-    });
+    assert.ok(delayMs < (blockCount - 1) * attemptTimeoutMs, `${delayMs} ms`);
   });
 
   const restartTest = context.test("a restarted wallet anchors its claim and fence without timeouts", async () => {
@@ -84,9 +79,7 @@ test("one of two URLs answers no header query", { concurrency: true }, async (co
     const wallet = await cluster.createWallet(11, client, { store: createDefaultStore(store.tables) });
     assert.equal((await wallet.pay({ ...request, idempotencyKey: "second" })).outcome, "applied");
     // The two imports and the receipt need at most one header check each.
-    expectKnownFailure("each anchor of a claim or a fence waits for a second header", () => {
-      assert.ok(traffic.silentQueryCount <= 3, `${traffic.silentQueryCount} queries timed out`);
-    });
+    assert.ok(traffic.silentQueryCount <= 3, `${traffic.silentQueryCount} queries timed out`);
   });
   await Promise.all([batchTest, restartTest]);
 });

@@ -16,7 +16,10 @@ export interface MockRequest {
 }
 
 /** Answers with the JSON that `respond` returns, under its `status` if it has one. Returns the URL. */
-export async function startMockProducer(context: TestContext, respond: (request: MockRequest) => unknown) {
+export async function startMockProducer(
+  context: { after(cleanup: () => void): unknown },
+  respond: (request: MockRequest) => unknown,
+) {
   const server = createServer((request, response) => {
     const handleRequest = async () => {
       const [path, body] = [request.url ?? "", await text(request)];

@@ -68,25 +68,35 @@ std::optional<RangeBound> HttpParameters::take_range_bound(const std::string& pr
   return RangeBound{RangeBound::Unit::time_ms, time_ms.value_or(0)};
 }
 
-std::optional<StatementCursor> HttpParameters::take_cursor(size_t field_count) {
+std::optional<std::pair<OutcomePosition, std::string>> HttpParameters::take_cursor(size_t field_count_min) {
   const auto text = take_text("cursor");
   if (!text) return std::nullopt;
   std::vector<std::string> fields;
   boost::split(fields, *text, [](char character) { return character == '-'; });
-  if (fields.size() != field_count) reject_value("cursor", *text, "the next_cursor of an earlier page");
-  fields.resize(3, "0");
-  return StatementCursor{{parse_number("the height of cursor", fields[0], 1, UINT64_MAX),
-                          static_cast<uint32_t>(parse_number("the index of cursor", fields[1], 0, UINT32_MAX))},
-                         parse_number("the last height of cursor", fields[2], 0, UINT64_MAX)};
+  if (fields.size() < field_count_min || fields.size() > 3 || fields.back().empty())
+    reject_value("cursor", *text, "the next_cursor of an earlier page");
+  fields.resize(3);
+  const OutcomePosition position{parse_number("the height of cursor", fields[0], 1, UINT64_MAX),
+                                 static_cast<uint32_t>(parse_number("the index of cursor", fields[1], 0, UINT32_MAX))};
+  return std::pair(position, fields[2]);
 }
 
-std::optional<OutcomePosition> HttpParameters::take_stream_cursor() {
+StreamCursor HttpParameters::take_stream_cursor() {
   const auto cursor = take_cursor(2);
-  return cursor ? std::optional(cursor->position) : std::nullopt;
+  if (!cursor) return {};
+  const auto& [position, hash_prefix] = *cursor;
+  if (!hash_prefix.empty() && (hash_prefix.size() != cursor_hash_digit_count ||
+                               hash_prefix.find_first_not_of("0123456789abcdef") != std::string::npos)) {
+    reject_value("the hash of cursor", hash_prefix,
+                 fmt::format("{} lowercase hexadecimal digits", cursor_hash_digit_count));
+  }
+  return {position, hash_prefix};
 }
 
 std::optional<StatementCursor> HttpParameters::take_statement_cursor() {
-  return take_cursor(3);
+  const auto cursor = take_cursor(3);
+  if (!cursor) return std::nullopt;
+  return StatementCursor{cursor->first, parse_number("the last height of cursor", cursor->second, 0, UINT64_MAX)};
 }
 
 std::optional<Operation> HttpParameters::take_transfer() {

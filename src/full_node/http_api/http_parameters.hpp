@@ -4,6 +4,7 @@
 
 #include "api/messages.hpp"
 #include "base/time.hpp"
+#include "http_api/stream_cursor.hpp"
 
 namespace proofledger {
 
@@ -32,7 +33,7 @@ class HttpParameters {
   /// Reads `prefix`_height or `prefix`_time.
   std::optional<RangeBound> take_range_bound(const std::string& prefix);
   /// Reads "cursor" in the form of format_cursor().
-  std::optional<OutcomePosition> take_stream_cursor();
+  StreamCursor take_stream_cursor();
   std::optional<StatementCursor> take_statement_cursor();
   /// Reads "recipient", "amount" and "reference".
   std::optional<Operation> take_transfer();
@@ -43,7 +44,8 @@ class HttpParameters {
 
  private:
   uint64_t parse_number(std::string_view name, std::string_view text, uint64_t minimum, uint64_t maximum);
-  std::optional<StatementCursor> take_cursor(size_t field_count);
+  /// Returns the position and the third field, which is empty if there is none.
+  std::optional<std::pair<OutcomePosition, std::string>> take_cursor(size_t field_count_min);
 
   std::vector<std::string> path_values_;
   size_t next_path_index_ = 0;

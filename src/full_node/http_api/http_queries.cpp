@@ -68,6 +68,7 @@ void start_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>& s
 }
 
 struct StreamPoll {
+  StreamCursor cursor;
   OutcomesQuery query;
   TimePoint deadline;
   /// The latest answer that has no entry and covers all final blocks.
@@ -75,8 +76,13 @@ struct StreamPoll {
 };
 using StreamPollPtr = std::shared_ptr<StreamPoll>;
 
-void finish_with_page(HttpExchange& exchange, const OutcomesAnswer& page) {
-  exchange.finish([page] { return make_outcomes_response(page); });
+void finish_with_page(HttpExchange& exchange, const StreamCursor& cursor, const OutcomesAnswer& page) {
+  exchange.finish([&header_store = exchange.get_service().get_header_store(), cursor, page] {
+    const Status status = check_stream_cursor(header_store, cursor, page.finalized_height);
+    if (status) return make_outcomes_response(page, read_hash_prefixes(header_store, cursor.position, page));
+    if (status.error().code == "parameter_invalid") return make_problem_response(400, status.error(), false);
+    return make_query_error_response({status.error().code, status.error().message, true});
+  });
 }
 
 void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe);
@@ -100,16 +106,17 @@ void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_prob
   }
   run_query<OutcomesAnswer>(exchange, query, [&exchange, poll, is_probe](const OutcomesAnswer& answer) {
     if (!answer.entries.empty())
-      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false) : finish_with_page(exchange, answer);
+      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false)
+                      : finish_with_page(exchange, poll->cursor, answer);
     poll->query.first_position = answer.next_position;
     // One query reads a limited number of blocks, but an empty page tells the client that it has read all of them.
     if (answer.next_position.height <= answer.finalized_height) return wait_for_block(exchange, poll);
-    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, answer);
+    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, poll->cursor, answer);
     const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
     if (!quota) return wait_for_block(exchange, poll);
     if (!std::exchange(poll->empty_page, answer)) {
       exchange.schedule(poll->deadline - exchange.get_time(),
-                        [&exchange, poll] { finish_with_page(exchange, poll->empty_page.value()); });
+                        [&exchange, poll] { finish_with_page(exchange, poll->cursor, poll->empty_page.value()); });
     }
     exchange.schedule(unit_quota_probe_interval / *quota, [&exchange, poll] { wait_for_block(exchange, poll); });
   });
@@ -169,13 +176,14 @@ Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters
 }
 
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
-  const OutcomesQuery query{.first_position = parameters.take_stream_cursor().value_or(OutcomePosition()),
+  const StreamCursor cursor = parameters.take_stream_cursor();
+  const OutcomesQuery query{.first_position = cursor.position,
                             .account_id = parameters.take_uint32("account"),
                             .entry_count_max = parameters.take_limit(),
                             .includes_receipts = parameters.take_boolean("receipts")};
   const Duration timeout = parameters.take_timeout(0s);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  poll_stream(*exchange, std::make_shared<StreamPoll>(StreamPoll{query, exchange->get_time() + timeout}),
+  poll_stream(*exchange, std::make_shared<StreamPoll>(StreamPoll{cursor, query, exchange->get_time() + timeout}),
               /*is_probe=*/exchange->get_grant().queries_per_second.has_value());
   return {};
 }

@@ -282,10 +282,16 @@ HttpResponse make_statement_response(AccountId account_id, const StatementAnswer
   return make_json_response(200, body);
 }
 
-HttpResponse make_outcomes_response(const OutcomesAnswer& answer) {
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes) {
   json::object body{{"outcomes", make_array(answer.entries, make_entry_object)},
                     {"next_cursor", format_cursor(answer.next_position)},
                     {"finalized_height", answer.finalized_height}};
+  json::array& blocks = body["blocks"].emplace_array();
+  for (const auto& [height, prefix] : hash_prefixes)
+    blocks.push_back(json::object{{"height", height}, {"hash_prefix", prefix}});
+  body["resume_cursor"] = format_cursor(answer.next_position);
+  if (const auto last = hash_prefixes.find(get_cursor_height(answer.next_position)); last != hash_prefixes.end())
+    body["resume_cursor"].as_string().append("-").append(last->second);
   if (answer.receipts.empty()) return make_json_response(200, body);
   std::vector<StatusRequest> requests;
   requests.reserve(answer.entries.size());

@@ -2,6 +2,7 @@
 
 // The HTTP form of the client protocol's responses; docs/openapi.yaml has the schemas.
 
+#include "http_api/stream_cursor.hpp"
 #include "http_api/submitted_rows.hpp"
 #include "net/http.hpp"
 
@@ -24,7 +25,7 @@ HttpResponse make_status_response(const StatusRequest& request, const LookupAnsw
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);
 
 HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer);
-HttpResponse make_outcomes_response(const OutcomesAnswer& answer);
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes);
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
 /// `executed` has the one account that `finalized` proves.
 HttpResponse make_registry_response(const RegistryAnswer& answer);

@@ -62,6 +62,7 @@ class ClientServiceImplementation final : public ClientService {
     return sessions_.open_local_session(std::move(grant), std::move(events));
   }
 
+  const HeaderStore& get_header_store() const override { return reader_.get_stores().header_store; }
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
 
   const Executor& get_executor() const override { return host_.get_executor(); }

@@ -99,6 +99,7 @@ class ClientService : public TransportHandler {
   /// Returns the answer to a StatusQuery.
   virtual StatusAnswer get_heights() const = 0;
   virtual const Executor& get_executor() const = 0;
+  virtual const HeaderStore& get_header_store() const = 0;
   /// See HeaderStore::get_pruned_hint().
   virtual std::string get_pruned_hint() const = 0;
   /// Returns how many new transactions the session can submit now without a refusal as `overloaded`.
