@@ -534,6 +534,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-damaged-store-pays-twice](sdk-damaged-store-pays-twice.md): A `FileStore` that was copied under load paid final keys again
 - [sdk-database-restored-under-worker](sdk-database-restored-under-worker.md): A database that was restored under a running worker paid a final key again
 - [sdk-deal-search-gaps](sdk-deal-search-gaps.md): The SDK's search missed three kinds of repeated deal
+- [sdk-deal-search-incomplete](sdk-deal-search-incomplete.md): The SDK sent a deal although its search was incomplete
 - [sdk-deal-under-query-quota](sdk-deal-under-query-quota.md): A deal times out under a low query quota
 - [sdk-exiting-worker-blocks-store](sdk-exiting-worker-blocks-store.md): A worker that exited blocked every worker of its store
 - [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
@@ -547,6 +548,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
+- [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
+- [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
@@ -554,6 +557,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-payment-in-flight-during-restore](sdk-payment-in-flight-during-restore.md): A payment in flight during a restore of the cluster was paid twice
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pending-deal-repeated](sdk-pending-deal-repeated.md): The SDK repeated a deal that was pending
+- [sdk-pruned-anchor-hides-restore](sdk-pruned-anchor-hides-restore.md): A store paid twice after a restore if its anchor was pruned
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
 - [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying

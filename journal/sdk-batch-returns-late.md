@@ -8,6 +8,6 @@ Before the [check of unanchored rows](sdk-unanchored-rows.md), it took 8 s.
 **Cause.** The anchor update waits for the silent URL and times out. The batch then checks its blocks sequentially, each for
 `attemptTimeoutMs`, and only the first check has a deadline.
 
-**Open.** No fix has been tried. The check stays, since it keeps lost rows from being reported as paid. Concurrent queries may shorten it.
+**Fix.** A producer that [has timed out](sdk-silent-second-url.md) is not awaited again. Unless the store has detected a restore, the highest intact block of a view confirms the lower ones.
 
-**Test.** The expected failure "a batch returns without a timeout for each of its blocks" in `silent-producer.test.ts`.
+**Test.** "a batch returns without a timeout for each of its blocks" in `silent-producer.test.ts`.

@@ -10,9 +10,9 @@ than the first cosigner; or by its only debited wallet after a broker.
 **Fix.** It counts the wallet's own cosigned operations. It reads the statement of the first party that the token covers, or else the wallet's own. It runs for each
 atomic transfer or redemption with the caller's reference. Two equal operations conflict if either has a cosigner.
 
-**Open.** Two attempts that overlap in time, an entry that a producer omits, and another wallet's deal if the token covers no party.
+Overlapping attempts, omitted entries and tokens that cover no party have [their own entry](sdk-deal-search-incomplete.md).
 
-**Test.** `deals.test.ts`: five cases failed without the fix. Each open case is an expected failure.
+**Test.** `deals.test.ts`: five cases failed without the fix.
 
 **Cost.** An atomic transfer or redemption with the caller's reference now reads the statement even without a cosigner, so it too needs an archive if producers prune.
 A recurring deal with a constant reference needs `allowDuplicate`. A broker makes one refused query for each party that its token does not cover.

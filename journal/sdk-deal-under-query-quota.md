@@ -6,6 +6,7 @@
 
 **Cause.** After the deal's search has read a statement, the queries of the [anchor check](sdk-payment-in-flight-during-restore.md) get status 429.
 
-**Open.** No fix has been tried. The check stays, since it prevents a double payment. A smaller statement page may leave enough quota.
+**Fix.** The search asked for 10,000 rows, which count as 101 queries even if none exists. It now starts with 99, which count as one, and asks for four times the rows that it got.
 
-**Test.** The expected failure in `expired-submission.test.ts`.
+**Test.** `expired-submission.test.ts`: "under a quota of one query a second", with a real token. It replaces a test whose mock refused every query after the
+cosignature, which only a wallet without the anchor check could pass.

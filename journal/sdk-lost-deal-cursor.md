@@ -9,8 +9,7 @@ on the restored chain, and the wallet applied it again.
 
 **Fix.** The cursor advances only up to the anchor's height. Its loss therefore implies that of the anchor, which discards it.
 
-**Limit.** A deal that the search has read, and that such a restore loses, is still refused as `possible_duplicate` until the wallet restarts.
-This was found by reading, and has no test.
+The deals above the anchor are [discarded too](sdk-lost-deal-refused.md).
 
 **Test.** `restore-before-anchor.test.ts`: "refuses a deal that was applied below a lost statement cursor".
 

@@ -13,10 +13,9 @@ view's anchor on the chain. A view whose anchor is lost is discarded, and its ca
 
 **Failed attempt.** The first version sent the requests of calls that had timed out during the check.
 
-**Open.** A transaction that has left the SDK stays valid until its expiry height, since the restored chain has the same id. If a proxy
-delivers it after the restore, it executes in a window that nobody fences. The second store cannot know which windows were claimed.
+A transaction that has already left the SDK has [its own entry](sdk-lost-transaction-delivered.md).
 
-**Test.** `cluster-restore.test.ts`: "does not send a payment in flight", and the expected failure "is delivered after it".
+**Test.** `cluster-restore.test.ts`: "does not send a payment in flight".
 `batch-progress.test.ts`: "sends no row that times out".
 
 **Cost.** A submission more than a second after the last check waits for an account proof and up to two header queries, which a silent

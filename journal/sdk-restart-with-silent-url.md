@@ -6,6 +6,6 @@
 
 **Cause.** Each of those anchors checks a header at two URLs, and waits `attemptTimeoutMs` for the silent one.
 
-**Open.** No fix has been tried. The anchors stay, since they prevent a double payment. With three URLs, the payment took at most 5 s.
+**Fix.** A producer that [has timed out](sdk-silent-second-url.md) is not awaited again until it answers.
 
-**Test.** The expected failure "a restarted wallet anchors its claim and fence without timeouts" in `silent-producer.test.ts`.
+**Test.** "a restarted wallet anchors its claim and fence without timeouts" in `silent-producer.test.ts`.

@@ -10,11 +10,9 @@ or returned `applied` with the receipt of an unrelated transfer.
 **Fix.** Before it records anything about the ledger, the store appends a verified header to a log of anchors. Each batch checks that the chain has the last one.
 If not, the store starts a new generation of those records, as at an upgrade, and keeps its reservations. A receipt from the index must also have the indexed operation.
 
-**Open.** If the anchor's header is pruned at every reachable URL, the store is trusted. Refusing it would bring back
-[an earlier bug](sdk-own-missing-receipt-blocks-wallet.md) for each idle wallet of a chain that prunes. By reading, a call that is in flight during the whole restore
-also hides it, if its outcome is higher than the lost anchor.
+A pruned anchor has [its own entry](sdk-pruned-anchor-hides-restore.md).
 
-**Test.** `cluster-restore.test.ts`. Its last case is an expected failure.
+**Test.** `cluster-restore.test.ts`.
 
 **Cost.** Each batch takes up to two header queries, two more commits and two more records. A payment waits until a producer proves the height that the store has seen.
 After a loss, the store reads the wallet's history again.

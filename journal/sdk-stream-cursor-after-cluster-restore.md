@@ -9,9 +9,13 @@
 **Fix.** The cursor of a verified outcome ends with 8 bytes of its header's hash. The stream checks that header when it starts and before each page of outcomes, and throws
 `cursor_invalid` if it was replaced. While the restored chain is lower than the cursor, a start times out.
 
-**Open.** A cursor of the HTTP API, of `verify: false` or of an earlier version names no block. A pruned header is not checked.
-By reading, a stream that runs through the restore also skips outcomes if only its empty pages covered the lost blocks.
+A page of the HTTP API now has the hash prefixes of its blocks, and a `resume_cursor` of the same form, which the producer checks. The SDK uses the prefixes for
+`verify: false`, and for the positions that empty pages reach. If the block of such a position is lost, it reads those heights again.
 
-**Test.** `cluster-restore.test.ts`: "a stream does not continue", and an expected failure without verification. The tester's script now ends with `cursor_invalid`.
+**Open.** `HEIGHT-INDEX` is the same text on both chains, so no check can refuse it on one only. `next_cursor` keeps that form, because the released schema and SDKs
+refuse any other. The SDK does not check a pruned header.
 
-**Cost.** Two header queries for each page. The HTTP API accepts such a cursor only without its last part.
+**Test.** `cluster-restore.test.ts`: the cases "does not continue from a lost block", of which that with a cursor of 0.2.0 is an expected failure, and
+"a running stream reads the heights again". `HttpApiTest.StreamRefusesTheCursorOfAnotherChain`.
+
+**Cost.** Two header queries for each page with outcomes, two more fields in a page, and a header read for each of its blocks.

@@ -8,7 +8,12 @@
 **Cause.** A termination runs no `finally` block, so the thread stops inside `transactionSync` with lmdb's `writingLock` held.
 `EnvWrap::cleanupStrayTxns` of lmdb 3.5.12, the latest release, locks that mutex again and never aborts the transaction.
 
-**Open.** These prototypes failed:
+**Fix.** A worker thread never opens LMDB. Its `FileStore` calls a process, which finishes its commit and exits when the thread's channel closes.
+The constructor stays synchronous, because a short-lived process checks the store first.
+
+**Cost.** In a worker thread: a process for each open store, two checks of its records, and a round trip for each call.
+
+These prototypes failed:
 
 | Attempt | Result |
 |---|---|
@@ -16,6 +21,6 @@
 | Committing on a nested thread | It is terminated with its parent, and hangs too. |
 | Asynchronous transactions in threads | A termination releases the lock. But a commit takes two nested locks, each on a thread of libuv's pool of four: 2 workers finished, and 8 hung without any termination. Opening a store stays synchronous. |
 
-Refusing worker threads would break programs that never terminate one. A child process for each store of a thread was not tried.
+Refusing worker threads would break programs that never terminate one.
 
-**Test.** `file-store.test.ts`: "a thread that is terminated during a reservation", an expected failure.
+**Test.** `file-store.test.ts`: "a thread that is terminated during a reservation", and "threads that are terminated while they open and commit".

@@ -10,8 +10,8 @@ the view never became stale, and the batch skipped [its check](sdk-batch-reports
 **Fix.** The view counts these failures, and a batch during which one occurred checks the headers of its outcomes too. A late anchor
 update checks its own header before it records the nonces.
 
-**Open.** If no producer answers by the batch's deadline, the receipts are returned. An outage looks the same as a restore until then.
+If no producer answers, a row is `unresolved` if the batch has failed, or has seen a recovery after that row.
 
-**Test.** `restore-before-anchor.test.ts`: "lost rows that no anchor covers", and the expected failure "if the batch times out first".
+**Test.** `restore-before-anchor.test.ts`: "lost rows that no anchor covers", and "if the batch times out first".
 
-**Cost.** After such a failure, two header queries for each block of the batch. In an outage, the batch waits for them until its deadline.
+**Cost.** After such a failure, two header queries for each view of the batch. In an outage, the batch waits for them for up to `timeoutMs`.
