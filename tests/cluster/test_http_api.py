@@ -145,6 +145,8 @@ class HttpApiTest(ClusterTestCase):
             outcomes, _ = self.read_stream("1-0", "producer-0", account=account_id)
             self.assertEqual(list(map(get_key, outcomes)), [line[:2] for _, line in lines[account_id]])
             page = self.call("getOutcomes", account=account_id, limit=5, receipts=True)
+            self.call("getOutcomes", account=account_id, cursor=page["resume_cursor"])
+            self.call("getOutcomes", expected_status=404, account=account_id, cursor=f"{2**40}-0-{0:016x}")
             receipts = page["receipts"] if page["outcomes"] else {"results": []}
             self.assertEqual([receipts["proofs"][row["proof_index"]]["records"][row["record_index"]]["transaction_hash"]
                               for row in receipts["results"]],
