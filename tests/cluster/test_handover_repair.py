@@ -1,5 +1,6 @@
 """A running node whose file of hand-overs becomes corrupt."""
 
+import tempfile
 from pathlib import Path
 
 from harness import ClusterTestCase, flip_bit, send_http_request, wait_until
@@ -50,6 +51,31 @@ class HandoverRepairTest(ClusterTestCase):
         self.assertEqual(paths["producer-1"].read_bytes()[PAGE_SIZE:len(content)], content[PAGE_SIZE:])
         self.assertIn("hand-over of epoch 0 is corrupt", Path(cluster.get_node("producer-1")["log_file"]).read_text())
         self.assert_payment_applies(cluster)
+
+    def test_backup_reports_a_corrupt_record_only_until_its_repair(self) -> None:
+        cluster = self.workspace.start_cluster(validators=4, provers=1)
+        for _ in range(2):
+            cluster.run_command("cluster", "add", "prover")
+        name = "producer-1"
+        path = Path(cluster.get_node(name)["data_directory"]) / "handovers"
+
+        def stop_in_last_epoch() -> None:
+            wait_until("the producer has both hand-overs", lambda: cluster.fetch_node_status(name)["epoch"] == 2)
+            cluster.stop()
+
+        def list_corrupt_files() -> list[str]:
+            with tempfile.TemporaryDirectory() as directory:
+                report = cluster.run_command("backup", node=name, output=Path(directory) / "backup")
+            return report["corrupt_files"]
+
+        stop_in_last_epoch()
+        flip_bit(path, 200)
+        self.assertEqual(list_corrupt_files(), ["data/handovers"])
+        cluster.start()
+        stop_in_last_epoch()
+        self.assertEqual(list_corrupt_files(), [])
+        flip_bit(path, len(path.read_bytes().rstrip(b"\0")) - 50)
+        self.assertEqual(list_corrupt_files(), ["data/handovers"])
 
     def test_scrub_restores_a_deleted_file_and_an_unread_corrupt_record(self):
         cluster = self.workspace.start_cluster(validators=4, provers=1)

@@ -74,7 +74,9 @@ TEST_F(HandoverStoreTest, RetainedRecordsDoNotFollowAnotherPredecessor) {
   disk.flip_bit("/data/handovers", 8 * (RecordLog::page_size + 50));
   const Handover other = chains[1].make_handover(chains[1].get_context().base_header,
                                                  {.epoch = 1, .validators = {{5, make_test_validator(20)}}});
+  EXPECT_TRUE(open_store()->has_retained_handovers());
   ASSERT_TRUE(open_store()->append({&other, 1}));
+  EXPECT_FALSE(open_store()->has_retained_handovers());
   EXPECT_EQ(open_store()->get_chain()->membership_hash, chains[1].make_next_chain(other).get_context().membership_hash);
 }
 

@@ -28,10 +28,9 @@ bool is_zero_range(const File& file, uint64_t begin_offset, uint64_t end_offset)
   return true;
 }
 
-bool scan_records(const RecordLog& log, const File& file, bool allows_truncated_end,
+bool scan_records(const RecordLog& log, const File& file, uint64_t offset, bool allows_truncated_end,
                   const std::function<void(const Record&)>& visit) {
   bool is_intact = true;
-  uint64_t offset = RecordLog::first_record_offset;
   while (const auto record = log.find_next_record(offset)) {
     if (!is_zero_range(file, offset, record->offset)) {
       // After a crash, the block log cuts a torn record at the next page boundary, and continues there.
@@ -59,8 +58,15 @@ bool scan_copied_file(const std::filesystem::path& path, bool allows_truncated_e
   }
   const auto file = file_system.open_file(path, OpenMode::read_only);
   if (const auto log = open_record_file(file_system, path))
-    return scan_records(*log, *file, allows_truncated_end, visit);
+    return scan_records(*log, *file, RecordLog::first_record_offset, allows_truncated_end, visit);
   return !is_record_file_name(path) || (allows_truncated_end && file->get_size() < RecordLog::frame_size);
+}
+
+bool has_intact_end(const std::filesystem::path& path, uint64_t record_offset, bool allows_truncated_end) {
+  FileSystem& file_system = get_native_file_system();
+  const auto log = open_record_file(file_system, path);
+  return log && scan_records(*log, *file_system.open_file(path, OpenMode::read_only), record_offset,
+                             allows_truncated_end, [](const Record&) {});
 }
 
 }  // namespace proofledger

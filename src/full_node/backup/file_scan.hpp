@@ -12,4 +12,7 @@ namespace proofledger {
 bool scan_copied_file(const std::filesystem::path& path, bool allows_truncated_end,
                       const std::function<void(const Record&)>& visit);
 
+/// Returns true if scan_copied_file() finds no corruption in the record file `path` from `record_offset` on.
+bool has_intact_end(const std::filesystem::path& path, uint64_t record_offset, bool allows_truncated_end);
+
 }  // namespace proofledger

@@ -89,13 +89,26 @@ class InventoryReader {
   }
 
   void read_handovers() {
-    read_file(data_directory_ / "handovers", [this](const Record& record) {
+    const fs::path path = data_directory_ / "handovers";
+    const bool was_source_changing = !was_source_stable(path);
+    // The offset of the last intact hand-over, if it continues the chain.
+    std::optional<uint64_t> last_epoch_offset;
+    const bool is_intact = read_file(path, [&](const Record& record) {
       const auto handover = decode<Handover>(record.payload);
       if (!handover) return;
-      if (handover->delta.epoch == inventory_.epoch) ++inventory_.epoch;
+      if (handover->delta.epoch == inventory_.epoch) {
+        ++inventory_.epoch;
+        last_epoch_offset = record.offset;
+      } else {
+        last_epoch_offset.reset();
+      }
       inventory_.final_height =
           std::max(inventory_.final_height, handover->finality.certificate.vote.justify_tip.height);
     });
+    // A repair after a start appends the hand-over and its successors, and leaves the corrupt record in the file.
+    if (!is_intact && last_epoch_offset && has_intact_end(path, *last_epoch_offset, was_source_changing)) {
+      inventory_.corrupt_paths.pop_back();
+    }
   }
 
   bool was_source_stable(const fs::path& path) const {

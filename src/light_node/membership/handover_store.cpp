@@ -1,5 +1,7 @@
 #include "membership/handover_store.hpp"
 
+#include <algorithm>
+
 namespace proofledger {
 namespace {
 
@@ -99,7 +101,10 @@ std::vector<Handover> HandoverStore::take_retained_handovers() {
 }
 
 bool HandoverStore::has_retained_handovers() const {
-  return retained_offsets_.upper_bound(get_chain()->membership.epoch) != retained_offsets_.end();
+  // A record before the end of the chain may belong to an abandoned history.
+  const uint64_t last_offset = records_.empty() ? 0 : records_.back().offset;
+  return std::any_of(retained_offsets_.upper_bound(get_chain()->membership.epoch), retained_offsets_.end(),
+                     [&](const auto& entry) { return entry.second > last_offset; });
 }
 
 Status HandoverStore::append(std::span<const Handover> handovers) {
