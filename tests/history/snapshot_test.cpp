@@ -160,6 +160,15 @@ TEST(SnapshotTest, PruningKeepsNewestSnapshotsAndUnknownFiles) {
               ElementsAre("00000000000000000010.snapshot", "00000000000000000100.snapshot", "5.snapshot"));
 }
 
+TEST(SnapshotTest, PruningKeepsTheSnapshotsOfABackfill) {
+  SimulatedFileSystem disk;
+  for (const Height height : {10, 20, 30, 40, 50, 60, 70}) write_snapshot(disk, height, {});
+  prune_snapshots(disk, snapshot_directory, 2, 20);
+  EXPECT_THAT(list_snapshots(disk, snapshot_directory), ElementsAre(70, 60, 40, 30, 20));
+  prune_snapshots(disk, snapshot_directory, 2, 69);
+  EXPECT_THAT(list_snapshots(disk, snapshot_directory), ElementsAre(70, 60));
+}
+
 TEST(SnapshotTest, PruningKeepsTheStagingDirectoryOfARestore) {
   SimulatedFileSystem disk;
   disk.create_directories(std::filesystem::path(snapshot_directory) / "restore.tmp");

@@ -179,13 +179,17 @@ void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::
   }
 }
 
-void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count) {
+void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
+                     std::optional<Height> indexed_height) {
   if (!file_system.exists(directory)) return;
   // A process that died within commit() leaves a name that is not durable yet. It must be before older ones go.
   file_system.sync_directory(directory);
   remove_temporary_snapshots(file_system, directory);
   const auto heights = list_snapshots(file_system, directory);
+  const auto unindexed_count =
+      static_cast<size_t>(std::ranges::count_if(heights, [&](Height height) { return height > indexed_height; }));
   for (size_t index = retained_count; index < heights.size(); ++index) {
+    if (indexed_height && index <= unindexed_count && unindexed_count <= index + 2) continue;
     file_system.remove_file(get_snapshot_path(directory, heights[index]));
   }
 }

@@ -81,6 +81,9 @@ std::vector<Height> list_snapshots(FileSystem& file_system, const std::filesyste
 void remove_temporary_snapshots(FileSystem& file_system, const std::filesystem::path& directory);
 
 /// Removes temporary files and all but the newest `retained_count` snapshots. No writer may be open in `directory`.
-void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count);
+/// The snapshots from which a backfill may have to recompute results also stay: the newest up to `indexed_height`,
+/// and the two oldest above it.
+void prune_snapshots(FileSystem& file_system, const std::filesystem::path& directory, size_t retained_count,
+                     std::optional<Height> indexed_height = std::nullopt);
 
 }  // namespace proofledger

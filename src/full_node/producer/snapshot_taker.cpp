@@ -73,8 +73,10 @@ void SnapshotTaker::start_snapshot(Height height) {
   dependencies_.pipeline.prove_finalized_account(0, /*first_nonce=*/0, [this](const AccountProof& proof) {
     current_->tree_root = compute_tree_root(proof).value();
     // A restart can use the snapshot at once only if the index and the headers reach its height.
-    dependencies_.clients.flush_index(
-        [this] { queue_.submit([this] { dependencies_.header_store.sync(); }, [this] { open_writer(); }); });
+    dependencies_.clients.flush_index([this] {
+      indexed_height_ = dependencies_.get_indexed_height();
+      queue_.submit([this] { dependencies_.header_store.sync(); }, [this] { open_writer(); });
+    });
   });
 }
 
@@ -92,14 +94,14 @@ void SnapshotTaker::open_writer() {
 void SnapshotTaker::write_next_chunk(Duration waited_duration) {
   if (written_count_ == current_->account_count) {
     run_step(
-        [this, height = current_->height] {
+        [this, height = current_->height, indexed_height = indexed_height_] {
           std::exchange(writer_, nullptr)->commit();
           FileSystem& file_system = dependencies_.runtime.file_system;
           // A higher snapshot may belong to another chain, and must not displace this one.
           const auto higher_count = std::ranges::count_if(list_snapshots(file_system, dependencies_.directory),
                                                           [&](Height other) { return other > height; });
           prune_snapshots(file_system, dependencies_.directory,
-                          retained_snapshot_count + static_cast<size_t>(higher_count));
+                          retained_snapshot_count + static_cast<size_t>(higher_count), indexed_height);
           return Status();
         },
         [this] { finish_snapshot(); });

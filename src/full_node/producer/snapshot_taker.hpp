@@ -21,6 +21,7 @@ class SnapshotTaker {
     uint32_t holder_index = 0;
     uint32_t holder_count = 1;
     std::function<Height()> get_durable_height;
+    std::function<Height()> get_indexed_height;
   };
 
   explicit SnapshotTaker(Dependencies dependencies);
@@ -52,6 +53,8 @@ class SnapshotTaker {
   TimePoint next_request_time_ = TimePoint::min();
   TimePoint next_start_time_;
   std::optional<SnapshotInfo> current_;
+  /// The indexed height after the flush that precedes the current snapshot.
+  Height indexed_height_ = 0;
   uint32_t written_count_ = 0;
   /// Once a chunk has waited, each is synced, so that the block log never waits for more than one.
   bool is_disk_contended_ = false;
