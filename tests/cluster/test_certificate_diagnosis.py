@@ -22,6 +22,22 @@ class CertificateDiagnosisTest(DaemonTestCase):
         self.set_config_value("tls_certificate_file", self.get_path("tls.pem"))
         self.set_config_value("tls_key_file", self.get_path("tls.key"))
 
+    def test_expired_authority_is_not_reported_as_an_expired_node(self):
+        self.prepare_node("producer-3")
+        self.install_expired_certificate()
+        self.get_path("authority.cnf").write_text("basicConstraints=CA:TRUE\n")
+        self.run_openssl("req -newkey ed25519 -noenc -keyout authority.key -out authority.csr -subj /CN=authority")
+        self.run_openssl("ca -batch -config ca.cnf -selfsign -keyfile authority.key -in authority.csr -notext "
+                         "-out authority.pem -extfile authority.cnf -startdate 200101000000Z -enddate 200102000000Z")
+        self.run_openssl("x509 -req -in tls.csr -CA authority.pem -CAkey authority.key -days 400 -out tls.pem "
+                         "-extfile ca.cnf -extensions extensions")
+        self.start_daemon()
+        wait_until("the producer answers", self.try_fetch_status)
+        result = run_command("diagnose", urls=self.node["url"].replace("http:", "https:"),
+                             ca_file=self.get_path("authority.pem"), expected_exit_code=1)
+        self.assert_error(result, "certificate_untrusted", "has expired")
+        self.assert_error(result, "certificate_untrusted", "--ca-file")
+
     def test_failed_verification_is_a_finding(self):
         self.prepare_node("producer-3")
         self.install_expired_certificate()

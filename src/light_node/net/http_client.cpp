@@ -45,7 +45,10 @@ class HttpExchange {
  private:
   void start_handshake(const std::string& host) {
     tls_stream_.emplace(socket_, *https_context_);
-    tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    tls_stream_->set_verify_callback([this, host](bool is_preverified, asio::ssl::verify_context& context) {
+      certificate_depth_ = X509_STORE_CTX_get_error_depth(context.native_handle());
+      return asio::ssl::host_name_verification(host)(is_preverified, context);
+    });
     SystemErrorCode address_error;
     asio::ip::make_address(host, address_error);
     // A reverse proxy selects its certificate by this name, which must not be an IP address.
@@ -60,7 +63,8 @@ class HttpExchange {
     const auto verify_result = SSL_get_verify_result(tls_stream_->native_handle());
     if (verify_result == X509_V_OK) return;
     result_ =
-        make_error("certificate_untrusted", "{}: {}", error.message(), X509_verify_cert_error_string(verify_result));
+        make_error("certificate_untrusted", "{}: {}{}", error.message(), X509_verify_cert_error_string(verify_result),
+                   certificate_depth_ == 0 ? "" : " (the certificate of an authority, not of the node)");
   }
 
   // A server can answer before it has read the whole request, so a failed write is followed by the read too.
@@ -85,6 +89,8 @@ class HttpExchange {
   boost::beast::flat_buffer buffer_{response_size_max};
   http::response_parser<http::string_body> parser_;
   Result<HttpResponse> result_;
+  /// The chain depth of the last certificate examined; 0 is the certificate of the server.
+  int certificate_depth_ = 0;
   /// Its pending operations refer to the members above.
   asio::io_context context_{1};
   TcpSocket socket_{context_};
