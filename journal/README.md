@@ -146,7 +146,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backfilled-index-not-flushed](backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
 - [backup-after-block-repair](backup-after-block-repair.md): No backup was complete after a block had been repaired
+- [backfill-snapshot-removed](backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [backup-after-interrupted-restore](backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
+- [backup-check-link-cycles](backup-check-link-cycles.md): The backup's output check hung on link cycles, and missed a link
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
 - [backup-inside-linked-store](backup-inside-linked-store.md): A backup could be written into a linked store
@@ -212,6 +214,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [empty-poll-charged-as-page](empty-poll-charged-as-page.md): An idle stream took its token's whole query quota
 - [empty-stream-page](empty-stream-page.md): The stream returned an empty page before its end
 - [endorsers-that-cannot-acknowledge](endorsers-that-cannot-acknowledge.md): Two stalled holder disks and three restarts halted the chain
+- [expired-authority-blamed-nodes](expired-authority-blamed-nodes.md): `diagnose` reported valid certificates as expired
 - [expired-certificate-stops-diagnosis](expired-certificate-stops-diagnosis.md): One expired certificate prevented any diagnosis over HTTPS
 - [explorer-failed-issuance](explorer-failed-issuance.md): A failed issuance hid the outcomes of its block
 - [explorer-filter-misses](explorer-filter-misses.md): The filter reported false misses
@@ -295,6 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [moved-holder-could-not-start](moved-holder-could-not-start.md): A moved holder could not start with an empty disk
 - [new-transfer-adopts-another](new-transfer-adopts-another.md): A new transfer reported `applied` and paid nothing
 - [new-voting-record-fork](new-voting-record-fork.md): A newly created voting record forked the chain
+- [node-output-overwrites-genesis](node-output-overwrites-genesis.md): A node output could overwrite a foreign genesis or a store
 - [node-output-overwrites-key](node-output-overwrites-key.md): `start_id_file` or `log_file` could destroy the node's key
 - [nonce-of-another-sender](nonce-of-another-sender.md): A repeated nonce applied to another sender
 - [nonce-without-reference](nonce-without-reference.md): Two callers got `applied` for one payment
@@ -324,6 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [pruned-producer-without-snapshot](pruned-producer-without-snapshot.md): A pruning producer with a corrupt snapshot stayed out of service
 - [pruning-changed-closed-periods](pruning-changed-closed-periods.md): Pruning changed a closed period
 - [pruning-onto-index-gap](pruning-onto-index-gap.md): Producers pruned receipts that no archive could serve
+- [pruning-stops-after-skip](pruning-stops-after-skip.md): Producers stop pruning after archives skipped reproducible results (open)
 - [qualified-currency-paid](qualified-currency-paid.md): "NZ dollar" was paid as US dollars, and "Wei Dong" was refused
 - [quota-refuses-own-request](quota-refuses-own-request.md): A request exhausted its own query quota
 - [ready-with-stalled-index](ready-with-stalled-index.md): A producer with a stalled index was ready

@@ -106,6 +106,20 @@ class BackupTest(ClusterTestCase):
             self.assert_error(result, "output_invalid", "inside the data directory")
             run_command("backup", data_directory=source, output=f"{target}-backup")
 
+    def test_output_check_resolves_every_link_and_ends_at_cycles(self):
+        source, volume = self.get_path("cyclic-source"), self.get_path("cyclic-volume")
+        (source / "headers").mkdir(parents=True)
+        volume.mkdir()
+        (source / "blocks").symlink_to(volume)
+        self.get_path("volume-alias").symlink_to(volume)
+        output = self.get_path("missing/../volume-alias/backup")
+        self.assert_error(run_command("backup", data_directory=source, output=output, expected_exit_code=1),
+                          "output_invalid", "inside the data directory")
+        for name in ("first", "second"):
+            (source / name).symlink_to(source)
+        self.assert_error(run_command("backup", data_directory=source, output=source.parent, expected_exit_code=1),
+                          "output_invalid", "not empty")
+
     def test_bad_input_changes_nothing(self):
         backup, target = self.get_path("refusals"), self.get_path("target")
         self.back_up("producer-0", "refusals")

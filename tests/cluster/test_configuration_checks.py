@@ -70,6 +70,21 @@ class ConfigurationCheckTest(DaemonTestCase):
             ("data_directory", link / "data", "not a writable directory"),
             ("listen_address", self.node["url"].removeprefix("http://"), "use the same port")])
 
+    def test_no_output_overwrites_a_foreign_genesis_or_a_store(self):
+        self.prepare_node("validator-3")
+        genesis_file, data_directory = self.get_path("other.json"), self.get_path("absent/data")
+        genesis_file.write_bytes(self.cluster.genesis_file.read_bytes())
+        self.set_config_value("data_directory", data_directory)
+        paths = (genesis_file, self.get_path("missing/../other.json"), data_directory, data_directory.parent)
+        self.assert_values_are_refused([
+            *((key, path, "would overwrite") for key in ("start_id_file", "log_file") for path in paths),
+            ("log_file", data_directory / "voting-record", "would overwrite data_directory")])
+
+    def test_check_refuses_localhost_with_the_http_port(self):
+        self.prepare_node("validator-3")
+        port = self.node["url"].rsplit(":", 1)[1]
+        self.assert_values_are_refused([("listen_address", f"localhost:{port}", "use the same port")])
+
     def test_key_in_the_data_directory_and_a_log_on_a_pipe_are_accepted(self):
         self.prepare_node("validator-3")
         key_file = (self.cluster.directory / "keys/validator-3.key").rename(self.data_directory / "node.key")

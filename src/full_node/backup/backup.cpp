@@ -7,6 +7,7 @@
 
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
+#include "files/path_resolution.hpp"
 #include "history/block_segment.hpp"
 #include "history/block_store.hpp"
 #include "history/pruned_timestamps.hpp"
@@ -347,14 +348,14 @@ class BackupWriter {
 };
 
 /// Returns true if the canonical `path` is inside `directory`, or inside the target of a link below it.
-bool contains_path(const fs::path& directory, const fs::path& path) {
+bool contains_path(const fs::path& directory, const fs::path& path, std::set<fs::path>& visited_directories) {
   // A running node may remove a subdirectory at any time.
   std::error_code error;
   const fs::path target = fs::canonical(directory, error);
-  if (error) return false;
+  if (error || !visited_directories.insert(target).second) return false;
   if (*path.lexically_relative(target).begin() != "..") return true;
   return std::ranges::any_of(fs::directory_iterator(directory, error), [&](const fs::directory_entry& entry) {
-    return entry.is_directory(error) && contains_path(entry.path(), path);
+    return entry.is_directory(error) && contains_path(entry.path(), path, visited_directories);
   });
 }
 
@@ -373,8 +374,8 @@ Status check_options(const BackupOptions& options) {
   if (!options.key_file.empty() && !fs::is_regular_file(options.key_file)) {
     return make_error("key_file_invalid", "key file {} does not exist", options.key_file.string());
   }
-  const fs::path output_path = fs::weakly_canonical(fs::absolute(options.output_directory));
-  if (contains_path(options.data_directory, output_path)) {
+  const fs::path output_path = resolve_path(options.output_directory);
+  if (std::set<fs::path> visited_directories; contains_path(options.data_directory, output_path, visited_directories)) {
     return make_error("output_invalid",
                       "output directory {} is inside the data directory or the target of a link in it",
                       options.output_directory.string());

@@ -48,7 +48,9 @@ Status check_distinct_addresses(const NodeConfig& config) {
   const auto includes_host = [](const std::string& host, const std::string& other) {
     return host == other || (host == "0.0.0.0" && other.find_first_not_of("0123456789.") == std::string::npos);
   };
-  if (!includes_host(peer->host, http->host) && !includes_host(http->host, peer->host)) return {};
+  const std::string peer_host = peer->host == "localhost" ? "127.0.0.1" : peer->host;
+  const std::string http_host = http->host == "localhost" ? "127.0.0.1" : http->host;
+  if (!includes_host(peer_host, http_host) && !includes_host(http_host, peer_host)) return {};
   return make_error("config_invalid", "listen_address {} and http_address {} use the same port", config.listen_address,
                     config.http_address);
 }

@@ -4,7 +4,10 @@
 
 #include <fstream>
 
+#include "chain/genesis.hpp"
 #include "files/credentials.hpp"
+#include "files/path_resolution.hpp"
+#include "files/text_file.hpp"
 #include "net/log_sink.hpp"
 #include "node/installation.hpp"
 
@@ -38,24 +41,36 @@ bool can_append_to_file(const fs::path& file) {
   return fs::exists(target.parent_path()) && can_append_to_file(target);
 }
 
-/// Returns `path` itself if it cannot be resolved, as with a link to a pipe.
-fs::path resolve_path(const fs::path& path) {
-  std::error_code error;
-  const fs::path resolved_path = fs::weakly_canonical(fs::absolute(path), error);
-  return error ? path : resolved_path;
-}
-
 bool is_same_file(const fs::path& first, const fs::path& second) {
   std::error_code ignored_error;
   return fs::equivalent(first, second, ignored_error) || resolve_path(first) == resolve_path(second);
 }
 
-bool is_credentials_file(const fs::path& path) {
-  if (std::error_code ignored_error; !fs::is_regular_file(path, ignored_error)) return false;
+/// Returns the first 4 KiB of a regular file, and nothing for any other `path`.
+std::string read_file_prefix(const fs::path& path) {
+  if (std::error_code ignored_error; !fs::is_regular_file(path, ignored_error)) return {};
   std::array<char, 4096> prefix{};
   std::ifstream stream(path, std::ios::binary);
   stream.read(prefix.data(), prefix.size());
-  return has_credentials({prefix.data(), static_cast<size_t>(stream.gcount())});
+  return {prefix.data(), static_cast<size_t>(stream.gcount())};
+}
+
+bool is_genesis_file(const fs::path& path) {
+  // A log starts with a JSON record too, and need not be read whole.
+  const std::string prefix = read_file_prefix(path);
+  return prefix.find('{') != std::string::npos && prefix.find("\"level\":") == std::string::npos &&
+         read_text_file(path).and_then(parse_genesis_json).has_value();
+}
+
+/// Returns true if `file` is `data_directory`, one of its parents, or belongs to one of its stores.
+bool conflicts_with_data(const fs::path& file, const fs::path& data_directory) {
+  constexpr std::array store_names{"blocks",        "consensus",       "evidence",          "handovers", "headers",
+                                   "identity",      "index",           "pruned-timestamps", "snapshots", "timestamps",
+                                   "voting-record", "voting-sequence", "voting-start-id"};
+  if (data_directory.empty()) return false;
+  return is_path_within(data_directory, file) || std::ranges::any_of(store_names, [&](const char* name) {
+           return is_path_within(file, data_directory / name);
+         });
 }
 
 std::vector<ConfiguredPath> list_output_files(const NodeConfig& config) {
@@ -89,8 +104,7 @@ Status check_start_id_file(const NodeConfig& config, bool is_checking) {
   // The unit of an installed node creates the default directory when it starts.
   if (is_checking && is_default && !fs::exists(file.parent_path())) return {};
   // The default is beside the key, which may be in data_directory.
-  const bool has_valid_location =
-      is_default || !resolve_path(file).native().starts_with((resolve_path(config.data_directory) / "").native());
+  const bool has_valid_location = is_default || !is_path_within(file, config.data_directory);
   if (has_valid_location && can_create_file(file) && (!fs::exists(file) || fs::is_regular_file(file))) return {};
   return make_error("config_invalid",
                     "cannot write {}: set start_id_file to a writable, persistent file outside data_directory",
@@ -112,7 +126,11 @@ Status check_output_conflicts(const NodeConfig& config, const fs::path& config_f
     for (const auto& [key, path] : used_files) {
       if (!path.empty() && is_same_file(output.path, path)) return make_conflict_error(key);
     }
-    if (is_credentials_file(output.path)) return make_conflict_error("a key or a token");
+    const fs::path file = resolve_path(output.path);
+    if (has_credentials(read_file_prefix(file))) return make_conflict_error("a key or a token");
+    if (is_genesis_file(file)) return make_conflict_error("a genesis");
+    if (conflicts_with_data(file, config.data_directory))
+      return make_conflict_error(fmt::format("data_directory or a store in it; set {} to another file", output.key));
     used_files.push_back(output);
   }
   return {};
