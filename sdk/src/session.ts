@@ -36,6 +36,14 @@ export interface AccountState extends FinalAccount {
   pendingBalance: string;
 }
 
+export interface RecentAccount {
+  account: AccountState;
+  /** The unverified claims of `producers`. */
+  pendingStates: AccountReport["pending"][];
+  /** The same one twice if no other has answered. */
+  producers: [Producer, Producer];
+}
+
 export interface NonceKey {
   sender: number;
   nonce: string;
@@ -123,13 +131,8 @@ export class Session {
     });
   }
 
-  /**
-   * Returns the later of two producers' proofs, since an old proof hides used nonces. `pendingStates` are their
-   * unverified claims.
-   */
-  async fetchRecentAccount(
-    accountId: number,
-  ): Promise<{ account: AccountState; pendingStates: AccountReport["pending"][] }> {
+  /** Returns the later of two producers' proofs, since an old proof hides used nonces. */
+  async fetchRecentAccount(accountId: number): Promise<RecentAccount> {
     const queryProducer = async (producer: Producer, heightMin: number) => {
       const report = await this.#fetchAccountReport(producer, accountId);
       return { producer, report, account: await this.#verifyAccountReport(producer, report, accountId, heightMin) };
@@ -140,7 +143,16 @@ export class Session {
       this.#accountSilence.runUnlessSilent(other, (producer) => queryProducer(producer, 0));
     const second = (await this.pool.runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
-    return { account, pendingStates: [first.report.pending, second.report.pending] };
+    return { account, pendingStates: [first.report.pending, second.report.pending], producers: [first.producer, second.producer] };
+  }
+
+  /** Returns the unverified claim of a producer other than `first` and `second`, or undefined if none answers. */
+  async fetchExecutedHeight(accountId: number, [first, second]: [Producer, Producer]): Promise<number | undefined> {
+    const queryProducer = async (other: Producer) => {
+      if (other === second) throw new Error(`${other.url} has already answered`);
+      return this.#accountSilence.runUnlessSilent(other, (producer) => this.#fetchAccountReport(producer, accountId));
+    };
+    return (await this.pool.runSecondQuery(first, queryProducer, accountHedgeDelayMs))?.pending.height;
   }
 
   async #verifyAccountReport(

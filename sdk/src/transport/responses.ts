@@ -45,12 +45,15 @@ export const handoverPage = defineResponse({ handovers: defineListParser(handove
 
 export const blockReport = defineResponse({ header_hash: bytes32 });
 
+const nonceRanges = defineListParser(defineResponse({ first: uint64, last: uint64 }));
+
 export const accountReport = defineResponse({
   pending: defineResponse({
     height: safeInteger,
     balance: uint64,
     next_nonce: uint64,
-    used_nonces: defineListParser(defineResponse({ first: uint64, last: uint64 })),
+    used_nonces: nonceRanges,
+    omitted_nonces: defineOptionalParser(nonceRanges),
   }),
   account_proof: accountProofCodec,
 });

@@ -7,6 +7,7 @@ import type { Producer } from "../transport/producer.js";
 import { Batcher } from "./batcher.js";
 import { getOperationKey } from "./external-index.js";
 import type { Intent } from "./intent.js";
+import { waitForExecutedBlocks } from "./pending-blocks.js";
 import type { StoreView } from "./store-view.js";
 
 interface StatementIndex {
@@ -36,7 +37,7 @@ export class DealSearch {
   readonly #indexes = new WeakMap<StoreView, Map<number, StatementIndex>>();
   readonly #finalityBatcher = new Batcher(
     { batchSizeMax: 16_384, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
-    (calls: undefined[]) => this.#waitForExecutedBlocks().then(() => calls),
+    (calls: undefined[]) => waitForExecutedBlocks(this.session, this.accountId).then(() => calls),
   );
   readonly #updateBatcher = new Batcher(
     { batchSizeMax: 16_384, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
@@ -89,23 +90,6 @@ export class DealSearch {
       `account ${deal.sender} has applied the operation and reference of ${JSON.stringify(idempotencyKey)}, with nonce ` +
         `${deal.nonce}. Only if both are intended, call again with this key and allowDuplicate: true`,
     );
-  }
-
-  /**
-   * Returns once the blocks that were executed at the call are final, since a statement lists no others. The lowest
-   * claimed height counts, so neither one producer nor a dropped block prolongs the wait.
-   */
-  async #waitForExecutedBlocks(): Promise<void> {
-    const { session } = this;
-    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
-    for (let executedHeight = Infinity; ;) {
-      const { account, pendingStates } = await session.fetchRecentAccount(this.accountId);
-      executedHeight = Math.min(executedHeight, ...pendingStates.map(({ height }) => height));
-      if (account.height >= executedHeight) return;
-      await retryState.waitBeforeRetry(
-        new Error(`block ${executedHeight}, which may have this deal, is not final yet`),
-      );
-    }
   }
 
   /** Returns the current index of the first party that the token covers. */

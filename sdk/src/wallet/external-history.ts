@@ -15,6 +15,7 @@ import {
   subtractRanges,
   type UsedRange,
 } from "./nonce-gaps.js";
+import { waitForExecutedBlocks } from "./pending-blocks.js";
 import {
   findAssignments,
   findDependentValues,
@@ -43,6 +44,8 @@ export interface WalletDependencies {
 export interface SynchronizationOptions {
   /** First waits for the transactions of other senders that are executed but not final. */
   waitsForPending?: boolean;
+  /** That includes the nonces that the store has allocated. No other store pays with one, but another program can. */
+  includesAllocatedNonces?: boolean;
 }
 
 /**
@@ -89,7 +92,7 @@ export class ExternalHistory {
     for (;;) {
       const startTimeMs = Date.now();
       const account = options.waitsForPending
-        ? await this.#waitForPendingNonces(view)
+        ? await this.#waitForPendingNonces(view, options)
         : (await session.fetchRecentAccount(accountId)).account;
       const { finality } = account.proof;
       if (await verifyAnchor(session, view, anchor, finality)) {
@@ -125,21 +128,22 @@ export class ExternalHistory {
     );
   }
 
-  /** Waits only for nonces that each answer has reported, so neither one producer nor a busy sender prolongs it. */
-  async #waitForPendingNonces(view: StoreView): Promise<FinalAccount> {
+  /** Waits for the executed blocks, unless both producers show that those have no relevant nonce of the account. */
+  async #waitForPendingNonces(view: StoreView, options: SynchronizationOptions): Promise<FinalAccount> {
     const { session, accountId, firstNonce } = this.dependencies;
-    const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
-    let ranges = [{ first: firstNonce, last: 2n ** 64n }];
-    for (;;) {
-      const { account, pendingStates } = await session.fetchRecentAccount(accountId);
-      for (const { next_nonce, used_nonces } of pendingStates) {
-        ranges = subtractRanges(ranges, subtractRanges(ranges, listUsedRanges(BigInt(next_nonce), used_nonces)));
-      }
-      const finalRanges = listUsedRanges(account.nextNonce, [...account.usedNonces, ...account.omittedNonces]);
-      ranges = subtractRanges(ranges, mergeRanges([...finalRanges, ...(await listAllocatedRanges(view))]));
-      if (ranges[0] === undefined) return account;
-      await retryState.waitBeforeRetry(new Error(`nonce ${ranges[0].first} of account ${accountId} is not final yet`));
-    }
+    const state = await session.fetchRecentAccount(accountId);
+    const { account, pendingStates } = state;
+    const exemptRanges = mergeRanges([
+      { first: 0n, last: firstNonce - 1n },
+      claimNonces,
+      ...listUsedRanges(account.nextNonce, account.usedNonces),
+      ...(options.includesAllocatedNonces ? [] : await listAllocatedRanges(view)),
+    ]);
+    const claimedRanges = pendingStates.flatMap(({ next_nonce, used_nonces, omitted_nonces = [] }) =>
+      listUsedRanges(BigInt(next_nonce), [...used_nonces, ...omitted_nonces, ...account.omittedNonces]),
+    );
+    if (subtractRanges(mergeRanges(claimedRanges), exemptRanges).length === 0) return account;
+    return waitForExecutedBlocks(session, accountId, state);
   }
 
   async #importPage(view: StoreView, nonces: bigint[], legacyNonceEnd: bigint): Promise<void> {
@@ -179,12 +183,12 @@ function selectPage(ranges: readonly UsedRange[]): bigint[] {
   return lastWindowNonce <= last ? [lastWindowNonce] : listNonces(ranges, statusRowCountMax);
 }
 
-/** Returns the nonces that the store has allocated in the view's window, and those of claims. */
+/** Returns the nonces that the store has allocated in the view's window. */
 async function listAllocatedRanges(view: StoreView): Promise<UsedRange[]> {
-  if (view.ownedWindow === undefined) return [claimNonces];
+  if (view.ownedWindow === undefined) return [];
   const window = getWindowRange(view.ownedWindow);
   const last = (await view.readNextNonce()) - 1n;
-  return [...clipRanges([window], { first: 0n, last }), claimNonces];
+  return clipRanges([window], { first: 0n, last });
 }
 
 async function selectExternalOutcomes(view: StoreView, outcomes: FinalOutcome[]): Promise<FinalOutcome[]> {

@@ -55,7 +55,11 @@ export class NonceAllocator {
     turn?: Turn,
   ): Promise<ReservationResult[]> {
     const intents = attempts.map(({ intent }) => intent);
-    const usedRanges = await this.externalHistory.synchronizeStore(view, { waitsForPending: true });
+    const usedRanges = await this.externalHistory.synchronizeStore(view, {
+      waitsForPending: true,
+      // Only a store derives a reference from an idempotency key, so only a tagged intent can equal another program's.
+      includesAllocatedNonces: intents.some(({ keyTag, allowDuplicate }) => keyTag !== undefined && !allowDuplicate),
+    });
     await this.#discardLostConflicts(attempts);
     await indexOutcomes(
       view,
