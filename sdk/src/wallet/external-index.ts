@@ -3,7 +3,7 @@
 
 import { encodeOperation, type Operation } from "../format/ledger.js";
 import type { FinalOutcome } from "../verification/proofs.js";
-import { encodeTaggedOperation, getKeyTag, type Intent, matchesStoredOperation } from "./intent.js";
+import { encodeTaggedOperation, getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
 import { deriveReference } from "./requests.js";
 import type { StoreView } from "./store-view.js";
 
@@ -11,6 +11,8 @@ export interface ExternalTransaction {
   nonce: bigint;
   /** In hexadecimal. */
   operation: string;
+  /** The reference or operation key under which the index has it. */
+  indexKey: string;
 }
 
 const nonceDigitCount = 16;
@@ -78,15 +80,11 @@ function listOutcomeKeys({ transaction, outcome }: FinalOutcome, isLegacy: boole
 
 /** In order of precedence. */
 function listIntentKeys({ idempotencyKey, operation, keyTag, allowDuplicate }: Intent): string[] {
-  const references = "reference" in operation ? [operation.reference] : [];
-  if (keyTag === undefined) return references;
-  if (allowDuplicate === true) return [];
-  return [
-    getOperationKey(operation),
-    encodeTaggedOperation(operation, keyTag),
-    getFailureKey(operation),
-    ...references.filter((reference) => reference === deriveReference(idempotencyKey)),
-  ];
+  const keyHash = deriveReference(idempotencyKey);
+  if (keyTag === undefined) return [keyHash];
+  // `allowDuplicate` permits an equal request of another key, never a second use of this one.
+  if (allowDuplicate === true) return hasAmbiguousHash(idempotencyKey) ? [] : [keyHash];
+  return [keyHash, getOperationKey(operation), encodeTaggedOperation(operation, keyTag), getFailureKey(operation)];
 }
 
 /** Atomic transfers with one reference and the same legs in any order are one deal. */
@@ -111,10 +109,11 @@ async function readEntries(view: StoreView, keys: string[]): Promise<(ExternalTr
     keys.map((key) => view.getGenerationKey(key)),
   );
   return entries.map(
-    (entry) =>
+    (entry, index) =>
       entry && {
         nonce: BigInt(`0x${entry.operation.slice(0, nonceDigitCount)}`),
         operation: entry.operation.slice(nonceDigitCount),
+        indexKey: keys[index] as string,
       },
   );
 }

@@ -442,8 +442,9 @@ export class Wallet {
     external: ExternalTransaction,
     retryState: RetryState,
   ): Promise<FinalOutcome | LedgerError> {
-    const { idempotencyKey, operation, keyTag } = intent;
-    if (keyTag !== undefined) return this.#createDuplicateError(idempotencyKey, external);
+    const { idempotencyKey, operation } = intent;
+    const isSameKey = external.indexKey === deriveReference(idempotencyKey) && !hasAmbiguousHash(idempotencyKey);
+    if (!isSameKey) return this.#createDuplicateError(idempotencyKey, external);
     if (!matchesStoredOperation(external.operation, operation)) return createConflictError(idempotencyKey);
     return checkExternalOutcome(external, await this.#fetchOutcome(external.nonce, retryState));
   }
