@@ -23,6 +23,15 @@ export class CurrencyCache {
     return decimalCount === undefined ? undefined : { code, decimalCount };
   }
 
+  /** Returns the currencies in which `issuerId` can change the supply of an account, or undefined if that is readable. */
+  async listIssuableCodes(issuerId: number, accountId: number): Promise<string[] | undefined> {
+    if ((await this.#getCode(accountId)) !== undefined) return undefined;
+    const { roles } = await this.session.fetchRegistry();
+    return roles.flatMap(({ role, account_id, currency }) =>
+      role === "issuer" && account_id === issuerId ? (currency ?? []) : [],
+    );
+  }
+
   #getCode(accountId: number): Promise<string | undefined> {
     if (this.#codes.size > accountCountMax) this.#codes.clear();
     const code = this.#codes.get(accountId) ?? this.#fetchCode(accountId);

@@ -4,6 +4,7 @@ import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import type { Signer } from "../signer.js";
+import type { CurrencyCache } from "./currency-cache.js";
 import type { Intent } from "./intent.js";
 import {
   type Amount,
@@ -20,7 +21,10 @@ export interface Cosigner {
   signer: Signer;
 }
 
-/** `currency` is checked. With `amount`, it is required if the token can read none of the accounts concerned. */
+/**
+ * `currency` is checked against the accounts concerned. If the token can read none, `amount` requires it. Then that of an
+ * issuance or redemption must be the only one that the wallet issues, and that of a leg is not verified.
+ */
 type CurrencyAmount = Amount & { currency?: string };
 
 export type Leg = CurrencyAmount & { sender: AccountName; recipient: AccountName };
@@ -38,8 +42,7 @@ export interface FreezeRequest extends ReferencedRequest {
   account: AccountName;
 }
 
-/** Returns the currency of the first readable account, or else the currency `code`, or undefined. */
-export type CurrencyFinder = (accountIds: number[], code?: string) => Promise<WalletCurrency | undefined>;
+export type CurrencyFinder = Pick<CurrencyCache, "findCurrency" | "listIssuableCodes">;
 
 const legCountMax = 16;
 const referenceFields: FieldTypes<ReferencedRequest> = {
@@ -64,7 +67,7 @@ const supplyFields: FieldTypes<SupplyRequest> = { ...freezeFields, ...amountFiel
 export async function createAtomicTransfer(
   callerRequest: AtomicTransferRequest,
   sender: number,
-  findCurrency: CurrencyFinder,
+  currencyFinder: CurrencyFinder,
 ): Promise<Intent> {
   const request = copyRequest("request", callerRequest, transferFields);
   validateIdempotencyKey(request.idempotencyKey);
@@ -80,7 +83,7 @@ export async function createAtomicTransfer(
   const legs = await Promise.all(
     requestedLegs.map(async ({ leg, parties }) => ({
       ...parties,
-      amount: await convertAmount(leg, Object.values(parties), findCurrency),
+      amount: await convertAmount(leg, Object.values(parties), currencyFinder),
     })),
   );
   return {
@@ -93,13 +96,22 @@ export async function createSupplyChange(
   kind: "issue" | "redeem",
   callerRequest: SupplyRequest,
   sender: number,
-  findCurrency: CurrencyFinder,
+  currencyFinder: CurrencyFinder,
 ): Promise<Intent> {
   const request = copyRequest("request", callerRequest, supplyFields);
   validateIdempotencyKey(request.idempotencyKey);
   const accountId = parseAccountName(request.account);
   const cosigners = kind === "redeem" ? selectCosigners(request.cosigners, [accountId], sender) : undefined;
-  const amount = await convertAmount(request, [accountId], findCurrency);
+  const amount = await convertAmount(request, [accountId], currencyFinder);
+  // The transaction names no currency, so it applies in any that the sender issues.
+  const codes = request.currency === undefined ? undefined : await currencyFinder.listIssuableCodes(sender, accountId);
+  if (codes?.some((code) => code !== request.currency)) {
+    throw new LedgerError(
+      "currency_invalid",
+      `currency is ${request.currency}, but account ${sender} issues ${codes.join(" and ")}, and the token cannot read ` +
+        `the currency of account ${accountId}. Use a token that covers it, or minorUnits without currency`,
+    );
+  }
   if (kind === "issue")
     return createReferencedIntent(request, (reference) => ({ kind, recipient: accountId, amount, reference }));
   return {
@@ -128,10 +140,10 @@ export function createFreezing(request: FreezeRequest, isFrozen: boolean): Inten
 async function convertAmount(
   value: CurrencyAmount,
   accountIds: number[],
-  findCurrency: CurrencyFinder,
+  currencyFinder: CurrencyFinder,
 ): Promise<string> {
   if (value.amount === undefined && value.currency === undefined) return String(getMinorUnits(value, 0));
-  const currency = await findCurrency(accountIds, value.currency);
+  const currency = await currencyFinder.findCurrency(accountIds, value.currency);
   if (currency === undefined || (value.currency ?? currency.code) !== currency.code) {
     throw createArgumentError(
       "currency_invalid",

@@ -321,10 +321,14 @@ export class Wallet {
   /** Its failures are unresolved, because an earlier call with the key may have executed. */
   #createCurrencyFinder(request: IdempotentRequest): CurrencyFinder {
     const { idempotencyKey } = { ...request };
-    return (accountIds, code) =>
-      this.#currencies.findCurrency(accountIds, code).catch((error: unknown) => {
-        throw new UnresolvedError(idempotencyKey, toError(error));
-      });
+    const throwUnresolvedError = (error: unknown): never => {
+      throw new UnresolvedError(idempotencyKey, toError(error));
+    };
+    return {
+      findCurrency: (accountIds, code) => this.#currencies.findCurrency(accountIds, code).catch(throwUnresolvedError),
+      listIssuableCodes: (issuerId, accountId) =>
+        this.#currencies.listIssuableCodes(issuerId, accountId).catch(throwUnresolvedError),
+    };
   }
 
   async #validateBatch(requests: readonly PaymentRequest[]): Promise<Intent[]> {
