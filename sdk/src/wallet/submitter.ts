@@ -56,8 +56,9 @@ export class Submitter {
   #account: Promise<FinalAccount> | undefined;
   #gapClosing: Promise<void> | undefined;
 
+  /** Only limits the concurrent calls of the signer. In a larger batch, a slow signature would delay the others. */
   readonly #signingBatcher = new Batcher(
-    { batchSizeMax: 64, activeBatchCountMax: 4, delayPerActiveBatchMs: 0 },
+    { batchSizeMax: 1, activeBatchCountMax: 256, delayPerActiveBatchMs: 0 },
     (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
   );
   readonly #submissionBatcher: Batcher<Submission, Attempt>;
