@@ -44,17 +44,23 @@ export class LmdbStore {
     this.#mutex = openEnvironment({ path: mutexPath, noSubdir: true, overlappingSync: false });
     // LMDB syncs only at a commit, and cannot open a file whose header a power loss has zeroed.
     syncFile(mutexPath, "r+");
-    // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
-    this.#database = this.#mutex.transactionSync(() =>
-      openEnvironment({
-        path,
-        noSubdir: false,
-        encoding: "string",
-        overlappingSync: false,
-        maxReaders: readerCountMax,
-      }),
-    );
     const dataPath = join(path, "data.mdb");
+    try {
+      // With overlappingSync, another process could read and send a nonce that is committed but not yet synced.
+      this.#database = this.#mutex.transactionSync(() =>
+        openEnvironment({
+          path,
+          noSubdir: false,
+          encoding: "string",
+          overlappingSync: false,
+          maxReaders: readerCountMax,
+        }),
+      );
+    } catch (cause) {
+      void this.#mutex.close();
+      throw toError(cause).message.includes("MDB_INVALID") ? createCorruptionError(path, cause) : cause;
+    }
+    syncFile(dataPath, "r+");
     // The directory may have existed, with any mode.
     chmodSync(dataPath, 0o600);
     this.instanceId = String(this.#findInode("data.mdb"));
@@ -66,9 +72,7 @@ export class LmdbStore {
       if ((storedDigest ?? digest) !== digest) throw new Error("its records do not have the stored digest");
     } catch (cause) {
       void this.close();
-      const remedy = "Use an empty directory, or a copy that was made while no worker ran";
-      const message = `${path} is damaged or of a later version: ${toError(cause).message}. ${remedy}`;
-      throw new LedgerError("store_invalid", message, { cause });
+      throw createCorruptionError(path, cause);
     }
   }
 
@@ -186,6 +190,12 @@ export class LmdbStore {
   #readReservation(walletId: string, idempotencyKey: string): Reservation | undefined {
     return parseReservation(this.#database.get(getRecordKey(walletId, idempotencyKey)));
   }
+}
+
+function createCorruptionError(path: string, cause: unknown): LedgerError {
+  const remedy = "Use an empty directory, or a copy that was made while no worker ran";
+  const message = `${path} is damaged or of a later version: ${toError(cause).message}. ${remedy}`;
+  return new LedgerError("store_invalid", message, { cause });
 }
 
 function hashRecord(key: string, value: string): bigint {
