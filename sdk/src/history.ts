@@ -154,7 +154,7 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
   while (signal?.aborted !== true) {
     const page = await (caughtUpProducer === undefined
       ? session.runQuery(queryProducer)
-      : session.pool.runSecondQuery(caughtUpProducer, queryProducer));
+      : session.pool.runConfirmingQuery(caughtUpProducer, queryProducer, session.timeouts));
     if (page === undefined) return;
     if (verify) await verifyTimes(session, page, account);
     const pageCursor = page.outcomes.at(-1)?.cursor;

@@ -61,6 +61,8 @@ const concurrentProofCountMax = 256;
 const accountHedgeDelayMs = 250;
 /** Each batch can repeat a probe for as long as a URL is silent. */
 const headerProbeTimeoutMs = 1000;
+/** The lowest quota admits a query in this time. */
+const quotaRefillTimeMs = 1000;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
@@ -118,6 +120,11 @@ export class Session {
     return this.pool.runQuery(this.timeouts.timeoutMs, query);
   }
 
+  #runSecondQuery<Value extends object>(first: Producer, query: (producer: Producer) => Promise<Value>, hedgeDelayMs?: number) {
+    const { timeoutMs, attemptTimeoutMs } = this.timeouts;
+    return this.pool.runConfirmingQuery(first, query, { timeoutMs, singleRefusalTimeoutMs: Math.min(attemptTimeoutMs, quotaRefillTimeMs), hedgeDelayMs });
+  }
+
   /** The result is at least as recent as all that this session verified before the call, and shows `firstNonce`. */
   fetchAccount(accountId: number, firstNonce?: bigint): Promise<AccountState> {
     const heightMin = this.verifiedHeight;
@@ -141,7 +148,7 @@ export class Session {
     const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
     const querySecondProducer = (other: Producer) =>
       this.#accountSilence.runUnlessSilent(other, (producer) => queryProducer(producer, 0));
-    const second = (await this.pool.runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
+    const second = (await this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
     return { account, pendingStates: [first.report.pending, second.report.pending], producers: [first.producer, second.producer] };
   }
@@ -152,7 +159,7 @@ export class Session {
       if (other === second) throw new Error(`${other.url} has already answered`);
       return this.#accountSilence.runUnlessSilent(other, (producer) => this.#fetchAccountReport(producer, accountId));
     };
-    return (await this.pool.runSecondQuery(first, queryProducer, accountHedgeDelayMs))?.pending.height;
+    return (await this.#runSecondQuery(first, queryProducer, accountHedgeDelayMs))?.pending.height;
   }
 
   async #verifyAccountReport(
@@ -197,7 +204,7 @@ export class Session {
       disagreementCount++;
       throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
     };
-    const confirmation = await this.pool.runSecondQuery(
+    const confirmation = await this.#runSecondQuery(
       first.producer,
       (producer) => this.#headerSilence.runUnlessSilent(producer, confirmAnswer),
       accountHedgeDelayMs,
@@ -260,7 +267,7 @@ export class Session {
       const secondStatuses =
         openKeys.length === 0
           ? []
-          : await this.pool.runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
+          : await this.#runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
       for (const status of statuses) {
         const second = status.status === "final" ? undefined : secondStatuses?.shift();
         results.push(second === undefined || second.status === "unknown" ? status : second);

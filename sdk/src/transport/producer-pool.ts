@@ -2,8 +2,14 @@ import { randomInt } from "node:crypto";
 
 import { LedgerError, toError } from "../errors.js";
 import { type BatchProgress, Deadline } from "./deadline.js";
-import { type ConnectionOptions, Producer } from "./producer.js";
+import { type ConnectionOptions, Producer, RefusalError } from "./producer.js";
 import { isHistoryUnreachable, limitTime, RetryState } from "./retry.js";
+
+export interface ConfirmationTimeouts {
+  timeoutMs: number;
+  singleRefusalTimeoutMs?: number;
+  hedgeDelayMs?: number;
+}
 
 /** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
@@ -119,6 +125,32 @@ export class ProducerPool {
     }
     this.#checkOpen();
     return undefined;
+  }
+
+  /**
+   * Like `runSecondQuery`, but a producer that reports an exhausted quota is reachable, so this waits for it, and throws
+   * after `timeoutMs`. One such report can be a lie, so without a second this returns undefined after
+   * `singleRefusalTimeoutMs`.
+   */
+  async runConfirmingQuery<Value extends object>(
+    firstProducer: Producer,
+    query: (producer: Producer) => Promise<Value>,
+    { timeoutMs, singleRefusalTimeoutMs = Infinity, hedgeDelayMs }: ConfirmationTimeouts,
+  ): Promise<Value | undefined> {
+    const retryState = this.createRetryState(timeoutMs);
+    const singleRefusalDeadline = new Deadline(singleRefusalTimeoutMs);
+    for (;;) {
+      const refusals: RefusalError[] = [];
+      const queryProducer = (producer: Producer) =>
+        query(producer).catch((error: unknown) => {
+          if (error instanceof RefusalError && error.code === "quota_exceeded") refusals.push(error);
+          throw error;
+        });
+      const answer = await this.runSecondQuery(firstProducer, queryProducer, hedgeDelayMs);
+      if (answer !== undefined || refusals[0] === undefined) return answer;
+      if (refusals.length === 1 && singleRefusalDeadline.isExpired()) return undefined;
+      await retryState.waitBeforeRetry(refusals[0], Math.min(...refusals.map(({ retryAfterMs }) => retryAfterMs)));
+    }
   }
 
   /** Sends `query` to all producers at once. Returns their errors if none satisfies it, and otherwise undefined. */
