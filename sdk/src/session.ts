@@ -3,6 +3,7 @@ import { type FinalityProof, hashHeader, type Header } from "./format/chain.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
+import { Deadline } from "./transport/deadline.js";
 import { PageLimit } from "./transport/page-limit.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
@@ -17,6 +18,7 @@ import {
 import { isHistoryUnreachable } from "./transport/retry.js";
 import { SilenceTracker } from "./transport/silence-tracker.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
+import { fetchAncestor } from "./verification/header-chain.js";
 import {
   type FinalAccount,
   type FinalOutcome,
@@ -180,7 +182,7 @@ export class Session {
 
   /**
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
-   * must agree unless there is only one, and a tie gives true. It is undefined if the header is pruned at every reachable producer.
+   * must agree unless there is only one, and parent hashes decide a tie. It is undefined if the header is pruned at every reachable producer.
    */
   async isHeaderReplaced(
     height: bigint,
@@ -210,7 +212,30 @@ export class Session {
       accountHedgeDelayMs,
     );
     if (confirmation !== undefined || disagreementCount === 0) return first.isReplaced;
-    return disagreementCount === 1 || !first.isReplaced;
+    if (disagreementCount > 1) return !first.isReplaced;
+    return !hashHeader(await this.#fetchVerifiedHeader(Number(height), timeoutMs)).startsWith(hashPrefix);
+  }
+
+  /** Follows the parent hashes from the later of two producers' verified headers, since the earlier may be lost. */
+  async #fetchVerifiedHeader(height: number, timeoutMs: number): Promise<Header> {
+    const deadline = new Deadline(timeoutMs);
+    const queryProducer = async (producer: Producer) => {
+      const { proof } = await this.#fetchRegistry(producer, 0);
+      return { producer, header: proof.finality.headers[0] as Header };
+    };
+    const first = await this.pool.runQuery(timeoutMs, queryProducer);
+    const second = (await this.#runSecondQuery(first.producer, queryProducer, accountHedgeDelayMs)) ?? first;
+    let { header } = BigInt(second.header.timestamp_ms) > BigInt(first.header.timestamp_ms) ? second : first;
+    while (Number(header.height) > height && !deadline.isExpired()) {
+      header = await this.pool.runQuery(timeoutMs, (producer) =>
+        fetchAncestor(producer, header, height, this.timeouts.attemptTimeoutMs),
+      );
+    }
+    if (Number(header.height) === height) return header;
+    throw new LedgerError(
+      "answer_unconfirmed",
+      `two producers disagree about header ${height}, and neither proved it within ${timeoutMs} ms. Add a third to urls`,
+    );
   }
 
   /** The same for the first header of the verified `proof`, also while the restored chain is lower. */

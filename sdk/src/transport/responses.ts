@@ -45,6 +45,19 @@ export const handoverPage = defineResponse({ handovers: defineListParser(handove
 
 export const blockReport = defineResponse({ header_hash: bytes32 });
 
+export const headerReport = defineResponse({
+  epoch: safeInteger,
+  height: safeInteger,
+  timestamp_ms: safeInteger,
+  transaction_count: uint32,
+  outcome_count: uint32,
+  parent_hash: bytes32,
+  ordering_id: bytes32,
+  state_root: bytes32,
+  outcome_root: bytes32,
+  next_membership_hash: bytes32,
+});
+
 const nonceRanges = defineListParser(defineResponse({ first: uint64, last: uint64 }));
 
 export const accountReport = defineResponse({
