@@ -125,12 +125,14 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
   validateFields("option_invalid", "options", options, streamFields);
   const { follow = true, verify = true, signal } = options;
   const account = options.account === undefined ? undefined : parseAccountName(options.account);
+  const isAborted = () => signal?.aborted === true;
   let lastCursor = options.cursor ?? "1-0";
-  await checkCursorBlock(session, lastCursor);
+  await checkCursorBlock(session, lastCursor, signal);
   // Nothing proves that the range up to a `next_cursor` is empty, so one producer's cursor applies only to that producer.
   const claimedPositions = new Map<Producer, Position>();
   const pageLimit = new PageLimit(verify ? 1000 : 10_000, session.timeouts.attemptTimeoutMs);
-  const queryProducer = async (producer: Producer): Promise<StreamPage> => {
+  const queryProducer = async (producer: Producer): Promise<StreamPage | { isAborted: true }> => {
+    if (isAborted()) return { isAborted: true };
     const lastPosition = parseCursor(lastCursor);
     const confirmedPosition = [...claimedPositions.values()].sort(comparePositions).at(-2);
     const start = getLaterPosition(getLaterPosition(lastPosition, claimedPositions.get(producer)), confirmedPosition);
@@ -151,14 +153,16 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
     return page;
   };
   let caughtUpProducer: Producer | undefined;
-  while (signal?.aborted !== true) {
+  while (!isAborted()) {
     const page = await (caughtUpProducer === undefined
       ? session.runQuery(queryProducer)
       : session.pool.runConfirmingQuery(caughtUpProducer, queryProducer, session.timeouts));
-    if (page === undefined) return;
+    if (page === undefined || "isAborted" in page) return;
     if (verify) await verifyTimes(session, page, account);
     const pageCursor = page.outcomes.at(-1)?.cursor;
-    if (pageCursor !== undefined || page.startState === "replaced") await checkCursorBlock(session, lastCursor);
+    if (pageCursor !== undefined || page.startState === "replaced") await checkCursorBlock(session, lastCursor, signal);
+    // The abort may have skipped that check.
+    if (isAborted()) return;
     lastCursor = pageCursor ?? lastCursor;
     yield* page.outcomes;
     if (follow || !page.isCaughtUp) continue;
@@ -168,11 +172,12 @@ export async function* streamOutcomes(session: Session, options: StreamOptions):
 }
 
 /** A restore of the cluster can replace the block of `cursor`, and put new outcomes below its position. */
-async function checkCursorBlock(session: Session, cursor: string): Promise<void> {
+async function checkCursorBlock(session: Session, cursor: string, signal?: AbortSignal): Promise<void> {
   const position = parseCursor(cursor);
   const { hashPrefix } = position;
-  if (hashPrefix === undefined || !(await session.isHeaderReplaced(BigInt(getCursorHeight(position)), hashPrefix)))
-    return;
+  if (hashPrefix === undefined) return;
+  const height = BigInt(getCursorHeight(position));
+  if (!(await session.isHeaderReplaced(height, hashPrefix, session.timeouts.timeoutMs, signal))) return;
   throw new LedgerError(
     "cursor_invalid",
     `the chain no longer has the block of cursor ${cursor}, as after a restore of the cluster. The outcomes of lost ` +

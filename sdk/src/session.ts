@@ -182,12 +182,14 @@ export class Session {
 
   /**
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
-   * must agree unless there is only one, and parent hashes decide a tie. It is undefined if the header is pruned at every reachable producer.
+   * must agree unless there is only one, and parent hashes decide a tie. It is undefined if the header is pruned at every
+   * reachable producer, or if `signal` aborts before the first answer.
    */
   async isHeaderReplaced(
     height: bigint,
     hashPrefix: string,
     timeoutMs = this.timeouts.timeoutMs,
+    signal?: AbortSignal,
   ): Promise<boolean | undefined> {
     const queryProducer = async (producer: Producer) => {
       const request = {
@@ -198,7 +200,7 @@ export class Session {
       const report = await this.#headerSilence.trackRequest(producer, producer.sendRequest(request));
       return { producer, isReplaced: !report.header_hash.startsWith(hashPrefix) };
     };
-    const first = await this.pool.runOptionalQuery(timeoutMs, queryProducer);
+    const first = await this.pool.runOptionalQuery(timeoutMs, async (producer) => signal?.aborted ? undefined : queryProducer(producer));
     if (first === undefined) return undefined;
     let disagreementCount = 0;
     const confirmAnswer = async (producer: Producer) => {
