@@ -122,9 +122,17 @@ export class Session {
     return this.pool.runQuery(this.timeouts.timeoutMs, query);
   }
 
-  #runSecondQuery<Value extends object>(first: Producer, query: (producer: Producer) => Promise<Value>, hedgeDelayMs?: number) {
+  #runSecondQuery<Value extends object>(
+    first: Producer,
+    query: (producer: Producer) => Promise<Value>,
+    hedgeDelayMs?: number,
+  ) {
     const { timeoutMs, attemptTimeoutMs } = this.timeouts;
-    return this.pool.runConfirmingQuery(first, query, { timeoutMs, singleRefusalTimeoutMs: Math.min(attemptTimeoutMs, quotaRefillTimeMs), hedgeDelayMs });
+    return this.pool.runConfirmingQuery(first, query, {
+      timeoutMs,
+      singleRefusalTimeoutMs: Math.min(attemptTimeoutMs, quotaRefillTimeMs),
+      hedgeDelayMs,
+    });
   }
 
   /** The result is at least as recent as all that this session verified before the call, and shows `firstNonce`. */
@@ -152,7 +160,11 @@ export class Session {
       this.#accountSilence.runUnlessSilent(other, (producer) => queryProducer(producer, 0));
     const second = (await this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
-    return { account, pendingStates: [first.report.pending, second.report.pending], producers: [first.producer, second.producer] };
+    return {
+      account,
+      pendingStates: [first.report.pending, second.report.pending],
+      producers: [first.producer, second.producer],
+    };
   }
 
   /** Returns the unverified claim of a producer other than `first` and `second`, or undefined if none answers. */
@@ -200,7 +212,9 @@ export class Session {
       const report = await this.#headerSilence.trackRequest(producer, producer.sendRequest(request));
       return { producer, isReplaced: !report.header_hash.startsWith(hashPrefix) };
     };
-    const first = await this.pool.runOptionalQuery(timeoutMs, async (producer) => signal?.aborted ? undefined : queryProducer(producer));
+    const first = await this.pool.runOptionalQuery(timeoutMs, async (producer) =>
+      signal?.aborted ? undefined : queryProducer(producer),
+    );
     if (first === undefined) return undefined;
     let disagreementCount = 0;
     const confirmAnswer = async (producer: Producer) => {

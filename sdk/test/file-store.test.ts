@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { copyFileSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import fs, { copyFileSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -298,4 +299,27 @@ test("a store opens while its last other process closes it", async (context) => 
     await sleep(5);
   }
   assert.equal(opener.exitCode ?? opener.signalCode, null);
+});
+
+test("a store whose header a power loss has zeroed is store_invalid", async (context) => {
+  const directory = createStoreDirectory(context);
+  await new FileStore(directory).close();
+  const dataPath = join(directory, "data.mdb");
+  writeFileSync(dataPath, Buffer.alloc(statSync(dataPath).size));
+  assert.throws(() => new FileStore(directory), { code: "store_invalid" });
+});
+
+test("a new store syncs its data file before its first commit", async (context) => {
+  const directory = createStoreDirectory(context);
+  const syncedInodes: number[] = [];
+  const { mock } = context.mock.method(fs, "fsyncSync", (descriptor: number) =>
+    syncedInodes.push(fs.fstatSync(descriptor).ino),
+  );
+  syncBuiltinESMExports();
+  context.after(() => {
+    mock.restore();
+    syncBuiltinESMExports();
+  });
+  await new FileStore(directory).close();
+  assert.ok(syncedInodes.includes(statSync(join(directory, "data.mdb")).ino));
 });

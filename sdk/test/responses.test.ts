@@ -111,3 +111,38 @@ test("a hedged second query passes producers that never answer, and stays at one
   assert.deepEqual(answers, Array(2).fill({ url: urls[2] }));
   assert.ok(!urls.includes(pool.getProducer().url));
 });
+
+test("one producer does not end a stream while the other reports an exhausted quota", async (context) => {
+  const urls = [
+    await startMockProducer(context, () => ({ outcomes: [], next_cursor: "1-0", finalized_height: 0 })),
+    await startMockProducer(context, () => ({ status: 429, code: "quota_exceeded", detail: "quota", retryable: true })),
+  ];
+  const stream = new Client({ genesis, urls, timeoutMs: 2000 }).streamOutcomes({ follow: false });
+  await assert.rejects(stream.next(), { code: "timeout" });
+});
+
+test("a status is checked with a second producer once its quota admits the query", async (context) => {
+  let refusalCount = 0;
+  const createResponse = (status: string) => ({ results: [{ status, resubmit: false }], proofs: [] });
+  const respondAfterQuota = () =>
+    refusalCount++ < 6
+      ? { status: 429, code: "quota_exceeded", detail: "quota", retryable: true }
+      : createResponse("pending");
+  const handlers = [() => createResponse("unknown"), respondAfterQuota, respondAfterQuota];
+  const urls = await Promise.all(handlers.map((handler) => startMockProducer(context, handler)));
+  assert.equal((await new Client({ genesis, urls }).getStatus({ sender: 1, nonce: 0n })).status, "pending");
+});
+
+for (const cursor of ["1-0", "5-1-0123456789abcdef"]) {
+  test(`a stream from cursor ${cursor} sends nothing after an abort during an outage`, async (context) => {
+    const controller = new AbortController();
+    let requestCount = 0;
+    const url = await startMockProducer(context, () => {
+      requestCount++;
+      controller.abort();
+      return { status: 503, code: "not_ready", detail: "outage", retryable: true };
+    });
+    const stream = new Client({ genesis, urls: [url] }).streamOutcomes({ cursor, signal: controller.signal });
+    assert.deepEqual([(await stream.next()).done, requestCount], [true, 1]);
+  });
+}

@@ -16,7 +16,9 @@ export async function fetchAncestor(
 ): Promise<Header> {
   const length = Math.min(Number(child.height) - heightMin, concurrentHeaderCountMax);
   const paths = Array.from({ length }, (_, index) => `/v1/blocks/${Number(child.height) - 1 - index}`);
-  const reports = await Promise.all(paths.map((path) => producer.sendRequest({ path, response: headerReport, timeoutMs })));
+  const reports = await Promise.all(
+    paths.map((path) => producer.sendRequest({ path, response: headerReport, timeoutMs })),
+  );
   for (const { epoch, height, timestamp_ms, ...fields } of reports) {
     const header = { ...fields, epoch: String(epoch), height: String(height), timestamp_ms: String(timestamp_ms) };
     if (hashHeader(header) !== child.parent_hash)

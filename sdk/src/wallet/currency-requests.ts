@@ -12,7 +12,6 @@ import {
   getMinorUnits,
   type ReferencedRequest,
   validateIdempotencyKey,
-  type WalletCurrency,
 } from "./requests.js";
 
 /** Signs for a debited account other than the wallet's. Its message is that of `getCosigningMessage`. */

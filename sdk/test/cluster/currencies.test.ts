@@ -4,7 +4,9 @@ import { after, before, describe, test } from "node:test";
 
 import { createSigner, FileStore, formatAddress, getCosigningMessage, type Signer, Verifier } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, waitForResult } from "../support/browser.js";
-import { Cluster } from "../support/cluster.js";
+import { Cluster, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
+import { getResultCode } from "../support/wallets.js";
 
 const signer = createSigner(Buffer.alloc(32, 1));
 const [provider, recipient] = [1000, 1001];
@@ -79,6 +81,35 @@ void describe("a currency that governance added", () => {
       await issuer.redeem({ idempotencyKey: "withdrawal", account: provider, amount: "0.025", cosigners });
     }
     assert.equal((await client.getRegistry()).currencies[1]?.supply, "100.100");
+  });
+
+  const createScopedWallet = async (account: number) => {
+    const token = await cluster.issueToken(String(account));
+    for (const url of cluster.listUrls()) {
+      const client = cluster.createClient({ token, urls: [url] });
+      await waitUntil(() => client.getAccount(account).then(Boolean, () => false));
+    }
+    return cluster.createWallet(account, cluster.createClient({ token }));
+  };
+
+  test("an issuer whose token cannot read the account changes no supply in another currency", async () => {
+    await cluster.runCommand("registry", "apply", "--add-issuer=KWD:3", "--add-issuer=USD:3");
+    await cluster.waitForProducers();
+    const request = { idempotencyKey: "scoped", account: provider, amount: "5.00", currency: "USD", cosigners };
+    const issuer = await createScopedWallet(1);
+    for (const wallet of [issuer, await createScopedWallet(3)]) {
+      await assert.rejects(wallet.issue(request), { code: "currency_invalid" });
+      await assert.rejects(wallet.redeem(request), { code: "currency_invalid" });
+    }
+    assert.equal((await issuer.issue({ ...request, currency: "KWD" })).outcome, "applied");
+  });
+
+  test("a leg whose accounts the token cannot read is refused with a wrong currency", async () => {
+    const result = await getResultCode((await createScopedWallet(14)).payAtomically(createExchange(14, "1.00", "USD")));
+    assert.match(result, /^(applied|currency_invalid)$/);
+    expectKnownFailure("nothing verifies the currency of a leg outside the token's scope", () => {
+      assert.equal(result, "currency_invalid");
+    });
   });
 
   test("the explorer shows each leg in its currency, and a frozen account", async (context) => {

@@ -3,8 +3,9 @@ import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { readDevelopmentKey, type Signer } from "../../src/index.js";
+import { type LedgerError, readDevelopmentKey, type Signer } from "../../src/index.js";
 import { Cluster, testTimeoutMs, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal } from "../support/wallets.js";
 
@@ -53,6 +54,40 @@ void test("a call that times out during the anchor check does not delay the othe
   await Promise.all([expiredPayment, activePayment]);
   assert.equal(checkCount, 1);
   await assertPaidTotal(wallet, 1n);
+});
+
+void test("a deal is sent although its search has exhausted the query quota", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start();
+  let offsetMs = 0;
+  mockClocks(context, () => offsetMs);
+  const url = await startMockProducer(context, ({ transactions, forward }) => {
+    if (offsetMs === 0 || transactions.length > 0) return forward(cluster.listUrls()[0]);
+    offsetMs += testTimeoutMs;
+    return { status: 429, code: "quota_exceeded", detail: "the query quota is exhausted", retryable: true };
+  });
+  const key = await readDevelopmentKey(cluster.walletSeedPath, 11);
+  const signer: Signer = {
+    publicKey: key.publicKey,
+    sign(message, transaction) {
+      offsetMs += 2000;
+      return key.sign(message, transaction);
+    },
+  };
+  const wallet = await cluster.createWallet(10, cluster.createClient({ urls: [url] }));
+  const legs = [10, 11].map((sender) => ({ sender, recipient: 1, amount: "0.01", currency: "USD" }));
+  const result = await wallet
+    .payAtomically({ idempotencyKey: "deal", reference: "quote", legs, cosigners: [{ account: 11, signer }] })
+    .then(
+      ({ outcome }) => outcome,
+      (error: unknown) => (error as LedgerError).code,
+    );
+  assert.match(result, /^(applied|timeout)$/);
+  assert.ok(offsetMs > 0);
+  expectKnownFailure("the anchor check before a submission needs query quota", () => {
+    assert.equal(result, "applied");
+  });
 });
 
 void test("a deal is sent within the default timeout under a quota of one query a second", async (context) => {

@@ -9,6 +9,7 @@ import {
   assertPaidTotal,
   createHookedSigner,
   createTransferOperation,
+  getResultCode,
   listNonces,
   MemoryStore,
 } from "../support/wallets.js";
@@ -113,6 +114,16 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     assert.equal((await wallet.pay(request)).outcome, "applied");
     isSilent = false;
     for (const { outcome } of await Promise.all(exchanges)) assert.equal(outcome, "applied");
+  });
+
+  test("while its signer withholds one signature of a batch", async () => {
+    let isWithheld = true;
+    const signer = await createHookedSigner(cluster, 45, (nonce) => nonce === 0n && waitUntil(() => !isWithheld));
+    const wallet = await cluster.createWallet(45, undefined, { signer });
+    const [slowPayment, ...payments] = createPayments(21, 1).map((payment) => getResultCode(wallet.pay(payment)));
+    const results = await Promise.all(payments);
+    isWithheld = false;
+    assert.deepEqual([...results, await slowPayment], Array(21).fill("applied"));
   });
 
   test("with a new store and a query quota below the length of its history", async () => {

@@ -11,6 +11,7 @@ import {
   type WalletOptions,
 } from "../../src/index.js";
 import { Cluster, createPayments, openingBalance, waitUntil } from "../support/cluster.js";
+import { assertPaidTotal } from "../support/wallets.js";
 
 // Each test has its own accounts.
 void describe("a wallet that has paid without its store", { concurrency: true }, () => {
@@ -31,6 +32,22 @@ void describe("a wallet that has paid without its store", { concurrency: true },
       findReservations: (walletId, keys) => store.findReservations(walletId, keys),
     };
   }
+
+  test("a key that another store has paid is refused with a reference or another operation", async () => {
+    const payment = { idempotencyKey: "invoice", recipient: 1, minorUnits: 1n };
+    const { transaction } = await (await cluster.createWallet(900)).pay(payment);
+    const wallet = await createWallet(900);
+    const conflict = { code: "idempotency_conflict" };
+    await cluster.waitForProducers();
+    for (const allowDuplicate of [false, true])
+      await assert.rejects(wallet.pay({ ...payment, reference: "INV-1", allowDuplicate }), conflict);
+    await assert.rejects(
+      wallet.rotateKey({ idempotencyKey: "invoice", newKey: Buffer.from(transaction.public_key, "hex") }),
+      conflict,
+    );
+    assert.deepEqual((await wallet.pay(payment)).transaction, transaction);
+    await assertPaidTotal(wallet, 1n);
+  });
 
   test("a new store returns the original outcomes, in any order and over several pages", async () => {
     const payments = [...createPayments(2500, 11), { idempotencyKey: "failed", recipient: 11, minorUnits: 2n ** 60n }];

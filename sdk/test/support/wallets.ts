@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 
 import {
   encodeReference,
+  type LedgerError,
   type Operation,
   type PaymentStore,
   readDevelopmentKey,
@@ -82,6 +83,14 @@ export function createTransferOperation(reference: string): Operation {
 
 export function listNonces(rows: Awaited<ReturnType<Wallet["payBatch"]>>): bigint[] {
   return rows.map((row) => (row.status === "final" ? BigInt(row.transaction.nonce) : assert.fail(row.error)));
+}
+
+/** Returns the outcome of `call`, or the code of its error. */
+export function getResultCode(call: Promise<{ outcome: string }>): Promise<string> {
+  return call.then(
+    ({ outcome }) => outcome,
+    (error: unknown) => (error as LedgerError).code,
+  );
 }
 
 /** A payment of its own makes the wallet's balance at least as recent as every earlier payment. */
