@@ -529,6 +529,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 ### SDK
 
 - [sdk-account-stream-blocked](sdk-account-stream-blocked.md): An exchange ended an account's verified stream
+- [sdk-added-reference-repeats-key](sdk-added-reference-repeats-key.md): A key paid again with an added reference after its store was replaced
 - [sdk-anchor-raised-unchecked](sdk-anchor-raised-unchecked.md): An SDK store forgot a restore of the cluster
 - [sdk-batch-on-slow-uplink](sdk-batch-on-slow-uplink.md): A large batch made no progress on a slow uplink
 - [sdk-batch-reports-lost-rows](sdk-batch-reports-lost-rows.md): A batch that ran through a restore of the cluster reported lost rows as paid
@@ -546,6 +547,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-expired-call-blocks-batch](sdk-expired-call-blocks-batch.md): One expired call kept its whole batch from being sent
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
+- [sdk-false-header-hash](sdk-false-header-hash.md): One producer could make the SDK report a restore
 - [sdk-fence-exhausts-quota](sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
 - [sdk-first-nonce-not-applied](sdk-first-nonce-not-applied.md): A wallet paid below its `firstNonce`
 - [sdk-foreign-receipt-reported-as-own](sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment
@@ -556,6 +558,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
 - [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore
+- [sdk-new-store-header-unsynced](sdk-new-store-header-unsynced.md): A power loss could leave a new `FileStore` unopenable
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
@@ -563,6 +566,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-payment-in-flight-during-restore](sdk-payment-in-flight-during-restore.md): A payment in flight during a restore of the cluster was paid twice
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pending-deal-repeated](sdk-pending-deal-repeated.md): The SDK repeated a deal that was pending
+- [sdk-pending-transfer-repeated](sdk-pending-transfer-repeated.md): The SDK repeated another program's pending transfer
 - [sdk-pruned-anchor-hides-restore](sdk-pruned-anchor-hides-restore.md): A store paid twice after a restore if its anchor was pruned
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
 - [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
@@ -579,19 +583,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
+- [sdk-scoped-token-wrong-currency](sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
 - [sdk-signer-change-repeats-key](sdk-signer-change-repeats-key.md): `allowDuplicate` repeated a key of 0.1.0 after a change of signer
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments
 - [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
 - [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
+- [sdk-slow-signature-blocks-payments](sdk-slow-signature-blocks-payments.md): One slow signature failed unrelated payments
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
 - [sdk-store-opened-during-last-close](sdk-store-opened-during-last-close.md): A `FileStore` could not be opened after an opening overlapped its last close
 - [sdk-stream-cursor-after-cluster-restore](sdk-stream-cursor-after-cluster-restore.md): A stream's cursor skipped credits after a restore of the cluster
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners
+- [sdk-stream-ignores-abort](sdk-stream-ignores-abort.md): An aborted stream went on during an outage
 - [sdk-stream-on-slow-link](sdk-stream-on-slow-link.md): The SDK's stream yielded nothing on a slow link
 - [sdk-stream-time-bounds](sdk-stream-time-bounds.md): The verified stream accepted forged time bounds
+- [sdk-stream-truncated-under-quota](sdk-stream-truncated-under-quota.md): One producer could end a stream early under a query quota
 - [sdk-surrogate-keys-share-reference](sdk-surrogate-keys-share-reference.md): Keys that differ in an unpaired surrogate shared a receipt
 - [sdk-terminated-thread-blocks-store](sdk-terminated-thread-blocks-store.md): A terminated worker thread blocks every process of a `FileStore`
 - [sdk-timestamp-nonces](sdk-timestamp-nonces.md): The SDK could not pay beside a sender that uses timestamps as nonces

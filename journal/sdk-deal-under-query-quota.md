@@ -8,5 +8,7 @@
 
 **Fix.** The search asked for 10,000 rows, which count as 101 queries even if none exists. It now starts with 99, which count as one, and asks for four times the rows that it got.
 
-**Test.** `expired-submission.test.ts`: "under a quota of one query a second", with a real token. It replaces a test whose mock refused every query after the
-cosignature, which only a wallet without the anchor check could pass.
+**Open.** The anchor check still needs quota, so a deal times out while other queries keep that exhausted. Without the check, a restore can make it pay twice.
+
+**Test.** `expired-submission.test.ts`: "under a quota of one query a second", with a real token. "Has exhausted the query quota" is an expected failure. The fix had removed it,
+which a model reviewer noticed.
