@@ -126,8 +126,9 @@ export class Session {
     first: Producer,
     query: (producer: Producer) => Promise<Value>,
     hedgeDelayMs?: number,
+    timeoutMs = this.timeouts.timeoutMs,
   ) {
-    const { timeoutMs, attemptTimeoutMs } = this.timeouts;
+    const { attemptTimeoutMs } = this.timeouts;
     return this.pool.runConfirmingQuery(first, query, {
       timeoutMs,
       singleRefusalTimeoutMs: Math.min(attemptTimeoutMs, quotaRefillTimeMs),
@@ -216,19 +217,20 @@ export class Session {
       signal?.aborted ? undefined : queryProducer(producer),
     );
     if (first === undefined) return undefined;
-    let disagreementCount = 0;
+    const disagreeingProducers = new Set<Producer>();
     const confirmAnswer = async (producer: Producer) => {
       if ((await queryProducer(producer)).isReplaced === first.isReplaced) return first;
-      disagreementCount++;
+      disagreeingProducers.add(producer);
       throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
     };
     const confirmation = await this.#runSecondQuery(
       first.producer,
       (producer) => this.#headerSilence.runUnlessSilent(producer, confirmAnswer),
       accountHedgeDelayMs,
+      timeoutMs,
     );
-    if (confirmation !== undefined || disagreementCount === 0) return first.isReplaced;
-    if (disagreementCount > 1) return !first.isReplaced;
+    if (confirmation !== undefined || disagreeingProducers.size === 0) return first.isReplaced;
+    if (disagreeingProducers.size > 1) return !first.isReplaced;
     return !hashHeader(await this.#fetchVerifiedHeader(Number(height), timeoutMs)).startsWith(hashPrefix);
   }
 
@@ -240,7 +242,7 @@ export class Session {
       return { producer, header: proof.finality.headers[0] as Header };
     };
     const first = await this.pool.runQuery(timeoutMs, queryProducer);
-    const second = (await this.#runSecondQuery(first.producer, queryProducer, accountHedgeDelayMs)) ?? first;
+    const second = (await this.#runSecondQuery(first.producer, queryProducer, accountHedgeDelayMs, timeoutMs)) ?? first;
     let { header } = BigInt(second.header.timestamp_ms) > BigInt(first.header.timestamp_ms) ? second : first;
     while (Number(header.height) > height && !deadline.isExpired()) {
       header = await this.pool.runQuery(timeoutMs, (producer) =>

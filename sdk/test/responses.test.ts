@@ -146,3 +146,20 @@ for (const cursor of ["1-0", "5-1-0123456789abcdef"]) {
     assert.deepEqual([(await stream.next()).done, requestCount], [true, 1]);
   });
 }
+
+test("a false header hash counts once while another producer reports an exhausted quota", async (context) => {
+  const page = { outcomes: [], next_cursor: "6-0", finalized_height: 5 };
+  // By the order of their first header queries, the producers are honest, lying and out of quota.
+  const queriedIndexes = new Set<number>();
+  let refusalCount = 0;
+  const startProducer = (index: number) =>
+    startMockProducer(context, ({ path }) => {
+      if (!path.startsWith("/v1/blocks/")) return page;
+      const position = [...queriedIndexes.add(index)].indexOf(index);
+      if (position < 2) return { header_hash: String(position).repeat(64) };
+      return { status: 429, code: refusalCount++ < 2 ? "quota_exceeded" : "overloaded", detail: "", retryable: true };
+    });
+  const client = new Client({ genesis, urls: await Promise.all([0, 1, 2].map(startProducer)), timeoutMs: 2000 });
+  // No producer has a proof for the tie.
+  await assert.rejects(client.streamOutcomes({ cursor: `5-1-${"0".repeat(16)}` }).next(), { code: "timeout" });
+});
