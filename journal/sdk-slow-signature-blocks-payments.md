@@ -8,4 +8,6 @@
 
 **Fix.** Each returns by itself. At most 256 calls of the signer overlap, as before.
 
+**Failed attempt.** Starting one signature in each turn of the event loop gave almost each transaction with a `reference` its own store commit. 15,000 took 30 to 93 s instead of 8 to 9 s.
+
 **Test.** `other-senders.test.ts`: "withholds one signature".

@@ -25,3 +25,14 @@ void test("the items of expired calls take no capacity from later ones", async (
     ["rejected", "fulfilled", "rejected", "fulfilled", "rejected"],
   );
 });
+
+void test("each turn of the event loop starts batchCountPerTurnMax batches, up to activeBatchCountMax", async () => {
+  let startedCount = 0;
+  const limits = { batchSizeMax: 1, activeBatchCountMax: 5, delayPerActiveBatchMs: 0, batchCountPerTurnMax: 3 };
+  const batcher = new Batcher(limits, () => new Promise<never>(() => startedCount++));
+  for (let index = 0; index < 10; index++) void batcher.processItem(index);
+  for (const expectedCount of [3, 5, 5]) {
+    await new Promise((resolve) => globalThis.setImmediate(resolve));
+    assert.equal(startedCount, expectedCount);
+  }
+});

@@ -12,9 +12,11 @@ export interface BatcherLimits {
   activeBatchCountMax: number;
   /** A partial batch waits this long for each active batch, so that batches grow before the slots run out. */
   delayPerActiveBatchMs: number;
+  /** How many batches may start in one turn of the event loop. The default is 1. */
+  batchCountPerTurnMax?: number;
 }
 
-/** Groups concurrent calls into batches, in order, and starts at most one batch in each turn of the event loop. */
+/** Groups concurrent calls into batches, in order. */
 export class Batcher<Input, Output> {
   readonly #queue: QueuedItem<Input, Output>[] = [];
   #activeBatchCount = 0;
@@ -34,13 +36,18 @@ export class Batcher<Input, Output> {
   }
 
   #scheduleBatch(): void {
-    const { batchSizeMax, activeBatchCountMax, delayPerActiveBatchMs } = this.limits;
+    const { batchSizeMax, activeBatchCountMax, delayPerActiveBatchMs, batchCountPerTurnMax = 1 } = this.limits;
     if (this.#isScheduled || this.#queue.length === 0 || this.#activeBatchCount >= activeBatchCountMax) return;
     this.#isScheduled = true;
     const delayMs = this.#queue.length >= batchSizeMax ? 0 : this.#activeBatchCount * delayPerActiveBatchMs;
-    const startBatch = () => void this.#runBatch();
-    if (delayMs === 0) setImmediate(startBatch);
-    else setTimeout(startBatch, delayMs);
+    const startBatches = () => {
+      const count = Math.min(batchCountPerTurnMax, activeBatchCountMax - this.#activeBatchCount, this.#queue.length);
+      for (let index = 0; index < count; index++) void this.#runBatch();
+      this.#isScheduled = false;
+      this.#scheduleBatch();
+    };
+    if (delayMs === 0) setImmediate(startBatches);
+    else setTimeout(startBatches, delayMs);
   }
 
   #takeUnexpiredItems(): QueuedItem<Input, Output>[] {
@@ -57,9 +64,7 @@ export class Batcher<Input, Output> {
 
   async #runBatch(): Promise<void> {
     const items = this.#takeUnexpiredItems();
-    this.#isScheduled = false;
     this.#activeBatchCount++;
-    this.#scheduleBatch();
     try {
       const outputs = items.length === 0 ? [] : await this.processBatch(items.map(({ input }) => input));
       for (const [index, { resolve }] of items.entries()) resolve(outputs[index] as Output);

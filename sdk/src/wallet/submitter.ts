@@ -58,7 +58,7 @@ export class Submitter {
 
   /** Only limits the concurrent calls of the signer. In a larger batch, a slow signature would delay the others. */
   readonly #signingBatcher = new Batcher(
-    { batchSizeMax: 1, activeBatchCountMax: 256, delayPerActiveBatchMs: 0 },
+    { batchSizeMax: 1, activeBatchCountMax: 256, delayPerActiveBatchMs: 0, batchCountPerTurnMax: 64 },
     (transactions: UnsignedTransaction[]) => this.#signBatch(transactions),
   );
   readonly #submissionBatcher: Batcher<Submission, Attempt>;
