@@ -316,6 +316,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
 - [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
+- [payout-split-cleared-by-unrelated-row](payout-split-cleared-by-unrelated-row.md): An unrelated note cleared a split amount
+- [payout-split-amount-before-remark](payout-split-amount-before-remark.md): Further text hid a split amount with decimals or a unit
+- [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
+- [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version are paid again
 - [payout-stem-regressions](payout-stem-regressions.md): Comparing stems paid revisions that had been refused
 - [permanent-refusal-of-salting](permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [power-loss-tore-old-header](power-loss-tore-old-header.md): A power loss destroyed an old, durable header

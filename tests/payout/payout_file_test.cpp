@@ -436,7 +436,7 @@ TEST(PayoutFile, RefusesAThousandsGroupBeforeAWordUnlessTheColumnHasSuchValues) 
   const char* text = "recipient,amount,reference\n7,1,250 net\n8,10.00,1002";
   expect_refusals("amount_invalid", {text});
   expect_refusals("ok", {text}, {.has_integer_amounts = true});
-  expect_refusals("ok", {"recipient,amount,note\n7,900,250 chairs\n8,10.50,2 desks"});
+  expect_refusals("ok", {"recipient,amount,note\n7,900,250 chairs\n8,10.50,2 chairs"});
   for (const char* note : {"20%", "100 %", "100 Main Street", "123A", "101-B", "12月", "1/2", "250-17", "1st", "18+",
                            "1.-15. Jan", "5 000"})
     expect_refusals("ok", {fmt::format("recipient,amount,note\n7,500,{}", note).c_str()});
@@ -482,23 +482,72 @@ TEST(PayoutFile, IntegerAmountsAcceptsAnOrdinalOrAMaskedNumber) {
 }
 
 TEST(PayoutFile, AcceptsAnOrdinaryRowThatResemblesAMalformedOne) {
-  for (const char* text : {"recipient,amount,note\n7,800,160 hours", "recipient,amount,pos\n7,800,1.",
-                           "id;recipient;amount;reference;\n1;8;20;"}) {
+  for (const char* text : {"recipient,amount,note\n7,800,160 hours", "recipient,amount,street\n7,800,10 Sterling Road",
+                           "recipient,amount,pos\n7,800,1.", "id;recipient;amount;reference;\n1;8;20;"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
   }
 }
 
 TEST(PayoutFile, AcceptsARowWhoseSecondReadingIsExcluded) {
-  expect_refusals("ok", {"recipient,amount,note\n7,800,160 hours\n8,400,80 hours",
+  expect_refusals("ok", {"recipient,amount,note\n7,800,160 hours\n8,400.00,80 hours",
                          "recipient,amount,note\n7,800,160 hours\n8,400.50,37.5 hours",
-                         "recipient,amount,street\n7,800,120 Broadway\n8,400.50,17 Main Street",
+                         "recipient,amount,street\n7,800,120 Broadway\n8,400.50,17 Broadway",
                          "recipient,amount,pos\n7,800,1.\n9,20.50,2.",
                          "date;recipient;amount;reference\n20270109;8;20,50", "Payee,Account,amount\n2,6100,5"});
   expect_refusals("amount_invalid",
                   {"recipient,amount,note\n7,1,250 net\n8,2,500 INV-5", "recipient,amount,note\n7,1,250.\n8,12,50."});
   expect_refusals("csv_invalid", {"Payee ID,Wallet number,amount\n2,6100,5", "Payee ID,Account No,amount\n7,2,5"});
   EXPECT_FALSE(read_text("recipient,amount,note\n7,1,250 net\n8,12,50 net", {{'K', 'W', 'D'}, 3}));
+}
+
+TEST(PayoutFile, OnlyAnUnsplitRowWithTheSameSuffixRefutesASplit) {
+  for (const auto& [row, other_row] : {std::pair("1,250 net", "12,50 net"),
+                                       {"1,250 net", "800,15 Jan"},
+                                       {"900,250 chairs", "10.50,2 desks"},
+                                       {"1,250 net", "800.00,15 Jan"},
+                                       {"1,250 net", "800,2027 bonus"},
+                                       {"1,250 per month", "8.00,3 per box"},
+                                       {"1,250.", "8.00,071***"},
+                                       {"800,160 hours", "400,80 hours"},
+                                       {"800,120 Broadway", "400.50,17 Main Street"}}) {
+    for (const std::string& text : {fmt::format("recipient,amount,note\n7,{}\n8,{}", row, other_row),
+                                    fmt::format("recipient,amount,note\n8,{}\n7,{}", other_row, row)}) {
+      expect_refusals("amount_invalid", {text.c_str()});
+      expect_refusals("ok", {text.c_str()}, {.has_integer_amounts = true});
+    }
+  }
+}
+
+TEST(PayoutFile, RefusesASplitAmountAfterManyDistinctSuffixes) {
+  std::string text = "recipient,amount,note\n";
+  for (int index = 0; index < 5000; ++index) text += fmt::format("8,3.00,2 items of order {}\n", index);
+  expect_refusals("ok", {(text + "7,1,250\n7,2.00,251").c_str()});
+  expect_refusals("amount_invalid", {(text + "7,1,250 net").c_str()});
+}
+
+TEST(PayoutFile, FurtherTextDoesNotHideASplitAmount) {
+  for (const char* remark : {" INV-5", " + 19% VAT", " (2 invoices)", " per hour", "/h"}) {
+    for (const char* amount : {"1,250.00", "$1,250.00", "12,50 USD", "12,50 €", "12,50€", "12,50 US dollars",
+                               "12,50 RM", "12,50 Fr.", "1,250 USD", "1,250/-"}) {
+      const std::string text = fmt::format("recipient,amount,note\n7,{}{}", amount, remark);
+      expect_refusals("amount_invalid", {text.c_str()});
+      expect_refusals("amount_invalid", {text.c_str()}, {.has_integer_amounts = true});
+    }
+    expect_refusals("amount_invalid", {fmt::format("recipient,amount,note\n7,1,250{}", remark).c_str()});
+  }
+}
+
+TEST(PayoutFile, AcceptsADateAddressOrIdentifierAfterAnIntegerAmount) {
+  for (const char* note : {"15 Mar 2027", "1.-15. Jan", "15.01.2027", "123.45.67", "12 St John Street",
+                           "250 Park Avenue", "12 N Main St", "12 S Main St", "2 x 5 m cable", "5 m cable", "1 of 3",
+                           "2 new chairs", "40 km by car", "12cad4f0", "555 123 4567", "123/2027", "100% paid"})
+    expect_refusals("ok", {fmt::format("recipient,amount,note\n7,800,{}", note).c_str()});
+}
+
+TEST(PayoutFile, RefusesAShortRowWithAMistypedRecipient) {
+  expect_refusals("csv_invalid", {"id;recipient;amount;reference\n1;7;10;1\n5000;20;1002",
+                                  "id;amount;recipient;reference\n20.00;5000;12"});
 }
 
 TEST(PayoutFile, RefusesAShortRowIfOnlyTheRowsEndInADelimiter) {
@@ -544,7 +593,8 @@ TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
 }
 
 TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
-  for (const char* text : {"recipient,amount,note\n7,1,250 Per Month", "recipient;amount;reference\n8;1002"}) {
+  for (const char* text : {"recipient,amount,note\n7,1,250 Per Month", "recipient,amount,note\n7,12,50 net",
+                           "recipient,amount,reference\n7,1,250\n8,800,1002", "recipient;amount;reference\n8;1002"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
   }

@@ -69,6 +69,30 @@ TEST(PayoutNameTest, DifferentlyGroupedNonAsciiDigitsAreDistinct) {
   }
 }
 
+TEST(PayoutNameTest, IgnoresASeparatorBesideAWordWithANumeralCharacter) {
+  for (const auto& [left, right] : {std::pair<std::string, std::string>("张三", "2027-01"),
+                                    {"2027-01", "千葉"},
+                                    {"２０２７", "九州"},
+                                    {"2027-01", "九十九"},
+                                    {"2027-01", "①"},
+                                    {"张三", "一月"},
+                                    {"第一", "千葉"},
+                                    {"张三", "二〇二七"}}) {
+    const std::string joined = left + right;
+    for (const char* separator : {" ", "-", "_", "/"}) {
+      const std::string separated = fmt::format("{}{}{}", left, separator, right);
+      EXPECT_TRUE(finds_recorded_name(separated.c_str(), joined.c_str())) << separated;
+      EXPECT_TRUE(finds_recorded_name(joined.c_str(), separated.c_str())) << separated;
+    }
+  }
+}
+
+TEST(PayoutNameTest, DifferentlyGroupedNumeralsBesideACjkWordAreDistinct) {
+  EXPECT_FALSE(finds_recorded_name("工资 １/１１", "工资 １１/１"));
+  const bool is_same_payout = finds_recorded_name("工资 十/一", "工资 十一");
+  expect_known_failure("a CJK numeral may be part of a word", [&] { EXPECT_FALSE(is_same_payout); });
+}
+
 TEST(PayoutNameTest, EntriesKeepEachGroupingDistinctInEverySpelling) {
   const std::array<std::array<const char*, 3>, 3> spellings{{{"Rent ۱/۱۱", "rent-۱-۱۱", "Rent: ۱:۱۱"},
                                                              {"Rent ۱۱/۱", "RENT ۱۱.۱", "Rent ۱۱–۱"},

@@ -69,6 +69,15 @@ TEST(ReferenceRevision, AnotherMarkerReplacesThatOfAHashedReference) {
   expect_known_failure("a hash has no stem", [&] { EXPECT_TRUE(is_refused); });
 }
 
+TEST(ReferenceRevision, FindsTheOriginalOfALeadingOrMinorVersion) {
+  for (const auto& [paid, row] :
+       {std::pair("1", "Rev 1-b"), {"INV-1", "v2 INV-1"}, {"Invoice 2027-0123 v1.1", "Invoice 2027-0123 v1.2"}}) {
+    SCOPED_TRACE(row);
+    const bool is_refused = is_revision(paid, row);
+    expect_known_failure("the row does not look up the paid reference", [&] { EXPECT_TRUE(is_refused); });
+  }
+}
+
 TEST(ReferenceRevision, FindsALowerCounterInEveryCaseAndPadding) {
   for (const std::string original : {"INV-1", "Invoice 2027-000123"}) {
     for (const auto& [paid, row] : {std::pair(" V0", " v1"),

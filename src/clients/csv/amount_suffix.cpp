@@ -41,6 +41,32 @@ bool starts_with_separate_word(std::u32string_view suffix) {
   return separator != U"-" && separator != U"_";
 }
 
+/// The unit of 12,50 € need not be the sender's. "Ft" and "Fr." are forints and francs.
+bool is_unit(std::string_view suffix) {
+  return is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
+         std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0;
+}
+
+/// Returns true if `suffix` is a unit of up to three words and further text, as in " USD per hour" or "€/h".
+bool starts_with_unit(std::u32string_view suffix) {
+  constexpr std::u32string_view word_delimiters = U" \u00A0\u202F/(+,;:";
+  constexpr size_t word_count_max = 3;
+  size_t end = 0;
+  for (size_t word_count = 0; word_count < word_count_max; ++word_count) {
+    end = suffix.find_first_of(word_delimiters, suffix.find_first_not_of(word_delimiters, end));
+    if (end == std::u32string_view::npos || end > suffix.find_first_of(U"0123456789")) break;
+    if (is_unit(boost::locale::conv::utf_to_utf<char>(std::u32string(suffix.substr(0, end))))) return true;
+  }
+  return false;
+}
+
+/// Returns true for " + 19% VAT", " (2 invoices)" and " INV-5".
+bool starts_with_remark(std::u32string_view suffix) {
+  const size_t offset = suffix.find_first_not_of(spaces);
+  return offset != std::u32string_view::npos &&
+         (suffix[offset] == U'+' || suffix[offset] == U'(' || (offset > 0 && is_letter(suffix[offset])));
+}
+
 }  // namespace
 
 bool is_proper_name(std::string_view suffix) {
@@ -56,16 +82,16 @@ SuffixKind classify_suffix(std::string_view suffix, bool follows_group) {
   std::u32string marks = text.substr(0, text.find_first_not_of(terminator_characters));
   if (marks == text)
     return suffix.find_first_not_of(".*") == std::string_view::npos ? SuffixKind::ordinal : SuffixKind::unit;
-  // A further number before any word is part of the value, as in "1.-15. Jan" or "5 000".
-  if (text.find_first_of(U"0123456789") < static_cast<size_t>(std::ranges::find_if(text, is_letter) - text.begin()))
-    return SuffixKind::name;
-  // The unit of 12,50 € need not be the sender's. "Ft" and "Fr." are forints and francs.
-  if (is_unit_name(suffix) || is_currency_abbreviation(suffix) ||
-      std::ranges::count(std::array{" Ft", " Fr", " Fr."}, suffix) != 0)
-    return SuffixKind::unit;
   std::erase_if(marks, is_space);
-  if (marks.size() >= 2 && (marks[0] == U'.' || marks[0] == U'/'))
-    return follows_group ? SuffixKind::unit : SuffixKind::ordinal;
+  const bool has_terminator = marks.size() >= 2 && (marks[0] == U'.' || marks[0] == U'/');
+  if ((follows_group && has_terminator) || starts_with_unit(text)) return SuffixKind::unit;
+  // A further number before any word is part of the value, as in "1.-15. Jan" or "5 000".
+  const bool continues_number =
+      text.find_first_of(U"0123456789") < static_cast<size_t>(std::ranges::find_if(text, is_letter) - text.begin());
+  if (!continues_number && is_unit(suffix)) return SuffixKind::unit;
+  if (follows_group && starts_with_remark(text)) return SuffixKind::words;
+  if (continues_number) return SuffixKind::name;
+  if (has_terminator) return SuffixKind::ordinal;
   return starts_with_separate_word(text) ? SuffixKind::words : SuffixKind::name;
 }
 

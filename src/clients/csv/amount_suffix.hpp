@@ -7,11 +7,11 @@ namespace proofledger {
 
 /// What follows the number that starts the field after an amount.
 enum class SuffixKind : uint8_t {
-  /// As in "250 EUR" or "250/-". The row is refused.
+  /// As in "250 EUR", "50 EUR per hour" or "250/-". The row is refused.
   unit,
   /// As in "123A" or "20%". The row is accepted.
   name,
-  // The row is refused, unless the amounts are declared integers, or an unsplit row has a suffix of the same kind.
+  // The row is refused, unless the amounts are declared integers, or an unsplit row has the same suffix.
   none,
   /// As in "1.", "1.- Wages" or "071***".
   ordinal,

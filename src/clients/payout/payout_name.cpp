@@ -80,6 +80,19 @@ std::vector<std::string> append_each(const std::vector<std::string>& prefixes, c
   return results;
 }
 
+bool has_numeric_value(UChar32 character) {
+  return u_getIntPropertyValue(character, UCHAR_NUMERIC_TYPE) != U_NT_NONE;
+}
+
+/// Returns true if `text` has a letter without case or numeric value, as most CJK characters are.
+bool has_caseless_word(const icu::UnicodeString& text) {
+  for (int32_t offset = 0; offset < text.length(); offset = text.moveIndex32(offset, 1)) {
+    const UChar32 character = text.char32At(offset);
+    if (u_charType(character) == U_OTHER_LETTER && !has_numeric_value(character)) return true;
+  }
+  return false;
+}
+
 /// Normalization removes the space, so no other name has this key.
 PayoutKey compute_grouped_key(const std::string& normalized_name, uint16_t grouping) {
   return compute_name_key(fmt::format("{} \n{}", normalized_name, grouping));
@@ -129,8 +142,10 @@ std::string normalize_payout_name(const std::string& name) {
 
 uint16_t compute_numeral_grouping(const std::string& name) {
   constexpr unsigned modulus = 4093;
-  const auto is_numeral = [](UChar32 character) {
-    return u_getIntPropertyValue(character, UCHAR_NUMERIC_TYPE) != U_NT_NONE;
+  // In a name with CJK words, a numeral such as the 三 of 张三 may be part of one.
+  const bool has_words = has_caseless_word(icu::UnicodeString::fromUTF8(name));
+  const auto is_numeral = [&](UChar32 character) {
+    return has_words ? u_isdigit(character) != 0 : has_numeric_value(character);
   };
   // One bit for each numeral, which is set if such a separator precedes it.
   unsigned residue = 0;
@@ -140,7 +155,9 @@ uint16_t compute_numeral_grouping(const std::string& name) {
     for (int32_t offset = 0; offset < word.length(); offset = word.moveIndex32(offset, 1)) {
       const UChar32 character = word.char32At(offset);
       if (is_numeral(character)) {
-        const bool follows_separator = offset == 0 && is_numeral(previous) && std::max(previous, character) >= 0x80;
+        const bool follows_separator = offset == 0 && is_numeral(previous) &&
+                                       u_isdigit(previous) == u_isdigit(character) &&
+                                       std::max(previous, character) >= 0x80;
         has_separator |= follows_separator;
         residue = (2 * residue + (follows_separator ? 1 : 0)) % modulus;
       }

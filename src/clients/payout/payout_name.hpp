@@ -8,7 +8,8 @@ namespace proofledger {
 std::string normalize_payout_name(const std::string& name);
 
 /// Returns a 12-bit digest of the separators between numerals that are not both ASCII, or 0 if `name` has none. The
-/// normalized name omits them. The payout log depends on the result.
+/// normalized name omits them. Both numerals are decimal digits, or neither is and `name` has no CJK or other caseless
+/// word. The payout log depends on the result.
 uint16_t compute_numeral_grouping(const std::string& name);
 
 /// Hashes `name` verbatim.

@@ -106,7 +106,10 @@ class PayoutTable : public CsvTableHandler {
         };
         const std::string& recipient = get_field(columns_.recipient);
         const std::string& amount = get_field(columns_.amount);
-        if (!is_existing_account(recipient) || !is_spreadsheet_amount(amount, currency_)) continue;
+        // An unknown id may be mistyped, and an integer in the amount's column may be a reference.
+        const bool may_be_recipient =
+            is_existing_account(recipient) || (find_account(recipient) && is_integer_field(fields[columns_.amount]));
+        if (!may_be_recipient || !is_spreadsheet_amount(amount, currency_)) continue;
         return tl::unexpected(make_short_row_error(
             header_.size(), fields.size(),
             fmt::format("recipient {} and amount {}", quote_field(recipient), quote_field(amount))));

@@ -23,10 +23,14 @@ class SplitAmountCheck {
     bool is_refuted = false;
   };
 
+  /// Returns nullptr if `suffix` is new and tentative_errors_ is full.
+  TentativeError* find_or_add_error(std::string_view suffix);
+
   const Currency& currency_;
   bool has_integer_amounts_;
   RowErrors& errors_;
-  std::map<SuffixKind, TentativeError> tentative_errors_;
+  /// By the text after the number. The empty suffix always has an entry.
+  std::map<std::string, TentativeError, std::less<>> tentative_errors_{{"", TentativeError{}}};
 };
 
 }  // namespace proofledger
