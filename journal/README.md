@@ -278,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [long-poll-outlives-token](long-poll-outlives-token.md): A long poll outlived its revoked token
 - [long-stalls](long-stalls.md): Stalls of a minute from raised timeouts
 - [lost-block-drops-later-receipts](lost-block-drops-later-receipts.md): One lost block dropped the receipts of later blocks
+- [lost-blocks-stop-dates](lost-blocks-stop-dates.md): Lost blocks stopped all later statements
 - [lost-certificates-stall-restoration](lost-certificates-stall-restoration.md): A lost certificate segment stalls the restoration of history
 - [lost-derived-files](lost-derived-files.md): A deleted `index/` or `snapshots/` ended a running producer
 - [lost-header-above-snapshot](lost-header-above-snapshot.md): A corrupt header at or above the newest snapshot halted a restored cluster

@@ -231,7 +231,8 @@ class BackupWriter {
         const auto file = open_source(options_.data_directory / path);
         if (!file || path.extension() == ".tmp") continue;
         if (name == "evidence" || name == "consensus" || name == "handovers" || name == "identity" ||
-            name == "timestamps" || name == pruned_timestamps_file_name || name == pruned_height_file_name ||
+            name == "timestamps" || name == "rules-heights" || name == "unprovable-heights" ||
+            name == pruned_timestamps_file_name || name == pruned_height_file_name ||
             (!name.starts_with("voting-") && read_file_identity(*file))) {
           copy_file(path);
         } else {

@@ -6,6 +6,8 @@ namespace proofledger {
 namespace {
 
 constexpr FileFormat timestamp_format{{'P', 'L', 'T', 'S', 'R', 'U', 'N', 'S'}, 1};
+constexpr FileFormat rules_heights_format{{'P', 'L', 'R', 'U', 'L', 'E', 'S', 'H'}, 1};
+constexpr const char* rules_heights_file_name = "rules-heights";
 
 }  // namespace
 
@@ -17,6 +19,8 @@ TimestampIndex::TimestampIndex(FileSystem& file_system, std::filesystem::path pa
       genesis_ms_(chain.genesis.timestamp_ms),
       header_store_(header_store),
       block_store_(block_store),
+      stored_rules_heights_(read_timestamp_file<RulesHeights>(
+          file_system, path_.parent_path() / rules_heights_file_name, {rules_heights_format, chain_id_})),
       timestamps_(read_timestamp_file<TimestampRuns>(file_system, path_, {timestamp_format, chain_id_})) {
   // Version 0.2.0 began the scan above the pruned height.
   if (!timestamps_.runs.empty() && timestamps_.runs.front().first_height > 1) timestamps_ = {};
@@ -76,6 +80,20 @@ Status TimestampIndex::scan_through(Height height) {
   return {};
 }
 
+Status TimestampIndex::index_through(Height height) {
+  PROOFLEDGER_RETURN_IF_ERROR(scan_through(height));
+  const std::lock_guard lock(mutex_);
+  return find_checked_height(timestamps_, nullptr).map([](Height) {});
+}
+
+void TimestampIndex::store_rules_heights() {
+  const RulesHeights heights{unchecked_height_, checked_height_};
+  if (heights == stored_rules_heights_) return;
+  write_value_file(file_system_, path_.parent_path() / rules_heights_file_name, {rules_heights_format, chain_id_},
+                   heights);
+  stored_rules_heights_ = heights;
+}
+
 void TimestampIndex::read_rules_version(Height height, RemoteReads* remote_reads) {
   if (is_rules_version_known(height)) return;
   const auto ordered = header_store_.read_header(height).and_then([&](const BlockHeader& header) {
@@ -118,6 +136,7 @@ Result<Height> TimestampIndex::find_checked_height(const TimestampRuns& timestam
       low = middle + 1;
     }
   }
+  store_rules_heights();
   return checked_height;
 }
 

@@ -9,8 +9,9 @@
 
 namespace proofledger {
 
-/// Keeps the TimestampRuns of the stored headers. Its file only saves reading them all again after a start. Blocking
-/// and thread-safe.
+/// Keeps the TimestampRuns of the stored headers. Its file only saves reading them all again after a start. A second
+/// file keeps the known rules versions, which no header has, so that dates survive lost blocks. Blocking and
+/// thread-safe.
 class TimestampIndex {
  public:
   /// Bounds the duration of one call, and is the interval at which the file is written.
@@ -23,6 +24,8 @@ class TimestampIndex {
   /// Never skips a height: only the stored PrunedTimestamps can replace an unreadable header. Reads nothing while they
   /// end below the pruned height.
   Status scan_through(Height height);
+  /// Calls scan_through(), and stores the rules versions at the ends of the runs, as far as their blocks are readable.
+  Status index_through(Height height);
   /// Returns the times of the unpruned blocks up to `height`. `clocks` is the range of the holders' current clocks.
   /// `remote_reads` may be null. Fails like scan_through(), with "index_lagging" while that reads nothing, and with
   /// "unavailable" if the rules version at the end of a run is unknown.
@@ -45,6 +48,15 @@ class TimestampIndex {
   bool is_rules_version_known(Height height) const { return height <= unchecked_height_ || height >= checked_height_; }
   /// Updates unchecked_height_ or checked_height_ if the block at `height` is readable.
   void read_rules_version(Height height, RemoteReads* remote_reads);
+  /// Writes unchecked_height_ and checked_height_ durably if they differ from stored_rules_heights_.
+  void store_rules_heights();
+
+  struct RulesHeights {
+    Height unchecked_height = 0;
+    Height checked_height = UINT64_MAX;
+
+    bool operator==(const RulesHeights&) const = default;
+  };
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
@@ -53,9 +65,10 @@ class TimestampIndex {
   const HeaderStore& header_store_;
   const BlockStore& block_store_;
   std::mutex mutex_;
+  RulesHeights stored_rules_heights_;
   /// The highest height that was read with rules version 1, and the lowest with a later one.
-  Height unchecked_height_ = 0;
-  Height checked_height_ = UINT64_MAX;
+  Height unchecked_height_ = stored_rules_heights_.unchecked_height;
+  Height checked_height_ = stored_rules_heights_.checked_height;
   /// The pruned height when the PrunedTimestamps were last read.
   Height pruned_height_ = 0;
   TimestampRuns timestamps_;

@@ -19,7 +19,7 @@ IndexWriter::IndexWriter(const ClientService::Dependencies& dependencies, Timest
 void IndexWriter::scan_timestamps(Height height) {
   next_scan_height_ = UINT64_MAX;
   run_job(
-      timestamp_queue_, [this, height] { return timestamps_.scan_through(height); },
+      timestamp_queue_, [this, height] { return timestamps_.index_through(height); },
       [this, height](const Status& status) {
         if (!status && status.error().code == "index_lagging") return scan_timestamps(height);
         next_scan_height_ = height + timestamp_scan_interval;
