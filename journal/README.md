@@ -264,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [index-log-write-abort](index-log-write-abort.md): A failed write to RocksDB's text log aborted the producer
 - [index-table-boundary-error](index-table-boundary-error.md): A flipped bit in an index table hid credits
 - [index-warning-not-json](index-warning-not-json.md): Warnings of the storage were not JSON records
+- [intact-index-prevented-timestamp-fetch](intact-index-prevented-timestamp-fetch.md): A holder with an intact index never fetched lost timestamps
 - [interrupted-initialization](interrupted-initialization.md): A failed `--initialize` could not be repeated
 - [invalid-registry-ends-producer](invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
 - [lagging-holders-with-single-url](lagging-holders-with-single-url.md): With one URL, `diagnose` reported holders as lagging that only awaited the validators

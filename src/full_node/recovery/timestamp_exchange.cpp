@@ -23,23 +23,27 @@ TimestampExchange::TimestampExchange(const RecoveryContext& context, JobQueue& q
 void TimestampExchange::update() {
   const Height pruned_height = context_.header_store.get_pruned_height();
   const bool has_gap = context_.outcome_index.get_gap().first_height != 0;
-  if ((pruned_height == 0 && !has_gap) || is_checking_) return;
-  if (pruned_height == pruned_height_ && context_.holder.get_time() < next_check_time_) return;
+  const Height final_height = context_.pipeline.get_finalized_height();
+  if ((pruned_height == 0 && final_height == 0) || is_checking_) return;
+  if (pruned_height == pruned_height_ && has_gap == had_gap_ && context_.holder.get_time() < next_check_time_) return;
   pruned_height_ = pruned_height;
+  had_gap_ = has_gap;
   is_checking_ = true;
   run_job(
       queue_,
-      [this, pruned_height, has_gap, final_height = context_.pipeline.get_finalized_height(),
-       &index = context_.host.get_timestamp_index()]() -> std::optional<Fetch> {
+      [this, pruned_height, final_height, &index = context_.host.get_timestamp_index()]() -> std::optional<Fetch> {
         const auto stored = read_pruned_timestamps(context_.holder.runtime.file_system, data_directory_, chain_id_);
         if (stored.timestamps.last_height < pruned_height) return Fetch{pruned_height, Fetch::Cause::pruning};
-        if (!has_gap) return std::nullopt;
         const auto prefix = index.read_prefix(final_height);
         if (prefix || prefix.error().code != "unavailable") return std::nullopt;
         return Fetch{final_height, Fetch::Cause::loss};
       },
-      [this](const std::optional<Fetch>& fetch) {
+      [this, has_gap](std::optional<Fetch> fetch) {
         is_checking_ = false;
+        const bool is_loss = fetch && fetch->cause == Fetch::Cause::loss;
+        const bool had_loss = std::exchange(had_loss_, is_loss);
+        // A repair has proofs, so it gets one check_interval, unless an index gap shows that it has failed.
+        if (is_loss && !had_loss && !has_gap) fetch.reset();
         next_check_time_ = context_.holder.get_time() + (fetch ? retry_interval : check_interval);
         if (fetch) return request_timestamps(*fetch);
         fetch_.reset();

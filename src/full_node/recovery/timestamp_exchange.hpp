@@ -4,8 +4,8 @@
 
 namespace proofledger {
 
-/// Fetches the PrunedTimestamps while this holder's file ends below its pruned height, or while a gap of its index
-/// hides a header or block that dates need. Serves them to other holders. Only the missing headers could prove a
+/// Fetches the PrunedTimestamps while this holder's file ends below its pruned height, or while it lacks
+/// a header or rules version that dates need. Serves them to other holders. Only the missing headers could prove a
 /// response, so it counts once enough sources have sent the same one.
 class TimestampExchange {
  public:
@@ -42,6 +42,9 @@ class TimestampExchange {
   bool is_checking_ = false;
   /// The pruned height at the last check of the file.
   Height pruned_height_ = 0;
+  /// Whether the outcome index had a gap, and whether dates were unavailable, at the last check.
+  bool had_gap_ = false;
+  bool had_loss_ = false;
   TimePoint next_check_time_ = TimePoint::min();
   std::optional<Fetch> fetch_;
   struct Vote {

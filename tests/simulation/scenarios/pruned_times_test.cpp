@@ -84,6 +84,30 @@ class PrunedTimesTest : public RetentionTest {
     EXPECT_EQ(query_time(archive, height), expected);
   }
 
+  void remove_blocks_before_step(ClusterMember& member) const {
+    FileSystem& disk = member.host.get_file_system();
+    for (const char* extension : {".blocks", ".offsets"}) {
+      for (const auto& [first_height, path] : list_segment_files(disk, "/data/blocks", extension)) {
+        if (first_height <= step_height) disk.remove_file(path);
+      }
+    }
+  }
+
+  static void remove_rules_heights(ClusterMember& member) {
+    FileSystem& disk = member.host.get_file_system();
+    if (disk.exists("/data/rules-heights")) disk.remove_file("/data/rules-heights");
+  }
+
+  /// Stops all archives, and removes their old blocks. Their indexes have those blocks.
+  void remove_indexed_archive_blocks() {
+    wait_until_pruned(producer, step_height + 100);
+    for (uint32_t index = first_archive_index; index < 8; ++index) {
+      ClusterMember& member = cluster.get_member(make_producer_id(index));
+      member.restore_disk(member.back_up_disk());
+      remove_blocks_before_step(member);
+    }
+  }
+
   Height step_height = 0;
 };
 
@@ -180,14 +204,27 @@ TEST_F(PrunedTimesTest, ArchiveThatLostTheBlocksBeforeAClockStepDatesLikeAProduc
     DiskBackup backup = member.back_up_disk();
     backup.indexed_height = 0;
     member.restore_disk(backup);
-    FileSystem& disk = member.host.get_file_system();
-    for (const char* extension : {".blocks", ".offsets"}) {
-      for (const auto& [first_height, path] : list_segment_files(disk, "/data/blocks", extension)) {
-        if (first_height <= step_height) disk.remove_file(path);
-      }
-    }
+    remove_blocks_before_step(member);
+    remove_rules_heights(member);
   }
   for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.run_for(30s);
+  ASSERT_GT(archive.get_number("lost_blocks"), 0);
+  expect_archive_to_date_like_producer();
+}
+
+TEST_F(PrunedTimesTest, ArchiveWithLostBlocksDatesWithoutOtherHolders) {
+  const Height height = cluster.get_finalized_height() + 50;
+  remove_indexed_archive_blocks();
+  EXPECT_TRUE(read_time_ms(archive, height));
+}
+
+TEST_F(PrunedTimesTest, ArchiveWithAnIntactIndexFetchesTheTimestamps) {
+  remove_indexed_archive_blocks();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().index >= first_archive_index) remove_rules_heights(member);
+    member.start_if_stopped();
+  }
   cluster.run_for(30s);
   ASSERT_GT(archive.get_number("lost_blocks"), 0);
   expect_archive_to_date_like_producer();
