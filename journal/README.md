@@ -10,6 +10,7 @@ present.
 - [overlap](overlap.md): Running the first vote round while the block is proven
 - [model-checking](model-checking.md): Keeping the search exhaustive, and the two faults that it found
 - [repaired-handover-reported-corrupt](repaired-handover-reported-corrupt.md): A repaired hand-over made every later backup incomplete
+- [restart-claimed-unprovable-blocks](restart-claimed-unprovable-blocks.md): A restart of one holder made all others unready
 - [restored-records](restored-records.md): Detecting a voting record that came from a copy
 - [halt-recovery](halt-recovery.md): Resuming after a third of the voting records is lost
 - [timeout-backoff](timeout-backoff.md): One back-off for all timeouts that end a view

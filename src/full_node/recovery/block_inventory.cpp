@@ -7,6 +7,27 @@ namespace {
 
 constexpr Duration recheck_pass_interval = 10s;
 constexpr Duration recheck_segment_interval = 250ms;
+constexpr FileFormat file_format{{'P', 'L', 'U', 'N', 'P', 'R', 'O', 'V'}, 1};
+
+/// Returns at most stored_range_count_max ranges.
+std::vector<HeightRange> list_lowest_ranges(const HeightSet& heights) {
+  std::vector<HeightRange> ranges;
+  for (const HeightInterval& interval : heights) {
+    if (ranges.size() == stored_range_count_max) break;
+    ranges.push_back({interval.lower(), interval.upper()});
+  }
+  return ranges;
+}
+
+/// Returns no height if the file is missing, invalid or unreadable. Blocking.
+HeightSet read_recorded_heights(const HolderContext& holder, const std::filesystem::path& path) {
+  HeightSet heights;
+  for (const auto& [begin, end] : read_timestamp_file<std::vector<HeightRange>>(
+           holder.runtime.file_system, path, {file_format, holder.chain->chain_id})) {
+    heights += HeightInterval(begin, end);
+  }
+  return heights;
+}
 
 struct CheckResult {
   Height last_height = 0;
@@ -19,7 +40,6 @@ struct CheckResult {
 /// Returns those of `heights` whose finality proof needs a damaged header or certificate. Blocking.
 HeightSet find_unprovable_heights(const HeaderStore& store, const HeightSet& heights) {
   HeightSet unprovable_heights;
-  if (!store.find_damaged_height(0)) return unprovable_heights;
   for (const HeightInterval& interval : heights) {
     for (Height height = interval.lower(); height < interval.upper();) {
       const auto proof = store.read_finality_proof(height, 1);
@@ -30,8 +50,10 @@ HeightSet find_unprovable_heights(const HeaderStore& store, const HeightSet& hei
   return unprovable_heights;
 }
 
-/// Checks from `first_height` to the last block of the next segment that has one, or to `height_max`. Blocking.
-CheckResult check_next_segment(const RecoveryContext& context, Height first_height, Height height_max) {
+/// Checks from `first_height` to the last block of the next segment that has one, or to `height_max`. Reads the
+/// proofs of `recorded_heights` even if the header store knows no damage, as after a start. Blocking.
+CheckResult check_next_segment(const RecoveryContext& context, Height first_height, Height height_max,
+                               const HeightSet& recorded_heights) {
   const std::vector<BlockKey> keys = context.block_store.list_next_blocks(first_height);
   CheckResult result{.last_height = keys.empty() ? height_max : std::min(height_max, keys.back().height)};
   result.missing_heights += HeightInterval(first_height, result.last_height + 1);
@@ -43,8 +65,9 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
       result.missing_heights -= HeightInterval(key.height, key.height + 1);
     }
   }
-  result.unprovable_heights = find_unprovable_heights(
-      context.header_store, HeightSet(HeightInterval(first_height, result.last_height + 1)) - result.missing_heights);
+  HeightSet heights = HeightSet(HeightInterval(first_height, result.last_height + 1)) - result.missing_heights;
+  if (!context.header_store.find_damaged_height(0)) heights &= recorded_heights;
+  result.unprovable_heights = find_unprovable_heights(context.header_store, heights);
   return result;
 }
 
@@ -53,6 +76,8 @@ CheckResult check_next_segment(const RecoveryContext& context, Height first_heig
 BlockInventory::BlockInventory(const RecoveryContext& context)
     : context_(context),
       queue_(context.holder.runtime.scheduler.create_job_queue("inventory", 1)),
+      path_(context.snapshot_directory.parent_path() / "unprovable-heights"),
+      recorded_heights_(read_recorded_heights(context.holder, path_)),
       presumed_height_(context.outcome_index.get_indexed_height()),
       next_recheck_time_(context.holder.get_time() + recheck_pass_interval) {}
 
@@ -84,7 +109,9 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
   is_in_job_ = true;
   run_job(
       queue_,
-      [this, previous_height, height_max] { return check_next_segment(context_, previous_height + 1, height_max); },
+      [this, previous_height, height_max, recorded_heights = recorded_heights_] {
+        return check_next_segment(context_, previous_height + 1, height_max, recorded_heights);
+      },
       [this, previous_height, on_done = std::move(on_done),
        known_heights = missing_heights_ + omitted_heights_](const CheckResult& result) {
         is_in_job_ = false;
@@ -94,6 +121,7 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
         unverified_heights_ += result.unverified_heights;
         update_unprovable_heights(HeightInterval(previous_height + 1, result.last_height + 1),
                                   result.unprovable_heights);
+        record_unprovable_heights();
         on_done(result.last_height);
         context_.holder.request_update();
       });
@@ -105,6 +133,18 @@ void BlockInventory::update_unprovable_heights(const HeightInterval& checked_hei
   if ((unproven_heights_ & checked_heights) == heights) unprovable_heights_ += heights;
   unproven_heights_ -= checked_heights;
   unproven_heights_ += heights;
+}
+
+void BlockInventory::record_unprovable_heights() {
+  const HeightSet heights = unprovable_heights_ + unverified_heights_ - HeightInterval(0, get_pruned_height() + 1);
+  if (std::exchange(recorded_heights_, heights) == heights) return;
+  queue_.submit(
+      [this, chain_id = context_.holder.chain->chain_id, ranges = list_lowest_ranges(heights)] {
+        FileSystem& file_system = context_.holder.runtime.file_system;
+        if (!ranges.empty()) return write_value_file(file_system, path_, {file_format, chain_id}, ranges);
+        if (file_system.exists(path_)) file_system.remove_file(path_);
+      },
+      [] {});
 }
 
 void BlockInventory::handle_finalized(Height height) {
@@ -143,16 +183,13 @@ std::vector<HeightRange> BlockInventory::list_stored_ranges() const {
   stored_heights -= omitted_heights_ + (optional_heights_ - HeightInterval(0, checked_height_ + 1));
   // Another holder could never verify these blocks, and would wait for them indefinitely.
   stored_heights -= list_unprovable_heights();
-  std::vector<HeightRange> ranges;
-  for (const HeightInterval& interval : stored_heights) {
-    if (ranges.size() == stored_range_count_max) break;
-    ranges.push_back({interval.lower(), interval.upper()});
-  }
-  return ranges;
+  return list_lowest_ranges(stored_heights);
 }
 
 HeightSet BlockInventory::list_unprovable_heights() const {
-  return context_.header_store.find_damaged_height(0) ? unprovable_heights_ : HeightSet();
+  if (context_.header_store.find_damaged_height(0)) return unprovable_heights_;
+  // The header store detects damage only in the heights that were read since the start.
+  return unprovable_heights_ - HeightInterval(0, checked_height_ + 1);
 }
 
 HeightRange BlockInventory::get_unprovable_range() const {

@@ -41,16 +41,21 @@ class BlockInventory {
   HeightSet list_unprovable_heights() const;
   /// `heights` are those of `checked_heights` that have a block, but no finality proof.
   void update_unprovable_heights(const HeightInterval& checked_heights, const HeightSet& heights);
+  /// Writes the unprovable and unverified heights to `path_` if they differ from `recorded_heights_`.
+  void record_unprovable_heights();
   /// Checks some heights from `previous_height` + 1, at most up to `height_max`, and passes the last one to `on_done`.
   void check_heights(Height previous_height, Height height_max, std::function<void(Height)> on_done);
 
   const RecoveryContext& context_;
   JobQueue& queue_;
+  const std::filesystem::path path_;
+  /// The content of `path_`. After a start, these heights count as unprovable until a check proves them.
+  HeightSet recorded_heights_;
   HeightSet missing_heights_;
   /// The stored heights that had no finality proof at their last check.
   HeightSet unproven_heights_;
   /// Those of them whose segment had no repair between two consecutive checks.
-  HeightSet unprovable_heights_;
+  HeightSet unprovable_heights_ = recorded_heights_;
   /// The heights that have a block on disk, but were marked missing because their header was unreadable.
   HeightSet unverified_heights_;
   HeightSet omitted_heights_;

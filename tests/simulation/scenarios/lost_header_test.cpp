@@ -106,6 +106,33 @@ TEST_F(LostHeaderTest, ErasedHolderDoesNotWaitForHeadersThatOnlyALostHeaderProve
     EXPECT_EQ(get_error_code(first_holder.get_header_store()->read_header(height)), "corrupt") << height;
 }
 
+TEST_F(LostHeaderTest, RestartedSurvivorClaimsNoUnprovableBlockUntilItsRepair) {
+  for (ClusterMember* holder : holders)
+    holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
+  // The repaired headers have no certificates, so their proofs need the header at height 200.
+  const FinalityProof proof = open_header_store(first_holder)->read_finality_proof(190, 30).value();
+  corrupt_headers(first_holder, 190, 200);
+  ASSERT_EQ(open_header_store(first_holder)->repair_headers(proof), 11);
+  corrupt_headers(first_holder, 200, 200);
+  start_holders();
+  cluster.wait_until_ready(60s);
+  cluster.run_for(15s);
+  const ClusterMember& peer = *holders.back();
+  first_holder.restart();
+  for (Duration elapsed = 0s; elapsed < 15s; elapsed += 50ms) {
+    // A missing block that does not count as lost makes the peer unready.
+    ASSERT_EQ(peer.get_number("lost_blocks"), 11);
+    cluster.run_for(50ms);
+  }
+  EXPECT_TRUE(peer.get_status().is_ready);
+
+  first_holder.restore_disk(first_holder.back_up_disk());
+  ASSERT_EQ(open_header_store(first_holder)->repair_headers(proof), 1);
+  start_holders();
+  cluster.run_for(30s);
+  for (ClusterMember* holder : holders) expect_complete_history(cluster, *holder);
+}
+
 TEST_F(LostHeaderTest, LostRangeDoesNotDelayTheRepairOfALowerHeader) {
   for (ClusterMember* holder : holders) {
     holder->restore_disk(holder->back_up_disk());
