@@ -174,6 +174,8 @@ TEST_F(DeliveryTest, ResubmissionStormReadsEachChunkOncePerBatch) {
     commit_block(block);
     transfers.insert(transfers.end(), block.begin(), block.end());
   }
+  // The timestamp index has read one block for its rules version.
+  EXPECT_EQ(std::exchange(block_store.read_transaction_count, 0), 200);
   settings.reader_thread_count = 1;
   restart_service();
   for (const NodeId client : {first_client, second_client}) {
