@@ -234,6 +234,9 @@ TEST_F(SnapshotSyncTest, LargeSnapshotIsJudgedByItsContent) {
   cluster.stop_load();
   ClusterMember& source = get_follower(cluster, 1);
   SimulatedFileSystem& disk = source.host.get_file_system();
+  cluster.wait_until("the source serves its newest snapshot file", [&] {
+    return source.get_number("snapshot_height") == list_snapshots(disk, "/data/snapshots").front();
+  });
   const auto path = get_snapshot_path("/data/snapshots", list_snapshots(disk, "/data/snapshots").front());
   const SnapshotInfo info = SnapshotReader::open(disk, path).value().get_info();
   Account account;
