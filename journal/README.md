@@ -144,10 +144,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [archive-removed-before-first-pruning](archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
+- [backfill-snapshot-removed](backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [backfilled-index-not-flushed](backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
 - [backup-after-block-repair](backup-after-block-repair.md): No backup was complete after a block had been repaired
-- [backfill-snapshot-removed](backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [backup-after-interrupted-restore](backup-after-interrupted-restore.md): After an interrupted restore, later backups could not be restored
 - [backup-check-link-cycles](backup-check-link-cycles.md): The backup's output check hung on link cycles, and missed a link
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
@@ -406,6 +406,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled
 - [stalled-disk-lifted-removal-guard](stalled-disk-lifted-removal-guard.md): A stalled disk lifted the removal guard
+- [stalled-relays-miss-their-bound](stalled-relays-miss-their-bound.md): Stalled relays in every group can delay a transfer for over 5 s
 - [start-id-copy-ignored](start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
 - [statement-counterparties](statement-counterparties.md): A JSON statement named one of several counterparties
@@ -456,6 +457,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
 - [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
+- [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-ambiguous-revision](payout-ambiguous-revision.md): Three kinds of revised reference were paid again
@@ -470,13 +472,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cancelled-row-paid-after-sorting](payout-cancelled-row-paid-after-sorting.md): A cancelled row was paid if the file was continued in another order
 - [payout-cancelled-row-verifies-as-applied](payout-cancelled-row-verifies-as-applied.md): A cancelled row verified as `applied`
 - [payout-checkpoint-without-cache](payout-checkpoint-without-cache.md): With `--checkpoint` and no cache, a wallet with earlier payouts could not pay
-- [payout-concurrent-skip-paid](payout-concurrent-skip-paid.md): Of two concurrent `--skip-paid` runs, one reported paid rows as unpaid
-- [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
 - [payout-compared-blocks-lost](payout-compared-blocks-lost.md): A payout relied on a comparison with blocks that a restore had lost
-- [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
+- [payout-concurrent-skip-paid](payout-concurrent-skip-paid.md): Of two concurrent `--skip-paid` runs, one reported paid rows as unpaid
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
+- [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
