@@ -89,7 +89,7 @@ void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_prob
 
 /// Queries again only once there is a new block.
 void wait_for_block(HttpExchange& exchange, const StreamPollPtr& poll) {
-  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, *poll->empty_page);
+  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, poll->cursor, *poll->empty_page);
   if (exchange.get_service().get_heights().finalized_height >= poll->query.first_position.height ||
       exchange.get_time() >= poll->deadline) {
     return poll_stream(exchange, poll, /*is_probe=*/exchange.get_grant().queries_per_second.has_value());
