@@ -318,11 +318,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
-- [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
-- [payout-split-cleared-by-unrelated-row](payout-split-cleared-by-unrelated-row.md): An unrelated note cleared a split amount
-- [payout-split-amount-before-remark](payout-split-amount-before-remark.md): Further text hid a split amount with decimals or a unit
-- [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
 - [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version are paid again
+- [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
+- [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
+- [payout-split-amount-before-remark](payout-split-amount-before-remark.md): Further text hid a split amount with decimals or a unit
+- [payout-split-cleared-by-unrelated-row](payout-split-cleared-by-unrelated-row.md): An unrelated note cleared a split amount
 - [payout-stem-regressions](payout-stem-regressions.md): Comparing stems paid revisions that had been refused
 - [permanent-refusal-of-salting](permanent-refusal-of-salting.md): A permanently refused `salt_accounts` executed later
 - [power-loss-tore-old-header](power-loss-tore-old-header.md): A power loss destroyed an old, durable header
@@ -479,6 +479,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
+- [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`

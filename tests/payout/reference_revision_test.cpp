@@ -78,6 +78,13 @@ TEST(ReferenceRevision, FindsTheOriginalOfALeadingOrMinorVersion) {
   }
 }
 
+TEST(ReferenceRevision, FindsAMarkerInFullWidthPunctuation) {
+  for (const char* row : {"INV-1\uFF08v2\uFF09", "INV-1\u3000v2", "INV-1\u3010v2\u3011"}) {
+    EXPECT_TRUE(is_revision("INV-1", row)) << row;
+  }
+  EXPECT_FALSE(is_revision("INV-1", "INV-2\uFF08v2\uFF09"));
+}
+
 TEST(ReferenceRevision, FindsALowerCounterInEveryCaseAndPadding) {
   for (const std::string original : {"INV-1", "Invoice 2027-000123"}) {
     for (const auto& [paid, row] : {std::pair(" V0", " v1"),

@@ -50,6 +50,10 @@ size_t get_separator_size(std::string_view text) {
   if (text.starts_with("\u00A0")) return 2;
   // U+2000 to U+203F: spaces, dashes and quotation marks.
   if (text.starts_with("\xE2\x80")) return 3;
+  // The ideographic space, comma and full stop, CJK brackets, and full-width punctuation. UTF-8 sorts by code point.
+  for (const auto& [first, last] : {std::pair("\u3000", "\u3002"), {"\u3008", "\u3011"}, {"\uFF01", "\uFF0F"}}) {
+    if (text.substr(0, 3) >= first && text.substr(0, 3) <= last) return 3;
+  }
   const auto byte = static_cast<uint8_t>(convert_to_lower_case(text.front()));
   return is_number(text) || (byte >= 'a' && byte <= 'z') || byte >= 0x80 ? 0 : 1;
 }
@@ -58,8 +62,9 @@ size_t get_separator_size(std::string_view text) {
 bool is_script_boundary(std::string_view text, size_t offset) {
   const auto get_byte = [&](size_t index) { return static_cast<uint8_t>(text[index]); };
   if (get_byte(offset - 1) < 0x80) return get_byte(offset) >= 0x80;
+  if (get_byte(offset) >= 0x80) return false;
   const bool follows_two_byte_letter = get_byte(offset - 2) >= 0xC0;
-  return get_byte(offset) < 0x80 && (text[offset] != 'r' || !follows_two_byte_letter);
+  return text[offset] != 'r' || !follows_two_byte_letter;
 }
 
 /// Returns the runs of digits and of letters in the valid UTF-8 `text`.
