@@ -341,6 +341,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [ready-with-stalled-index](ready-with-stalled-index.md): A producer with a stalled index was ready
 - [ready-with-unread-corruption](ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
 - [receipt-without-three-copies](receipt-without-three-copies.md): A receipt for a block with one or two copies
+- [recovered-lock-without-proof](recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
 - [recovery-apply-false-success](recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
@@ -444,6 +445,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
+- [upgrade-with-clocks-set-back](upgrade-with-clocks-set-back.md): An upgrade halted on a locked block if the clocks were set back
+- [upgrade-with-unproven-lock](upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
 - [validator-ahead-of-reads](validator-ahead-of-reads.md): Open: a validator shows a final block that reads omit
 - [validator-header-gap](validator-header-gap.md): A validator that keeps all headers had a permanent gap
 - [validators-in-higher-view](validators-in-higher-view.md): Validators stayed in a higher view and stopped voting

@@ -385,6 +385,9 @@ MUTATIONS = [
                f">= faulty_count_max {suffix}", [make_scenario(f"AbandonedForkTest.{test_name}")])
       for name, suffix, test_name in (("kept", "|| true", "LimitHoldsAcrossTheViewsOfOneLeader"),
                                       ("cleared", "&& false", "ChainContinuesAfterEveryLeaderHasExceededTheLimit"))),
+    Mutation("inherited-timestamp-evidence", "src/full_node/producer/block_clock.cpp",
+             "!is_out_of_range && ", "",
+             [make_scenario("ForgedTimeTest.ClocksThatAreSetBackAdmitNoBlockFromTheFuture")]),
     Mutation("unusable-key", "src/state_machine/ledger/segment.cpp", "= find_unprovable_transactions(",
              "= find_invalid_signatures(", [Test("ledger_tests", "SegmentTest.RejectsAnUnusableAccountKey")]),
     Mutation("quorum-continuity", "src/full_node/availability/quorum_continuity.cpp",

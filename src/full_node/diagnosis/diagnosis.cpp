@@ -96,7 +96,9 @@ class Examination {
   }
 
   /// A restarted holder attests, and counts as caught up, only once a quorum of validators has answered it.
-  bool awaits_validators() const { return lacks_quorum() || check_voting_records(reports_, get_field("stake_total")); }
+  bool awaits_validators() const {
+    return lacks_quorum() || check_voting_records(reports_, get_field("stake_total")) || check_locks();
+  }
 
   /// Returns true if `finding` reports holders as lagging that all have the last final block and await the validators.
   bool is_lag_caused_by_validators(const Finding& finding) const {
@@ -186,8 +188,26 @@ class Examination {
         names};
   }
 
+  /// Reports the validators whose locks refuse all proposals, unless the quorum is missing even with their stake.
+  std::optional<Finding> check_locks() const {
+    const std::vector<std::string> names = list_nodes_with(reports_, "awaits_locked_block", 1);
+    uint64_t running_stake = get_field("stake_online");
+    for (const MissingValidator& validator : list_missing_validators()) {
+      if (std::ranges::count(names, validator.name) != 0) running_stake += validator.stake;
+    }
+    if (!is_stalled() || names.empty() || !is_stake_quorum(running_stake, get_field("stake_total")))
+      return std::nullopt;
+    return Finding{"validators_locked",
+                   fmt::format("Validators run, but refuse proposals that omit their locked block: {}. Start the "
+                               "absent holders and validators, which may have that block or its lock proof. Failing "
+                               "that, see \"Lock proofs\" in docs/consensus.md.",
+                               format_names(names)),
+                   names};
+  }
+
   std::optional<Finding> check_stake(std::span<const MissingValidator> validators) const {
     if (auto finding = check_voting_records(reports_, get_field("stake_total"))) return finding;
+    if (auto finding = check_locks()) return finding;
     if (!is_stake_known() || get_online_percent() >= low_stake_percent) return std::nullopt;
     Finding finding{.code = lacks_quorum() ? "no_quorum" : "stake_low"};
     std::vector<std::string> shares;

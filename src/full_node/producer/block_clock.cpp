@@ -96,7 +96,8 @@ std::optional<uint64_t> BlockClock::choose_timestamp() {
                               get_range(0, 0));
 }
 
-std::optional<Height> BlockClock::find_acceptable_height(Height certified_height, bool is_leader) {
+std::optional<Height> BlockClock::find_acceptable_height(Height certified_height, Height inherited_height,
+                                                         bool is_leader) {
   if (!sample_clocks()) return std::nullopt;
   const TimeRange range = get_acceptable_range();
   // Each block causes an update, so a full scan in each would be quadratic in the length of a faulty leader's fork.
@@ -116,8 +117,9 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const BlockKey key = tree_.get_key(height + 1);
     const BlockTree::Entry* entry = tree_.find_entry(key);
     const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
-    if (is_out_of_range) break;
-    if (version == current_rules_version && timestamp_ms + stale_age_ms >= range.earliest_ms) {
+    // Validators may have locked an inherited block without a LockProof, before the clocks were set back.
+    if (is_out_of_range && (height >= inherited_height || get_timestamp(certified_height) <= range.latest_ms)) break;
+    if (!is_out_of_range && version == current_rules_version && timestamp_ms + stale_age_ms >= range.earliest_ms) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {
       // The tail from before an outage needs new attestations, but a new block must not pass for a part of it.

@@ -124,6 +124,10 @@ Height OrderingService::find_certified_height() const {
   return height;
 }
 
+std::optional<Height> OrderingService::find_timely_height() {
+  return clock_.find_acceptable_height(find_certified_height(), find_inherited_tip_height(), is_leading());
+}
+
 Height OrderingService::find_inherited_tip_height() const {
   Height height = 0;
   for (const BlockKey& tip : inherited_tips_) {
@@ -164,7 +168,7 @@ void OrderingService::update_tip() {
     if (!is_leading()) return;
     recovered_blocks_.clear();
     // The holders do not attest the blocks above these heights, whether an earlier leader or this one ordered them.
-    const std::optional<Height> height = clock_.find_acceptable_height(find_certified_height(), is_leading());
+    const std::optional<Height> height = find_timely_height();
     if (height && *height < tree_.get_tip().height) tree_.select_tip(tree_.get_key(*height));
     const ChangeGuard::ChainCheck check = change_guard_.check_chain(find_certified_height(), view_->view);
     if (check.is_next_refused) tree_.select_tip(tree_.get_key(check.accepted_height));
@@ -191,7 +195,7 @@ void OrderingService::update_tip() {
 void OrderingService::update_data() {
   if (missing_manifest_ && missing_manifest_->height <= tree_.get_final_height()) missing_manifest_.reset();
   fetcher_.set_round_trip(delay_meter_.get_usual_round_trip());
-  const std::optional<Height> timely_height = clock_.find_acceptable_height(find_certified_height(), is_leading());
+  const std::optional<Height> timely_height = find_timely_height();
   fetcher_.update(context_.pipeline.get_executed_height(), timely_height.value_or(find_certified_height()),
                   missing_manifest_);
   const Height accepted_height =

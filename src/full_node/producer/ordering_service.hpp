@@ -108,6 +108,8 @@ class OrderingService {
   std::optional<BlockKey> find_leader_head() const;
   /// Returns the height up to which the chain has had custody, or lies below the view's base.
   Height find_certified_height() const;
+  /// See BlockClock::find_acceptable_height().
+  std::optional<Height> find_timely_height();
   /// Returns the height of the highest inherited block on the chain, or 0.
   Height find_inherited_tip_height() const;
   Status handle_status(uint32_t sender_index, HolderStatus status);

@@ -9,6 +9,7 @@ namespace {
 
 /// A producer's votes have mostly waited at a relay already, and it has the cores to verify more often.
 constexpr int producer_flush_divisor = 4;
+constexpr Duration lock_proof_offer_delay = 1s;
 
 }  // namespace
 
@@ -272,6 +273,12 @@ std::optional<Status> Follower::apply_voting_rules(VotingRules& rules, const Pro
   if (record.lock_proof) lock_proofs_.add_proof(*record.lock_proof);
   lock_proofs_.request_forwarding();
   return status;
+}
+
+void Follower::offer_lock_proof(const std::optional<VotingRecord>& record) {
+  // A restart into a finalizing chain needs no broadcast.
+  if (context_.get_time() < get_finality_time() + lock_proof_offer_delay) return;
+  if (record && record->lock_proof) lock_proofs_.add_proof(*record->lock_proof);
 }
 
 void Follower::refuse_join(View view) {

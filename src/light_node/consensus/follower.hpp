@@ -98,6 +98,8 @@ class Follower {
   const HeaderRepairer& get_header_repairer() const { return header_repairer_; }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
   const LockProofPool& get_lock_proofs() const { return lock_proofs_; }
+  /// Adds the lock proof of the node's own `record` to the pool, if there is one and it is current.
+  void offer_lock_proof(const std::optional<VotingRecord>& record);
   const HeaderTree& get_headers() const { return headers_; }
   const RestartChallenge& get_challenge() const { return restart_.get_challenge(); }
   /// Returns a recent quorum certificate with `challenge_root`, or null.

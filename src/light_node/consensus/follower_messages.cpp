@@ -100,7 +100,11 @@ Status Follower::dispatch_message(NodeId peer, ByteSpan bytes) {
           },
           [&](JoinRefusal& refusal) { return is_downstream ? handle_join_refusal(peer, refusal) : Status(); },
           [&](LockReport& report) { return is_downstream ? handle_lock_report(peer, report) : Status(); },
-          [&](LockProof& proof) { return is_downstream ? handle_lock_proof(peer, proof) : Status(); },
+          [&](LockProof& proof) {
+            // Producers are upstreams of each other, so they repeat only what a validator has repeated.
+            if (is_downstream && peer.role == NodeRole::validator) lock_proofs_.request_forwarding();
+            return is_downstream || is_upstream ? handle_lock_proof(peer, proof) : Status();
+          },
           [&](ViewReport& report) { return is_downstream ? handle_view_report(peer, report) : Status(); },
           [&](ChallengeReport& report) {
             if (is_downstream) challenge_router_.add_report(peer, report);
@@ -221,8 +225,6 @@ Status Follower::handle_lock_report(NodeId peer, const LockReport& report) {
 }
 
 Status Follower::handle_lock_proof(NodeId peer, const LockProof& proof) {
-  // Producers are upstreams of each other, so they repeat only what a validator has repeated.
-  if (peer.role == NodeRole::validator) lock_proofs_.request_forwarding();
   if (!lock_proofs_.is_new(proof) || !guard_.try_admit(peer)) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verify_lock_proof(context_.chain, proof));
   verify_certificate(proof.justify, [this, peer, proof](const QuorumCertificate* verified) {

@@ -4,6 +4,7 @@ namespace proofledger {
 namespace {
 
 constexpr Duration forwarding_interval_min = 200ms;
+constexpr Duration broadcast_interval = 1s;
 
 }  // namespace
 
@@ -13,21 +14,29 @@ bool LockProofPool::is_current(const Rank& justify_rank) const {
 
 bool LockProofPool::is_new(const LockProof& proof) const {
   const auto known = proofs_.find(proof.justify.vote.rank);
-  return is_current(proof.justify.vote.rank) &&
+  return proof.justify.vote.epoch == context_.chain.membership.epoch && is_current(proof.justify.vote.rank) &&
          (known == proofs_.end() || known->second.block.links.size() < proof.block.links.size());
 }
 
 void LockProofPool::add_proof(const LockProof& proof) {
   if (!is_new(proof)) return;
   proofs_[proof.justify.vote.rank] = proof;
-  request_forwarding();
+  next_broadcast_time_ = TimePoint::min();
 }
 
 void LockProofPool::run_maintenance() {
   std::erase_if(proofs_, [this](const auto& entry) { return !is_current(entry.first); });
-  if (context_.get_time() < next_forwarding_time_ || !std::exchange(is_forwarding_due_, false)) return;
-  next_forwarding_time_ = context_.get_time() + forwarding_interval_min;
-  for (const auto& [rank, proof] : proofs_) context_.links.send_to_upstreams(encode_consensus_message(proof));
+  const TimePoint now = context_.get_time();
+  if (now < next_forwarding_time_) return;
+  const bool is_broadcast_due = !proofs_.empty() && now >= next_broadcast_time_;
+  if (!std::exchange(is_forwarding_due_, false) && !is_broadcast_due) return;
+  next_forwarding_time_ = now + forwarding_interval_min;
+  if (is_broadcast_due) next_broadcast_time_ = now + broadcast_interval;
+  for (const auto& [rank, proof] : proofs_) {
+    const SharedBytes message = encode_consensus_message(proof);
+    context_.links.send_to_upstreams(message);
+    if (is_broadcast_due) context_.links.send_down(message, context_.self);
+  }
 }
 
 std::vector<BlockKey> LockProofPool::list_blocks() const {

@@ -6,7 +6,8 @@
 
 namespace proofledger {
 
-/// Carries the proofs of the locks that can deny a view its quorum to all holders.
+/// Carries the proofs of the locks that can deny a view its quorum to all holders, and to the validators, which a
+/// recovery may give such a lock.
 ///
 /// The highest certificate releases every other lock than those that it or its predecessor justifies. All proofs of one
 /// justify lie on one chain, so the longest implies the others. The pool therefore has at most two proofs, and no valid
@@ -24,7 +25,9 @@ class LockProofPool {
   void add_proof(const LockProof& proof);
   /// Makes run_maintenance() send the proofs upstream, because a holder may have restarted since the last time.
   void request_forwarding() { is_forwarding_due_ = true; }
+  /// Also sends the proofs upstream and downstream when one is new, and then periodically.
   void run_maintenance();
+  const std::map<Rank, LockProof>& get_proofs() const { return proofs_; }
   /// Returns the blocks of the current proofs.
   std::vector<BlockKey> list_blocks() const;
 
@@ -35,6 +38,7 @@ class LockProofPool {
   std::map<Rank, LockProof> proofs_;
   bool is_forwarding_due_ = false;
   TimePoint next_forwarding_time_ = TimePoint::min();
+  TimePoint next_broadcast_time_ = TimePoint::min();
 };
 
 }  // namespace proofledger

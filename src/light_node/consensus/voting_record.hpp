@@ -49,6 +49,10 @@ class VotingRecordFile {
   /// Returns the record found by open(); nothing if the file is missing or restored, or its newest record may be lost.
   /// It may come from a torn write, so call write_record() before the first signature even if the record is unchanged.
   const std::optional<VotingRecord>& get_loaded_record() const { return loaded_record_; }
+  /// Returns the loaded or the restored record.
+  const std::optional<VotingRecord>& get_initial_record() const {
+    return loaded_record_ ? loaded_record_ : restored_record_;
+  }
   /// Returns the record of the last write_record(), or the loaded one.
   const std::optional<VotingRecord>& get_newest_record() const {
     return written_record_ ? written_record_ : loaded_record_;

@@ -167,6 +167,15 @@ bool VotingRules::rejoin_by_recovery(const HaltRecovery& recovery, const std::op
   return true;
 }
 
+bool VotingRules::adopt_lock_proof(const LockProof& proof) {
+  const auto covers_lock = [this](const LockProof& candidate) {
+    return contains_block(list_linked_keys(candidate.block.key, candidate.block.links), record_.locked_block);
+  };
+  if (is_abstaining_ || !covers_lock(proof) || (record_.lock_proof && covers_lock(*record_.lock_proof))) return false;
+  record_.lock_proof = proof;
+  return true;
+}
+
 void VotingRules::release_lost_block(const HaltRecovery& recovery) {
   const Vote& lock = recovery.lock.vote;
   if (record_.view >= recovery.view_floor || record_.lock.vote.rank > lock.rank ||

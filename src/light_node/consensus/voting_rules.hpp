@@ -69,6 +69,8 @@ class VotingRules {
   /// For a process that the verified `recovery` names. Returns true if it ended the abstention, and the record changed.
   /// The recovery may have its locked block from `restored_record`, so the lock proof of that record is kept.
   bool rejoin_by_recovery(const HaltRecovery& recovery, const std::optional<VotingRecord>& restored_record = {});
+  /// Stores the verified `proof` if it covers the locked block, and the record's does not. Returns true if it did.
+  bool adopt_lock_proof(const LockProof& proof);
   /// For a holder that lacks its locked block. Gives it up if it is above the lock of the verified `recovery`, unless
   /// the recovery is older than the record.
   void release_lost_block(const HaltRecovery& recovery);

@@ -139,6 +139,7 @@ const std::vector<CatalogEntry> catalog{
     {"abstaining", "1 while the validator may not vote after its start"},
     {"has_voting_record", "0 while the validator has no voting record that it may rely on"},
     {"awaits_holders", "1 while the restarted validator cannot vote because too few holders endorse the next view"},
+    {"awaits_locked_block", "1 while the validator refuses proposals because they omit the block that it has locked"},
     {"validator_stake", "Stake of this validator"},
     {"votes_total", "Votes signed"},
     {"joins_total", "View changes signed"},

@@ -37,9 +37,16 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
 }
 
 void Voter::advance() {
+  dependencies_.follower.offer_lock_proof(record_file_.get_initial_record());
   apply_restart_rules();
+  if (adopt_lock_proof()) write_and_sign(std::nullopt);
   consider_proposals();
   consider_join();
+}
+
+bool Voter::adopt_lock_proof() {
+  return std::ranges::any_of(dependencies_.follower.get_lock_proofs().get_proofs(),
+                             [this](const auto& entry) { return rules_.adopt_lock_proof(entry.second); });
 }
 
 bool Voter::is_past_first_ballot() const {
@@ -70,6 +77,7 @@ void Voter::apply_restart_rules() {
 void Voter::apply_recovery(const HaltRecovery& recovery) {
   if (!rules_.rejoin_by_recovery(recovery, record_file_.get_restored_record())) return;
   dependencies_.context.runtime.logger.warn("voting above view {}, as a recovery authorizes", recovery.view_floor);
+  adopt_lock_proof();
   write_and_sign(std::nullopt);
 }
 
@@ -84,6 +92,7 @@ void Voter::consider_proposals() {
     }
     const std::optional<Status> status = dependencies_.follower.apply_voting_rules(rules_, *entry);
     if (!status) continue;
+    is_refusing_by_lock_ = !*status && (is_refusing_by_lock_ || status->error().code == "lock_not_extended");
     if (*status) {
       ++vote_count_;
       view_requests_.clear();
@@ -245,6 +254,7 @@ void Voter::add_status(NodeStatus& status) const {
   status.numbers["abstaining"] = rules_.is_abstaining() ? 1 : 0;
   status.numbers["has_voting_record"] = rules_.has_record() ? 1 : 0;
   status.numbers["awaits_holders"] = rules_.is_abstaining() && awaits_endorsements_ ? 1 : 0;
+  status.numbers["awaits_locked_block"] = is_refusing_by_lock_ ? 1 : 0;
   const ConsensusContext& context = dependencies_.context;
   status.numbers["validator_stake"] = context.chain.membership.validators[context.self.index].stake;
   status.numbers["votes_total"] = vote_count_;

@@ -40,6 +40,8 @@ class Voter {
   };
 
   void apply_restart_rules();
+  /// Returns true if the record has taken a proof of its locked block from the follower's pool.
+  bool adopt_lock_proof();
   /// Returns true if an earlier process may have voted with this key.
   bool is_past_first_ballot() const;
   bool is_stalled();
@@ -76,6 +78,8 @@ class Voter {
   View stall_view_ = 0;
   /// The last Join that this validator left unsigned lacked only the holders' endorsements.
   bool awaits_endorsements_ = false;
+  /// Since the last vote, a proposal was refused with lock_not_extended.
+  bool is_refusing_by_lock_ = false;
   /// Of the last signed Join, until a vote follows it.
   std::vector<ViewRequest> view_requests_;
   TimePoint next_view_report_time_ = TimePoint::min();

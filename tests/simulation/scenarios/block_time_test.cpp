@@ -2,6 +2,7 @@
 #include "simulation/recovery_operator.hpp"
 #include "simulation/scenarios/failed_views.hpp"
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -146,6 +147,12 @@ TEST_F(ForgedTimeTest, FailedViewsAdmitNoBackdatedBlock) {
   EXPECT_EQ(count_misdated_blocks(), 0);
 }
 
+TEST_F(ForgedTimeTest, ClocksThatAreSetBackAdmitNoBlockFromTheFuture) {
+  forge_blocks(24h, -1h);
+  fail_views(cluster);
+  EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
 using StaleTailTest = LoadedClusterTest;
 
 TEST_F(StaleTailTest, BlocksOrderedBeforeAnOutageBecomeFinalAfterIt) {
@@ -250,6 +257,17 @@ class RelayedLockTest : public LockedTailTest {
     for (uint32_t index = 1; index < GetParam(); ++index) cluster.get_member(make_producer_id(index)).restore_disk({});
     for (ClusterMember& member : cluster.get_members()) member.restart();
   }
+
+  static void restart_from_copy(ClusterMember& member) {
+    member.restore_disk({member.host.get_file_system().copy_files()});
+    member.restart();
+  }
+
+  /// Makes all validators abstain. The restored record of validator 0 has the only lock proof.
+  void restore_validators_after_outage() {
+    restart_after_outage(1);
+    for (uint32_t index = 0; index < 7; ++index) restart_from_copy(get_validator(index));
+  }
 };
 
 TEST_P(RelayedLockTest, ProofOfOneValidatorBehindARelayResumesTheChain) {
@@ -258,18 +276,75 @@ TEST_P(RelayedLockTest, ProofOfOneValidatorBehindARelayResumesTheChain) {
 }
 
 TEST_P(RelayedLockTest, RecoveryKeepsTheProofOfARestoredRecord) {
-  restart_after_outage(1);
-  for (uint32_t index = 0; index < 7; ++index) {
-    ClusterMember& validator = get_validator(index);
-    validator.restore_disk({validator.host.get_file_system().copy_files()});
-    validator.restart();
-  }
+  restore_validators_after_outage();
   expect_finality_halt(3s);
   ASSERT_EQ(get_validator(0).get_number("has_voting_record"), 0);
   RecoveryOperator governance(cluster);
   const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
   ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
   wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, AbstainingReporterOffersItsProof) {
+  restore_validators_after_outage();
+  expect_finality_halt(3s);
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  get_validator(0).restart();
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, RecoveredValidatorsStoreTheProofOfTheReporter) {
+  restore_validators_after_outage();
+  for (const ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role == NodeRole::prover) member.host.crash();
+  }
+  expect_finality_halt(3s);
+  const Height height = cluster.get_finalized_height();
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  cluster.run_for(100ms);
+  ASSERT_EQ(cluster.get_finalized_height(), height);
+  for (const ClusterMember& member : cluster.get_members()) member.host.lose_power();
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member != &get_validator(0)) member.restart();
+  }
+  // The holders have lost the view floor. Without a new survey, they would restart when the recovery is repeated.
+  governance.create_draft({.accepted_warnings = {"not_halted", "witnesses_missing"}});
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, RestoredHolderOffersItsProof) {
+  stop_holders_before_finality();
+  for (uint32_t index = 0; index < 7; ++index) erase_lock_proof(make_validator_id(index));
+  for (uint32_t index = 1; index < GetParam(); ++index) cluster.get_member(make_producer_id(index)).restore_disk({});
+  restart_from_copy(cluster.get_member(make_producer_id(0)));
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, LockWithoutAProofSurvivesClocksThatAreSetBack) {
+  stop_holders_before_finality();
+  for (uint32_t index = 0; index < 7; ++index) erase_lock_proof(make_validator_id(index));
+  for (uint32_t index = 0; index < GetParam(); ++index) erase_lock_proof(make_producer_id(index));
+  for (ClusterMember& member : cluster.get_members()) {
+    member.host.settings.wall_clock_offset = -1h;
+    member.restart();
+  }
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, LockWithoutAProofOnOneHolderNeedsNoOperator) {
+  restart_after_outage(0);
+  const Height height = cluster.get_finalized_height();
+  cluster.run_for(30s);
+  const bool is_halted = cluster.get_finalized_height() == height;
+  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), is_halted ? 1 : 0);
+  expect_known_failure("a stale block with a lock but no lock proof needs f + 1 holders",
+                       [&] { EXPECT_FALSE(is_halted); });
 }
 
 TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
@@ -288,6 +363,33 @@ TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
 }
 
 INSTANTIATE_TEST_SUITE_P(HolderCounts, RelayedLockTest, testing::Values(4, 7));
+
+class UnprovenRemovalTest : public RelayedLockTest {};
+
+TEST_P(UnprovenRemovalTest, LockWithoutAProofOnARemovalNeedsNoOperator) {
+  cluster.stop_load();
+  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+    const bool is_from_validator = message.sender.get_id().role == NodeRole::validator;
+    return is_from_validator && message.receiver.get_id().role == NodeRole::producer ? 100ms : 0ms;
+  });
+  wait_for_progress();
+  const Height height = cluster.get_leader().get_number("executed_height");
+  cluster.change_membership({.producers = {{.index = 3}}, .provers = {{.index = 3}}});
+  ASSERT_TRUE(
+      cluster.get_simulator().run_until([&] { return get_validator(0).get_number("last_vote_height") > height; }, 10s));
+  cluster.run_for(50ms);
+  for (const ClusterMember& member : cluster.get_members()) {
+    if (member.get_id().role != NodeRole::prover) erase_lock_proof(member.get_id());
+  }
+  ASSERT_EQ(cluster.get_final_epoch(), 0);
+  for (ClusterMember& member : cluster.get_members()) member.restart();
+  cluster.run_for(30s);
+  const bool is_halted = cluster.get_final_epoch() == 0;
+  EXPECT_EQ(get_validator(0).get_number("awaits_locked_block"), is_halted ? 1 : 0);
+  expect_known_failure("holders refuse a removal with a lock but no lock proof", [&] { EXPECT_FALSE(is_halted); });
+}
+
+INSTANTIATE_TEST_SUITE_P(HolderCounts, UnprovenRemovalTest, testing::Values(6));
 
 using PausedHolderTimeTest = LoadedClusterTest;
 

@@ -119,5 +119,23 @@ TEST_F(OnlineStakeTest, MembershipChangeKeepsTheOnlineStakeUntilVotesAreCounted)
   EXPECT_LT(producer.get_number("stake_online"), stake);
 }
 
+TEST(LockDiagnosisTest, LockedValidatorsAreNamedIfTheirStakeWouldCompleteTheQuorum) {
+  std::vector<NodeReport> reports(1);
+  reports[0].status = {{"node", "producer-0"},
+                       {"holder_count", 4},
+                       {"custody_satisfiable", 1},
+                       {"connected_prover_threads", 1},
+                       {"ballots_total", 1},
+                       {"stake_total", 4},
+                       {"finalized_height_age_ms", stall_ms}};
+  reports[0].absent_members = {{"validator-0", 1}, {"validator-1", 1}, {"validator-2", 1}, {"validator-3", 1}};
+  for (uint32_t index = 0; index < 4; ++index) {
+    reports.emplace_back().status = {{"node", format_node_id(make_validator_id(index))}, {"awaits_locked_block", 1}};
+    const Diagnosis diagnosis = diagnose_ledger(reports, default_stall_duration);
+    ASSERT_EQ(diagnosis.findings.size(), 1);
+    EXPECT_EQ(diagnosis.findings[0].code, index < 2 ? "no_quorum" : "validators_locked");
+  }
+}
+
 }  // namespace
 }  // namespace proofledger
