@@ -566,9 +566,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
+- [sdk-long-statement-under-quota](sdk-long-statement-under-quota.md): A deal with a long statement times out under a query quota
 - [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
+- [sdk-lost-receipt-replayed](sdk-lost-receipt-replayed.md): A replayed receipt of a lost block counted as a payment
 - [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore
 - [sdk-new-store-header-unsynced](sdk-new-store-header-unsynced.md): A power loss could leave a new `FileStore` unopenable
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
@@ -585,6 +587,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
 - [sdk-read-only-repeated-batch](sdk-read-only-repeated-batch.md): A read-only token could not repeat a paid batch under a query quota
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
+- [sdk-recovered-url-ignored](sdk-recovered-url-ignored.md): A URL was ignored after a timeout, so one lying producer caused a double payment
 - [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
 - [sdk-repeats-applied-deal](sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied
 - [sdk-replaced-data-file-crashes-worker](sdk-replaced-data-file-crashes-worker.md): Replacing a store's `data.mdb` crashed its running worker
@@ -596,6 +599,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
 - [sdk-scoped-token-wrong-currency](sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
+- [sdk-second-restore-defeats-fence](sdk-second-restore-defeats-fence.md): A second restore of the same backups lets a lost transaction repeat a payment
 - [sdk-signer-change-repeats-key](sdk-signer-change-repeats-key.md): `allowDuplicate` repeated a key of 0.1.0 after a change of signer
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments
 - [sdk-silent-producer-blocks-import](sdk-silent-producer-blocks-import.md): A silent producer blocked a store whose last batch was pruned
@@ -605,6 +609,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
 - [sdk-store-opened-during-last-close](sdk-store-opened-during-last-close.md): A `FileStore` could not be opened after an opening overlapped its last close
+- [sdk-store-process-runs-preloads](sdk-store-process-runs-preloads.md): A preload in `NODE_OPTIONS` blocked a worker thread's `FileStore`
 - [sdk-stream-cursor-after-cluster-restore](sdk-stream-cursor-after-cluster-restore.md): A stream's cursor skipped credits after a restore of the cluster
 - [sdk-stream-cursor-poisoned](sdk-stream-cursor-poisoned.md): One false cursor silenced a stream
 - [sdk-stream-forged-fields](sdk-stream-forged-fields.md): The verified stream accepted a forged time and forged cosigners

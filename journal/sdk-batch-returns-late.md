@@ -1,5 +1,7 @@
 # A batch returns minutes after its last row if one of two URLs is silent
 
+> A producer that has timed out is [awaited again](sdk-recovered-url-ignored.md). The rest of this fix remains.
+
 **Found by.** A model tester of the SDK.
 
 **Symptom.** With one of two producers paused, a `payBatch` of 28 blocks returned 120 s after its last row had arrived.

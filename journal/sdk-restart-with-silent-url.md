@@ -1,5 +1,7 @@
 # A restarted wallet's first payment is slow if one of two URLs is silent
 
+> This fix [caused a double payment](sdk-recovered-url-ignored.md) and is undone. Its test is expected to fail.
+
 **Found by.** A model tester of the SDK.
 
 **Symptom.** The payment took 37 to 41 s. Before [claims and fences were anchored](sdk-restore-before-anchor.md), it took 25 to 29 s.

@@ -1,5 +1,7 @@
 # A silent second URL delays each SDK payment
 
+> This fix [caused a double payment](sdk-recovered-url-ignored.md) and is undone. Its test is expected to fail.
+
 **Found by.** A model tester of the SDK.
 
 **Symptom.** With two URLs, of which one is paused, each payment takes 4 s. Version 0.2.0 took 0.15 s.

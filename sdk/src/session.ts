@@ -16,7 +16,6 @@ import {
   handoverPage,
 } from "./transport/responses.js";
 import { isHistoryUnreachable } from "./transport/retry.js";
-import { SilenceTracker } from "./transport/silence-tracker.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
 import { fetchAncestor } from "./verification/header-chain.js";
 import {
@@ -27,7 +26,7 @@ import {
   VerifiedRecords,
   verifyAccountProof,
 } from "./verification/proofs.js";
-import { provesLoss } from "./verification/recovery.js";
+import { getViewKey, hasRecoverySince, provesLoss, sortByDescendingHeight } from "./verification/recovery.js";
 import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
 /** Only `final` is verified. The others are the producers' claims, and never show non-payment. */
@@ -75,8 +74,8 @@ export class Session {
   /** The last proof of `verifiedHeight`. */
   #highestProof: FinalityProof | undefined;
   readonly #statusPageLimit: PageLimit;
-  readonly #accountSilence: SilenceTracker;
-  readonly #headerSilence: SilenceTracker;
+  /** By `getViewKey`, the highest block that is confirmed to have survived the recoveries up to `highestView`. */
+  #intactHeights = new Map<string, bigint>();
 
   constructor(
     readonly chain: ChainVerifier,
@@ -84,8 +83,6 @@ export class Session {
     readonly timeouts: Timeouts,
   ) {
     this.#statusPageLimit = new PageLimit(statusRowCountMax, timeouts.attemptTimeoutMs);
-    this.#accountSilence = new SilenceTracker(timeouts.attemptTimeoutMs);
-    this.#headerSilence = new SilenceTracker(timeouts.attemptTimeoutMs);
   }
 
   #isKnownLost(proof: FinalityProof): boolean {
@@ -95,7 +92,8 @@ export class Session {
   #recordProof(proof: FinalityProof): void {
     if (this.#isKnownLost(proof)) return;
     const { highestView } = this.chain.getTime(proof);
-    if (highestView > this.highestView) this.highestView = highestView;
+    if (highestView > this.highestView)
+      [this.highestView, this.#intactHeights] = [highestView, new Map<string, bigint>()];
     const isRestored = this.#highestProof !== undefined && provesLoss(proof, this.#highestProof);
     // The producer chooses the first header, so only the certified one is a lower bound for the restored chain.
     const headers = isRestored ? proof.headers.slice(-1) : proof.headers;
@@ -116,6 +114,32 @@ export class Session {
     if (Number(proof.headers[0]?.height) >= expectedHeight) return;
     const message = `${producer.url} did not prove ${subject} at height ${expectedHeight} or above`;
     throw new VerificationError("proof_invalid", message);
+  }
+
+  /** Records the verified proofs of receipts. Throws if one is lost: its certificate stays valid after a restore. */
+  async #acceptReceipts(producer: Producer, proofs: readonly FinalityProof[]): Promise<void> {
+    const { highestView } = this;
+    for (const proof of sortByDescendingHeight(proofs)) {
+      if (await this.#isReceiptLost(proof)) {
+        const message = `${producer.url} proved a receipt in block ${proof.headers[0]?.height}, which a restore has lost`;
+        throw new VerificationError("proof_invalid", message);
+      }
+      this.#recordProof(proof);
+    }
+    // A higher view can be that of a recovery which the earlier checks did not know.
+    if (this.highestView !== highestView) await this.#acceptReceipts(producer, proofs);
+  }
+
+  /** Queries a header only if `proof` precedes a recovery, and no block of its view at or above it is confirmed. */
+  async #isReceiptLost(proof: FinalityProof): Promise<boolean> {
+    if (this.#isKnownLost(proof)) return true;
+    if (!hasRecoverySince(this.chain.getTime(proof), this.highestView)) return false;
+    const intactHeights = this.#intactHeights;
+    const height = BigInt((proof.headers[0] as Header).height);
+    if (height <= (intactHeights.get(getViewKey(proof)) ?? -1n)) return false;
+    const isLost = await this.isProofLost(proof);
+    if (isLost === false) intactHeights.set(getViewKey(proof), height);
+    return isLost === true;
   }
 
   runQuery<Value>(query: (producer: Producer) => Promise<Value>): Promise<Value> {
@@ -157,8 +181,7 @@ export class Session {
     };
     const { verifiedHeight } = this;
     const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
-    const querySecondProducer = (other: Producer) =>
-      this.#accountSilence.runUnlessSilent(other, (producer) => queryProducer(producer, 0));
+    const querySecondProducer = (other: Producer) => queryProducer(other, 0);
     const second = (await this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
     return {
@@ -172,7 +195,7 @@ export class Session {
   async fetchExecutedHeight(accountId: number, [first, second]: [Producer, Producer]): Promise<number | undefined> {
     const queryProducer = async (other: Producer) => {
       if (other === second) throw new Error(`${other.url} has already answered`);
-      return this.#accountSilence.runUnlessSilent(other, (producer) => this.#fetchAccountReport(producer, accountId));
+      return this.#fetchAccountReport(other, accountId);
     };
     return (await this.#runSecondQuery(first, queryProducer, accountHedgeDelayMs))?.pending.height;
   }
@@ -210,7 +233,7 @@ export class Session {
         response: blockReport,
         timeoutMs: this.timeouts.attemptTimeoutMs,
       };
-      const report = await this.#headerSilence.trackRequest(producer, producer.sendRequest(request));
+      const report = await producer.sendRequest(request);
       return { producer, isReplaced: !report.header_hash.startsWith(hashPrefix) };
     };
     const first = await this.pool.runOptionalQuery(timeoutMs, async (producer) =>
@@ -223,12 +246,7 @@ export class Session {
       disagreeingProducers.add(producer);
       throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
     };
-    const confirmation = await this.#runSecondQuery(
-      first.producer,
-      (producer) => this.#headerSilence.runUnlessSilent(producer, confirmAnswer),
-      accountHedgeDelayMs,
-      timeoutMs,
-    );
+    const confirmation = await this.#runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs, timeoutMs);
     if (confirmation !== undefined || disagreeingProducers.size === 0) return first.isReplaced;
     if (disagreeingProducers.size > 1) return !first.isReplaced;
     return !hashHeader(await this.#fetchVerifiedHeader(Number(height), timeoutMs)).startsWith(hashPrefix);
@@ -285,13 +303,12 @@ export class Session {
 
   /** Returns one producer's unverified claim. */
   #fetchAccountReport(producer: Producer, accountId: number, firstNonce?: bigint) {
-    const request = producer.sendRequest({
+    return producer.sendRequest({
       path: `/v1/accounts/${accountId}`,
       query: { first_nonce: firstNonce?.toString() },
       response: accountReport,
       timeoutMs: this.timeouts.attemptTimeoutMs,
     });
-    return this.#accountSilence.trackRequest(producer, request);
   }
 
   async fetchStatus(sender: number, nonce: bigint): Promise<TransactionStatus> {
@@ -423,7 +440,10 @@ export class Session {
       const group = proofs.slice(blocks.length, blocks.length + Math.min(blocks.length + 1, concurrentProofCountMax));
       blocks.push(...(await Promise.all(group.map((proof) => VerifiedRecords.verifyProof(this.chain, proof, source)))));
     }
-    for (const { finality } of proofs) this.#recordProof(finality);
+    await this.#acceptReceipts(
+      producer,
+      proofs.map(({ finality }) => finality),
+    );
     return results.map((result, index) => {
       if (result.status !== "final" && result.status !== "conflict") return undefined;
       const key = keys[index] as NonceKey;

@@ -32,3 +32,12 @@ export function provesLoss({ certificate: { vote } }: FinalityProof, lost: Final
     vote.epoch === epoch ? BigInt(vote.rank.view) > BigInt(rank.view) : BigInt(vote.epoch) > BigInt(epoch);
   return isLater && BigInt(vote.justify_tip.height) < BigInt((lost.headers[0] as Header).height);
 }
+
+/** The blocks of one view are on one chain, so an intact block confirms the lower ones with the same key. */
+export function getViewKey({ certificate: { vote } }: FinalityProof): string {
+  return `${vote.epoch}/${vote.rank.view}`;
+}
+
+export function sortByDescendingHeight(proofs: Iterable<FinalityProof>): FinalityProof[] {
+  return [...proofs].sort((left, right) => Number(right.headers[0]?.height) - Number(left.headers[0]?.height));
+}

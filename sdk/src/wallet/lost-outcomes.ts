@@ -3,7 +3,7 @@
 import { LedgerError, toError } from "../errors.js";
 import { type FinalityProof, hashHeader, type Header } from "../format/chain.js";
 import type { Session } from "../session.js";
-import { hasRecoverySince } from "../verification/recovery.js";
+import { getViewKey, hasRecoverySince, sortByDescendingHeight } from "../verification/recovery.js";
 
 export interface LossCheckOptions {
   /** For each header query. None follows one that has timed out. */
@@ -20,19 +20,14 @@ export async function findLostProofs(
   proofs: readonly FinalityProof[],
   { timeoutMs, hasFailed, checksEachBlock }: LossCheckOptions,
 ): Promise<Map<FinalityProof, Error>> {
-  const getHeader = (proof: FinalityProof) => proof.headers[0] as Header;
   const errors = new Map<FinalityProof, Error>();
   const isLostByHash = new Map<string, boolean | undefined>();
-  // The blocks of one view are on one chain, so an intact block confirms the lower ones.
   const intactViews = new Set<string>();
   let queryError: Error | undefined;
-  const compareHeights = (left: FinalityProof, right: FinalityProof) =>
-    Number(getHeader(right).height) - Number(getHeader(left).height);
-  for (const proof of [...new Set(proofs)].sort(compareHeights)) {
-    const { epoch, rank } = proof.certificate.vote;
-    const viewKey = `${epoch}/${rank.view}`;
+  for (const proof of sortByDescendingHeight(new Set(proofs))) {
+    const viewKey = getViewKey(proof);
     if (intactViews.has(viewKey)) continue;
-    const header = getHeader(proof);
+    const header = proof.headers[0] as Header;
     const hash = hashHeader(header);
     try {
       if (!isLostByHash.has(hash) && queryError === undefined)

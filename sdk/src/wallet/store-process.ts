@@ -14,6 +14,8 @@ import {
 } from "./store-messages.js";
 
 const stdio: StdioOptions = ["ignore", "ignore", "inherit", "pipe"];
+/** The options with which Yarn's Plug'n'Play resolves packages. */
+const resolverOptionPattern = /--(?:require|experimental-loader)[ =](?:"[^"]*\.pnp\.[^"]*"|\S*\.pnp\.\S*)/g;
 
 /** Calls an `LmdbStore` in another process, which ends with this thread. An idle one does not keep the thread alive. */
 export class StoreProcess {
@@ -31,7 +33,9 @@ export class StoreProcess {
     const programPath = fileURLToPath(new URL("store-process-main.js", import.meta.url));
     const message = `the process of the store ${directory} has ended; open a new FileStore`;
     this.#exitReply = encodeMessage({ error: { code: "store_invalid", message } });
-    const check = spawnSync(process.execPath, [programPath, "check", directory], { stdio, encoding: "utf8" });
+    // Another preload could keep a process alive, or bind a port that the application has.
+    const env = { ...process.env, NODE_OPTIONS: process.env.NODE_OPTIONS?.match(resolverOptionPattern)?.join(" ") };
+    const check = spawnSync(process.execPath, [programPath, "check", directory], { stdio, env, encoding: "utf8" });
     if (check.error !== undefined) throw check.error;
     const line = check.output[channelDescriptor];
     if (!line)
@@ -41,7 +45,7 @@ export class StoreProcess {
       );
     this.instanceId = unwrapReply(line) as string;
 
-    const launcher = spawn(process.execPath, [programPath, "launch", directory], { stdio });
+    const launcher = spawn(process.execPath, [programPath, "launch", directory], { stdio, env });
     const channel = (this.#channel = launcher.stdio[channelDescriptor] as Socket);
     const lines = createInterface(channel).on("line", (reply) => {
       this.#replyHandlers.shift()?.(reply);

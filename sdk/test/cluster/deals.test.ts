@@ -12,7 +12,7 @@ import {
   readDevelopmentKey,
   type Wallet,
 } from "../../src/index.js";
-import { Cluster, waitUntil } from "../support/cluster.js";
+import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { assertPaidTotal } from "../support/wallets.js";
@@ -227,6 +227,31 @@ void describe("an applied deal", { concurrency: true }, () => {
     assert.match(result, /^(applied|possible_duplicate)$/);
     expectKnownFailure("a statement has no proof that it is complete", () => {
       assert.equal(result, "possible_duplicate");
+    });
+  });
+
+  test("is searched in the statements of only two producers under a query quota", async (context) => {
+    const [account, entryCount] = [900, 40];
+    const sender = await cluster.createWallet(902);
+    await sender.payBatch(createPayments(entryCount, account));
+    const request = await applyDeal(account);
+    let [queryCount, listedEntryCount] = [0, 0];
+    const startProducer = () =>
+      startMockProducer(context, async ({ path, forward }) => {
+        const [url] = cluster.listUrls();
+        if (!path.startsWith("/v1/outcomes")) return forward(url);
+        if (queryCount++ % 2 === 1) return { status: 429, code: "quota_exceeded", detail: "quota", retryable: true };
+        const page = (await (await fetch(url + path.replace(/limit=\d+/, "limit=10"))).json()) as {
+          outcomes: unknown[];
+        };
+        listedEntryCount += page.outcomes.length;
+        return page;
+      });
+    const urls = await Promise.all(Array.from({ length: 5 }, startProducer));
+    const wallet = await cluster.createWallet(account, cluster.createClient({ urls }));
+    assert.equal((await wallet.payAtomically({ ...request, reference: "quote-8" })).outcome, "applied");
+    expectKnownFailure("each quota refusal moves the search to another producer's position", () => {
+      assert.ok(listedEntryCount < 3 * entryCount, `${listedEntryCount} entries were listed`);
     });
   });
 

@@ -1,0 +1,11 @@
+# A deal with a long statement times out under a query quota
+
+**Found by.** A model tester of the SDK's fixes.
+
+**Symptom.** With 40,000 entries, 5 queries a second and five URLs, a deal timed out after 60 s. An earlier SDK took 22 s.
+
+**Cause.** Each quota refusal moves the search to the next producer, and each producer has its own position. So the statement is read from all five instead of two.
+
+**Status.** Open; no fix was tried. The search would have to stay with a refusing producer, without letting a lying one block it.
+
+**Test.** "is searched in the statements of only two producers under a query quota" in `deals.test.ts`, expected to fail.
