@@ -13,3 +13,4 @@
 **Test.** `recovered-producer.test.ts`.
 
 **Cost.** While one of only two URLs is silent, each second query takes `attemptTimeoutMs` again.
+In one run with default timeouts on a busy machine, a payment took 16 to 20 s, and a restarted wallet's first one 33 to 49 s. With three URLs, both took under 1 s.
