@@ -166,8 +166,9 @@ test("a thread that is terminated during a reservation releases the store", asyn
     process.stdin.resume();`;
   const threadUrl = `data:text/javascript,${encodeURIComponent(threadScript)}`;
   const owner = spawn(process.execPath, ["--eval", script, threadUrl, directory], {
-    stdio: ["pipe", "pipe", "inherit"],
+    stdio: "pipe",
   });
+  owner.stderr.pipe(process.stderr);
   context.after(() => owner.kill("SIGKILL"));
   await once(owner.stdout, "data");
   const options = { timeout: 10_000, killSignal: "SIGKILL" } as const;
@@ -175,6 +176,9 @@ test("a thread that is terminated during a reservation releases the store", asyn
     () => "opened",
     (error: unknown) => ((error as { killed?: boolean }).killed ? "timed out" : assert.fail(error as Error)),
   );
+  // The store's process shares stderr, so it has ended at "close", and creates no file during the directory's removal.
+  owner.kill("SIGKILL");
+  await once(owner, "close");
   assert.equal(result, "opened");
 });
 
