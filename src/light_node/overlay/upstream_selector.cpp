@@ -160,7 +160,10 @@ NodeId UpstreamSelector::draw_fallback() {
   const auto add_candidate = [&](NodeId peer) {
     if (!is_selected(peer) || peer == probe_) candidates.push_back(peer);
   };
-  if (!topology_.is_relay(self_) && attempt_count_ % attempts_per_cycle != 0) {
+  // Finality can wait for this search, so the producer of the first cycle follows the first failed relay.
+  const bool is_producer_attempt =
+      attempt_count_ == 2 || (attempt_count_ % attempts_per_cycle == 0 && attempt_count_ != attempts_per_cycle);
+  if (!topology_.is_relay(self_) && !is_producer_attempt) {
     for (const uint32_t index : topology_.get_relays()) add_candidate(make_validator_id(index));
   }
   if (candidates.empty()) {
