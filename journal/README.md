@@ -407,7 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled
 - [stalled-disk-lifted-removal-guard](stalled-disk-lifted-removal-guard.md): A stalled disk lifted the removal guard
-- [stalled-relays-miss-their-bound](stalled-relays-miss-their-bound.md): Stalled relays in every group can delay a transfer for over 5 s
+- [stalled-relays-miss-their-bound](stalled-relays-miss-their-bound.md): Stalled relays in every group could delay a transfer for over 5 s
 - [start-id-copy-ignored](start-id-copy-ignored.md): A superseded directory was loaded although the home directory showed a later start
 - [start-truncates-handovers](start-truncates-handovers.md): A start truncates `handovers` at a corrupt record
 - [statement-counterparties](statement-counterparties.md): A JSON statement named one of several counterparties

@@ -37,3 +37,26 @@ rule, and a recovery's view floor depends on wall clocks. Other pages of 0.2.0 [
 
 Three deleted known issues leave a documented remainder: a payout of 0.2.0 must stop before a restore, one recipient's `2027-R02` after `2027-R01` is refused, and a holder's restart
 renews a leader's allowance of forks.
+
+## From `45599c5` to `b314fc2`
+
+By another model reviewer that wrote none of these changes. It read every changed test, and ran none.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `deals.test.ts`, "a new key in the same store of a broker" | **Weaker** | Each deal of that broker is now refused without `allowDuplicate`, so the retry's refusal no longer depends on the first payment. The case of a party still does. |
+| `AcceptsARowWhoseSecondReadingIsExcluded`, `RefusesAThousandsGroupBeforeAWordUnlessTheColumnHasSuchValues` | **Weaker** in acceptance | Three accepted inputs were edited, as [a fix's cost](payout-split-cleared-by-unrelated-row.md). Another test requires the originals' refusal, and their acceptance with `--integer-amounts`. |
+| `ArchiveThatLostTheBlocksBeforeAClockStepDatesLikeAProducer` | As strict | Without `rules-heights`, it still needs a fetch. **Gap:** with that file, `ArchiveWithLostBlocksDatesWithoutOtherHolders` requires a date, but not the right one. |
+| `LargeSnapshotIsJudgedByItsContent` | As strict | The added wait ensures that the forged file is served. The assertions are equal. |
+| `ResubmissionStormReadsEachChunkOncePerBatch` | As strict | It asserts the set-up's 200 reads before it resets the count. The storm's count stays exact. |
+| `silent-producer.test.ts` | Stricter | One marker is gone, and two are reworded. The limits are equal. |
+| `expired-submission.test.ts` | Stricter | The expected failure is unchanged, beside a new case with a real quota |
+| `file-store.test.ts` | As strict | The terminated thread no longer holds the lock, so a new test terminates threads during commits. The listing is asynchronous, as in `old-stores.test.ts`. |
+| `cluster-restore.test.ts` | As strict | `INV-1` now precedes the signer's release, because the fence cancels its nonce. The store must still read that nonce again. The old cursor keeps its expected failure. |
+| Other former expected failures | Stricter | They keep their triggers and assertions |
+| The harnesses, `removal-before-pruning` and the other files | As strict | Added cases, extracted helpers, reserved ports, and a mutation that follows its source |
+
+Each test in the README's known issues has a marker, and each marker has a row. The markers of the SDK were matched by their text, and
+`LongRunningOverloadTest` counts under `OverloadTest`. One [documented omission](payout-cosigned-height-omits-intact-blocks.md) can pay twice and has no test; the README now lists it.
+
+Five outdated statements were corrected, in the changelog and in the pages on recovery, storage and operations.
