@@ -461,6 +461,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
 - [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
 - [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
+- [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): Open: after an unsigned recovery draft, a producer that misses a restore keeps its submissions
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-ambiguous-revision](payout-ambiguous-revision.md): Three kinds of revised reference were paid again
@@ -481,8 +482,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
+- [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): Open: `--cosigned-from-height` fails on a lost block that is still indexed
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
+- [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Open: some full-width separators still hide a revision marker
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`

@@ -14,5 +14,5 @@ restarts instead of announcing it. That closes its client connections and drops 
 
 **Cost.** A running holder that a survey does not reach restarts once. After a recovery, a batch that overtakes the announcement on a new link is dropped, and waits until it is forwarded again.
 
-**Open.** Recoveries are kept in memory, for one epoch. `test_lane_is_dropped_after_all_other_nodes_have_restarted` is an expected failure. From the code, not tested: a report to an abandoned draft
-also counts as a survey, and a holder that has finalized none of the lost blocks returns the batches of its stored, unfinalized blocks to the pool.
+**Open.** Recoveries are kept in memory, for one epoch. `test_lane_is_dropped_after_all_other_nodes_have_restarted` is an expected failure. A report to an [unsigned draft](unsigned-draft-counts-as-survey.md)
+also counts as a survey. From the code, not tested: a holder that has finalized none of the lost blocks returns the batches of its stored, unfinalized blocks to the pool.

@@ -16,7 +16,7 @@ def find_record_offset(path, height):
 
 
 class LostBlockCase(ClusterTestCase):
-    def lose_block(self, cluster, *heights):
+    def corrupt_blocks(self, cluster, *heights):
         load_file = write_csv(self.get_path("load.csv"), ["recipient", "amount"], 5000 * [(3, "0.01")])
         for sender in 1, 2:
             cluster.run_command("payout", load_file, "--from", sender)
@@ -30,6 +30,9 @@ class LostBlockCase(ClusterTestCase):
             for height in heights:
                 flip_bit(path, find_record_offset(path, height) + 72)
         cluster.start()
+
+    def lose_block(self, cluster, *heights):
+        self.corrupt_blocks(cluster, *heights)
         # A holder keeps its index of the block until its disk is replaced.
         for node in cluster.list_nodes("producer"):
             cluster.kill_node(node["name"])

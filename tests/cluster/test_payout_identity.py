@@ -158,6 +158,18 @@ class PayoutIdentityTest(PayoutTestCase):
         received_amount = self.cluster.export_balances()[2] - self.initial_balances[2]
         self.assertEqual(received_amount, 77)
 
+    def test_revision_marker_after_any_full_width_separator_is_refused(self):
+        markers = ["\uff1av2", "\uff3bv2\uff3d", "\uff3fv2", "\u30fbv2", "\u3014v2\u3015"]
+        rows = [(recipient, 100, f"100{recipient}") for recipient in range(1, len(markers) + 1)]
+        self.run_payout(self.write_rows(rows))
+        for (recipient, _, reference), marker in zip(rows, markers):
+            ascii_file = self.write_rows([(recipient, 110, f"{reference}[v2]")])
+            self.assert_error(self.run_payout(ascii_file, 1), "payout_similar", "revision")
+            self.start_payout(self.write_rows([(recipient, 110, reference + marker)])).wait_for_result()
+            received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
+            with expect_known_failure(f"U+{ord(marker[0]):04X} counts as a letter of the stem"):
+                self.assertEqual(received_amount, 100)
+
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))
         edited_rows = [(recipient, amount + 1, reference + "0") for recipient, amount, reference in INVOICES]

@@ -51,6 +51,21 @@ class PayoutLostHistoryTest(LostBlockCase):
                           "payout_similar", "cosigned")
         self.assertEqual(run_payout(11, cosigned_from_height=lost_height + 1)["paid_row_count"], 1)
 
+    def test_cosigned_from_height_accepts_a_lost_block_that_is_still_indexed(self):
+        cluster = self.workspace.start_cluster(producers=5, validators=4,
+                                               set="producer.snapshot_interval_transactions=1000")
+        lost_height = int(cluster.transfer(20, 50, "1")["height"])
+        self.corrupt_blocks(cluster, lost_height)
+        file = write_csv(self.get_path("rows.csv"), ["recipient", "amount", "reference"], [(10, "5.00", "INV-1")])
+        arguments = "payout", file, "--cosigned-from-height", lost_height + 1
+        # The lost block has no outcome of wallet 51.
+        self.assertEqual(cluster.run_command(*arguments, "--from", 51)["paid_row_count"], 1)
+        report = cluster.start_command(*arguments, "--from", 50).wait_for_result()
+        if not report["ok"]:
+            self.assert_error(report, "unavailable", f"data at height {lost_height} is unavailable")
+        with expect_known_failure("the error of an indexed, unreadable block names no missing range"):
+            self.assertEqual(report.get("paid_row_count"), 1, report)
+
     def assert_later_wallet_needs_no_option(self, cluster, file):
         key_file = self.get_path("payer.key")
         run_command("key", "create", key_file)
