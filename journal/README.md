@@ -342,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [ready-with-unread-corruption](ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
 - [receipt-without-three-copies](receipt-without-three-copies.md): A receipt for a block with one or two copies
 - [recovered-lock-without-proof](recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
+- [running-validator-offers-no-lock-proof](running-validator-offers-no-lock-proof.md): Open: a validator that kept running does not offer its lock proof
 - [recovery-apply-false-success](recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
