@@ -564,18 +564,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-failed-commit-ends-process](sdk-failed-commit-ends-process.md): A failed commit of the store ended the process
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
 - [sdk-false-header-hash](sdk-false-header-hash.md): One producer could make the SDK report a restore
+- [sdk-false-quota-refusals](sdk-false-quota-refusals.md): One of two URLs blocks the SDK with false quota refusals
 - [sdk-fence-exhausts-quota](sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
+- [sdk-final-key-waits](sdk-final-key-waits.md): Final keys timed out while finality stalled
 - [sdk-first-nonce-not-applied](sdk-first-nonce-not-applied.md): A wallet paid below its `firstNonce`
 - [sdk-foreign-receipt-reported-as-own](sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-long-statement-under-quota](sdk-long-statement-under-quota.md): A deal with a long statement times out under a query quota
+- [sdk-lost-chain-wins-dispute](sdk-lost-chain-wins-dispute.md): A lost chain won a dispute about a header
 - [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
 - [sdk-lost-receipt-replayed](sdk-lost-receipt-replayed.md): A replayed receipt of a lost block counted as a payment
 - [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore
+- [sdk-missing-response-ends-wait](sdk-missing-response-ends-wait.md): A missing response ended the wait for a pending transfer
 - [sdk-new-store-header-unsynced](sdk-new-store-header-unsynced.md): A power loss could leave a new `FileStore` unopenable
 - [sdk-old-worker-repeats-key](sdk-old-worker-repeats-key.md): A worker of 0.2.0 paid again what a new worker had paid
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
@@ -589,10 +593,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-pruned-never-reported](sdk-pruned-never-reported.md): The SDK's handling of `pruned` never ran
 - [sdk-pruned-receipt-hides-others](sdk-pruned-receipt-hides-others.md): A missing receipt counted as another payment
 - [sdk-query-quota-blocks-import](sdk-query-quota-blocks-import.md): A query quota kept a new store from paying
+- [sdk-quota-skips-confirmation](sdk-quota-skips-confirmation.md): A quota refusal let one lying producer cause a double payment
 - [sdk-read-only-repeated-batch](sdk-read-only-repeated-batch.md): A read-only token could not repeat a paid batch under a query quota
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
 - [sdk-recovered-url-ignored](sdk-recovered-url-ignored.md): A URL was ignored after a timeout, so one lying producer caused a double payment
 - [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
+- [sdk-repeated-issuance-refused](sdk-repeated-issuance-refused.md): Repeating an applied issuance threw `currency_invalid`
 - [sdk-repeats-applied-deal](sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied
 - [sdk-replaced-data-file-crashes-worker](sdk-replaced-data-file-crashes-worker.md): Replacing a store's `data.mdb` crashed its running worker
 - [sdk-request-read-late](sdk-request-read-late.md): A reused request object was read after the call had returned
@@ -610,6 +616,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-slow-signature-blocks-payments](sdk-slow-signature-blocks-payments.md): One slow signature failed unrelated payments
+- [sdk-stale-issuer-roles](sdk-stale-issuer-roles.md): A stale registry let 100 KWD be issued as 100,000 JPY
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
 - [sdk-store-opened-during-last-close](sdk-store-opened-during-last-close.md): A `FileStore` could not be opened after an opening overlapped its last close

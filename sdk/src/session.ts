@@ -3,7 +3,6 @@ import { type FinalityProof, hashHeader, type Header } from "./format/chain.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
-import { Deadline } from "./transport/deadline.js";
 import { PageLimit } from "./transport/page-limit.js";
 import type { ProducerPool } from "./transport/producer-pool.js";
 import { type Producer, RefusalError } from "./transport/producer.js";
@@ -62,7 +61,7 @@ const concurrentProofCountMax = 256;
 const accountHedgeDelayMs = 250;
 /** Each batch can repeat a probe for as long as a URL is silent. */
 const headerProbeTimeoutMs = 1000;
-/** The lowest quota admits a query in this time. */
+/** How long a client without a token waits for the only producer that reports an exhausted quota. */
 const quotaRefillTimeMs = 1000;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
@@ -155,7 +154,8 @@ export class Session {
     const { attemptTimeoutMs } = this.timeouts;
     return this.pool.runConfirmingQuery(first, query, {
       timeoutMs,
-      singleRefusalTimeoutMs: Math.min(attemptTimeoutMs, quotaRefillTimeMs),
+      // A page counts as up to 101 queries, and clients can share a token, so true refusals have no time bound.
+      singleRefusalTimeoutMs: this.pool.hasToken ? Infinity : Math.min(attemptTimeoutMs, quotaRefillTimeMs),
       hedgeDelayMs,
     });
   }
@@ -254,13 +254,28 @@ export class Session {
 
   /** Follows the parent hashes from the later of two producers' verified headers, since the earlier may be lost. */
   async #fetchVerifiedHeader(height: number, timeoutMs: number): Promise<Header> {
-    const deadline = new Deadline(timeoutMs);
+    const retryState = this.pool.createRetryState(timeoutMs);
+    const { deadline } = retryState;
+    const unconfirmedError = new LedgerError(
+      "answer_unconfirmed",
+      `two producers disagree about header ${height}, and neither proved it within ${timeoutMs} ms. Add a third to urls`,
+    );
     const queryProducer = async (producer: Producer) => {
       const { proof } = await this.#fetchRegistry(producer, 0);
       return { producer, header: proof.finality.headers[0] as Header };
     };
     const first = await this.pool.runQuery(timeoutMs, queryProducer);
-    const second = (await this.#runSecondQuery(first.producer, queryProducer, accountHedgeDelayMs, timeoutMs)) ?? first;
+    // An invalid or lost proof leaves the first as the later one. A missing response does not.
+    const querySecondProducer = (producer: Producer) =>
+      queryProducer(producer).catch((error: unknown) => {
+        if (error instanceof VerificationError && error.code === "proof_invalid") return first;
+        throw error;
+      });
+    const fetchSecond = () => this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs, timeoutMs);
+    let second = await fetchSecond();
+    for (; second === undefined; second = await fetchSecond()) {
+      await retryState.waitBeforeRetry(unconfirmedError).catch(() => Promise.reject(unconfirmedError));
+    }
     let { header } = BigInt(second.header.timestamp_ms) > BigInt(first.header.timestamp_ms) ? second : first;
     while (Number(header.height) > height && !deadline.isExpired()) {
       header = await this.pool.runQuery(timeoutMs, (producer) =>
@@ -268,10 +283,7 @@ export class Session {
       );
     }
     if (Number(header.height) === height) return header;
-    throw new LedgerError(
-      "answer_unconfirmed",
-      `two producers disagree about header ${height}, and neither proved it within ${timeoutMs} ms. Add a third to urls`,
-    );
+    throw unconfirmedError;
   }
 
   /** The same for the first header of the verified `proof`, also while the restored chain is lower. */

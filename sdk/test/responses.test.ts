@@ -5,8 +5,10 @@ import { test } from "node:test";
 
 import { Client, Verifier } from "../src/index.js";
 import { ProducerPool } from "../src/transport/producer-pool.js";
+import { expectKnownFailure } from "./support/known-failure.js";
 import { type MockRequest, startMockProducer } from "./support/mock-producer.js";
 import { vectors } from "./support/vectors.js";
+import { getResultCode } from "./support/wallets.js";
 
 const { genesis } = vectors;
 const emptyStatement = {
@@ -119,6 +121,19 @@ test("one producer does not end a stream while the other reports an exhausted qu
   ];
   const stream = new Client({ genesis, urls, timeoutMs: 2000 }).streamOutcomes({ follow: false });
   await assert.rejects(stream.next(), { code: "timeout" });
+});
+
+test("a stream without a token ends although one of two URLs always reports an exhausted quota", async (context) => {
+  const urls = [
+    await startMockProducer(context, () => ({ outcomes: [], next_cursor: "1-0", finalized_height: 0 })),
+    await startMockProducer(context, () => ({ status: 429, code: "quota_exceeded", detail: "quota", retryable: true })),
+  ];
+  const stream = new Client({ genesis, urls, timeoutMs: 3000 }).streamOutcomes({ follow: false });
+  const result = await getResultCode(stream.next().then(() => ({ outcome: "ended" })));
+  assert.match(result, /^(ended|timeout)$/);
+  expectKnownFailure("one producer's quota refusals block the confirmation", () => {
+    assert.equal(result, "ended");
+  });
 });
 
 test("a status is checked with a second producer once its quota admits the query", async (context) => {

@@ -13,6 +13,8 @@ export interface ConfirmationTimeouts {
 
 /** Uses one producer until it fails, and then the next. */
 export class ProducerPool {
+  /** Only a token has a query quota. */
+  readonly hasToken: boolean;
   readonly #producers: Producer[];
   #currentIndex: number;
   /** Where `runSecondQuery` starts. It stays at a producer that answers. */
@@ -23,8 +25,13 @@ export class ProducerPool {
     if (!Array.isArray(urls) || urls.length === 0)
       throw new LedgerError("option_invalid", "urls is not a list of URLs");
     this.#producers = [...new Set<string>(urls)].map((url) => new Producer(url, options));
+    this.hasToken = Boolean(options.token);
     this.#currentIndex = randomInt(this.#producers.length);
     this.#secondIndex = randomInt(this.#producers.length);
+  }
+
+  getProducerCount(): number {
+    return this.#producers.length;
   }
 
   getProducer(): Producer {

@@ -1,6 +1,7 @@
 import { LedgerError } from "../errors.js";
 import type { Session } from "../session.js";
 import { findDecimalCount } from "../verification/proofs.js";
+import { waitForExecutedBlocks } from "./pending-blocks.js";
 import type { WalletCurrency } from "./requests.js";
 
 const accountCountMax = 10_000;
@@ -26,6 +27,8 @@ export class CurrencyCache {
   /** Returns the currencies in which `issuerId` can change the supply of an account, or undefined if that is readable. */
   async listIssuableCodes(issuerId: number, accountId: number): Promise<string[] | undefined> {
     if ((await this.#getCode(accountId)) !== undefined) return undefined;
+    // This raises the registry's minimum height above each grant that is pending, or that one producer's proof omits.
+    await waitForExecutedBlocks(this.session, issuerId);
     const { roles } = await this.session.fetchRegistry();
     return roles.flatMap(({ role, account_id, currency }) =>
       role === "issuer" && account_id === issuerId ? (currency ?? []) : [],

@@ -104,11 +104,12 @@ export async function createSupplyChange(
   const amount = await convertAmount(request, [accountId], currencyFinder);
   // The transaction names no currency, so it applies in any that the sender issues.
   const codes = request.currency === undefined ? undefined : await currencyFinder.listIssuableCodes(sender, accountId);
-  if (codes?.some((code) => code !== request.currency)) {
+  if (codes !== undefined && (codes.length === 0 || codes.some((code) => code !== request.currency))) {
     throw new LedgerError(
       "currency_invalid",
-      `currency is ${request.currency}, but account ${sender} issues ${codes.join(" and ")}, and the token cannot read ` +
-        `the currency of account ${accountId}. Use a token that covers it, or minorUnits without currency`,
+      `currency is ${request.currency}, but account ${sender} issues ${codes.join(" and ") || "no currency"}, and ` +
+        `the token cannot read the currency of account ${accountId}. Use a token that covers it, or minorUnits ` +
+        `without currency`,
     );
   }
   if (kind === "issue")

@@ -44,8 +44,11 @@ export interface WalletDependencies {
 export interface SynchronizationOptions {
   /** First waits for the transactions of other senders that are executed but not final. */
   waitsForPending?: boolean;
-  /** That includes the nonces that the store has allocated. No other store pays with one, but another program can. */
-  includesAllocatedNonces?: boolean;
+  /**
+   * Returns whether that includes the nonces that the store has allocated, given the final `usedRanges`. No other store
+   * pays with one, but another program can.
+   */
+  includesAllocatedNonces?: (usedRanges: UsedRange[]) => Promise<boolean>;
 }
 
 /**
@@ -133,11 +136,12 @@ export class ExternalHistory {
     const { session, accountId, firstNonce } = this.dependencies;
     const state = await session.fetchRecentAccount(accountId);
     const { account, pendingStates } = state;
+    const usedRanges = mergeRanges(listUsedRanges(account.nextNonce, account.usedNonces));
     const exemptRanges = mergeRanges([
       { first: 0n, last: firstNonce - 1n },
       claimNonces,
-      ...listUsedRanges(account.nextNonce, account.usedNonces),
-      ...(options.includesAllocatedNonces ? [] : await listAllocatedRanges(view)),
+      ...usedRanges,
+      ...((await options.includesAllocatedNonces?.(usedRanges)) ? [] : await listAllocatedRanges(view)),
     ]);
     const claimedRanges = pendingStates.flatMap(({ next_nonce, used_nonces, omitted_nonces = [] }) =>
       listUsedRanges(BigInt(next_nonce), [...used_nonces, ...omitted_nonces, ...account.omittedNonces]),

@@ -57,8 +57,7 @@ export class NonceAllocator {
     const intents = attempts.map(({ intent }) => intent);
     const usedRanges = await this.externalHistory.synchronizeStore(view, {
       waitsForPending: true,
-      // Only a store derives a reference from an idempotency key, so only a tagged intent can equal another program's.
-      includesAllocatedNonces: intents.some(({ keyTag, allowDuplicate }) => keyTag !== undefined && !allowDuplicate),
+      includesAllocatedNonces: (finalRanges) => canRepeatExternalRequest(view, attempts, finalRanges),
     });
     await this.#discardLostConflicts(attempts);
     await indexOutcomes(
@@ -180,6 +179,25 @@ export class NonceAllocator {
       window = await this.windowOwner.acquireWindow(view, reservations[0].nonce, usedRanges, retryState);
     }
   }
+}
+
+/**
+ * Only a store derives a reference from an idempotency key, so only a tagged intent can equal another program's request.
+ * One whose reserved nonce is in `usedRanges` is not signed again until it returns with a `conflict`.
+ */
+async function canRepeatExternalRequest(
+  view: StoreView,
+  attempts: ReservationAttempt[],
+  usedRanges: UsedRange[],
+): Promise<boolean> {
+  const tagged = attempts.filter(({ intent }) => intent.keyTag !== undefined && !intent.allowDuplicate);
+  if (tagged.length === 0) return false;
+  if (tagged.some(({ conflict }) => conflict !== undefined)) return true;
+  const keys = tagged.map(({ intent }) => intent.idempotencyKey);
+  const reservations = await view.findReservations(view.walletId, keys);
+  return reservations.some(
+    (reservation) => reservation === undefined || findRange(usedRanges, reservation.nonce) === undefined,
+  );
 }
 
 function createRequest({

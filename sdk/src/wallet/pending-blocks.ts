@@ -3,9 +3,9 @@
 import type { AccountState, RecentAccount, Session } from "../session.js";
 
 /**
- * Returns the account once the blocks that were executed at the call, or at `initialState`, are final. A height counts
- * only if two producers claim it in each round, so neither one producer nor a dropped block prolongs the wait. If only
- * one of two claims it, a third decides, so one producer does not shorten the wait either.
+ * Returns the account once the blocks that were executed at the call, or at `initialState`, are final. The awaited
+ * height is the highest claim, and falls only if two producers report a lower one in one round, as after a dropped
+ * block. A missing response is no report. Two URLs have no third to refute a false claim, so both must make it at first.
  */
 export async function waitForExecutedBlocks(
   session: Session,
@@ -14,13 +14,18 @@ export async function waitForExecutedBlocks(
 ): Promise<AccountState> {
   const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
   let state = initialState ?? (await session.fetchRecentAccount(accountId));
-  for (let executedHeight = Infinity; ; state = await session.fetchRecentAccount(accountId)) {
+  const producerCount = session.pool.getProducerCount();
+  const initialHeights = state.pendingStates.map(({ height }) => height);
+  let executedHeight = producerCount > 2 ? Math.max(...initialHeights) : Math.min(...initialHeights);
+  for (; ; state = await session.fetchRecentAccount(accountId)) {
     const { account, pendingStates, producers } = state;
     const heights = pendingStates.map(({ height }) => height);
-    executedHeight = Math.min(executedHeight, Math.max(...heights));
-    if (account.height < executedHeight && Math.min(...heights) < executedHeight) {
-      const thirdHeight = (await session.fetchExecutedHeight(accountId, producers)) ?? 0;
-      executedHeight = Math.min(executedHeight, Math.max(Math.min(...heights), thirdHeight));
+    if (producers[0] !== producers[1] || producerCount === 1) {
+      executedHeight = Math.min(executedHeight, Math.max(...heights));
+      if (account.height < executedHeight && Math.min(...heights) < executedHeight) {
+        const thirdHeight = (await session.fetchExecutedHeight(accountId, producers)) ?? Infinity;
+        executedHeight = Math.min(executedHeight, Math.max(Math.min(...heights), thirdHeight));
+      }
     }
     if (account.height >= executedHeight) return account;
     await retryState.waitBeforeRetry(

@@ -324,10 +324,15 @@ export class Wallet {
     const throwUnresolvedError = (error: unknown): never => {
       throw new UnresolvedError(idempotencyKey, toError(error));
     };
+    const listIssuableCodes = async (issuerId: number, accountId: number) => {
+      const { store, walletId } = this.#dependencies;
+      // A reserved key can execute only its stored operation, so later roles must not refuse its repetition.
+      const [reservation] = await store.findReservations(walletId, [idempotencyKey]);
+      return reservation === undefined ? this.#currencies.listIssuableCodes(issuerId, accountId) : undefined;
+    };
     return {
       findCurrency: (accountIds, code) => this.#currencies.findCurrency(accountIds, code).catch(throwUnresolvedError),
-      listIssuableCodes: (issuerId, accountId) =>
-        this.#currencies.listIssuableCodes(issuerId, accountId).catch(throwUnresolvedError),
+      listIssuableCodes: (issuerId, accountId) => listIssuableCodes(issuerId, accountId).catch(throwUnresolvedError),
     };
   }
 
