@@ -570,6 +570,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-first-nonce-not-applied](sdk-first-nonce-not-applied.md): A wallet paid below its `firstNonce`
 - [sdk-foreign-receipt-reported-as-own](sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
+- [sdk-header-proof-ignores-abort](sdk-header-proof-ignores-abort.md): A stream ignored its abort while it proved a header
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-long-statement-under-quota](sdk-long-statement-under-quota.md): A deal with a long statement times out under a query quota
@@ -597,6 +598,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-read-only-repeated-batch](sdk-read-only-repeated-batch.md): A read-only token could not repeat a paid batch under a query quota
 - [sdk-reader-limit](sdk-reader-limit.md): Only 126 processes could share a store
 - [sdk-recovered-url-ignored](sdk-recovered-url-ignored.md): A URL was ignored after a timeout, so one lying producer caused a double payment
+- [sdk-reference-delays-other-payments](sdk-reference-delays-other-payments.md): A payment with a reference delays those without
 - [sdk-repeated-batch-exhausts-quota](sdk-repeated-batch-exhausts-quota.md): A repeated batch starved under a query quota
 - [sdk-repeated-issuance-refused](sdk-repeated-issuance-refused.md): Repeating an applied issuance threw `currency_invalid`
 - [sdk-repeats-applied-deal](sdk-repeats-applied-deal.md): The SDK executed a deal again that the command had applied

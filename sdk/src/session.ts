@@ -219,7 +219,7 @@ export class Session {
   /**
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
    * must agree unless there is only one, and parent hashes decide a tie. It is undefined if the header is pruned at every
-   * reachable producer, or if `signal` aborts before the first answer.
+   * reachable producer, or if `signal` aborts before the first answer or during a tie.
    */
   async isHeaderReplaced(
     height: bigint,
@@ -249,11 +249,12 @@ export class Session {
     const confirmation = await this.#runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs, timeoutMs);
     if (confirmation !== undefined || disagreeingProducers.size === 0) return first.isReplaced;
     if (disagreeingProducers.size > 1) return !first.isReplaced;
-    return !hashHeader(await this.#fetchVerifiedHeader(Number(height), timeoutMs)).startsWith(hashPrefix);
+    const header = await this.#fetchVerifiedHeader(Number(height), timeoutMs, signal);
+    return header && !hashHeader(header).startsWith(hashPrefix);
   }
 
   /** Follows the parent hashes from the later of two producers' verified headers, since the earlier may be lost. */
-  async #fetchVerifiedHeader(height: number, timeoutMs: number): Promise<Header> {
+  async #fetchVerifiedHeader(height: number, timeoutMs: number, signal?: AbortSignal): Promise<Header | undefined> {
     const retryState = this.pool.createRetryState(timeoutMs);
     const { deadline } = retryState;
     const unconfirmedError = new LedgerError(
@@ -274,12 +275,14 @@ export class Session {
     const fetchSecond = () => this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs, timeoutMs);
     let second = await fetchSecond();
     for (; second === undefined; second = await fetchSecond()) {
+      if (signal?.aborted) return undefined;
       await retryState.waitBeforeRetry(unconfirmedError).catch(() => Promise.reject(unconfirmedError));
     }
     let { header } = BigInt(second.header.timestamp_ms) > BigInt(first.header.timestamp_ms) ? second : first;
     while (Number(header.height) > height && !deadline.isExpired()) {
-      header = await this.pool.runQuery(timeoutMs, (producer) =>
-        fetchAncestor(producer, header, height, this.timeouts.attemptTimeoutMs),
+      if (signal?.aborted) return undefined;
+      header = await this.pool.runQuery(timeoutMs, async (producer) =>
+        signal?.aborted ? header : fetchAncestor(producer, header, height, this.timeouts.attemptTimeoutMs),
       );
     }
     if (Number(header.height) === height) return header;

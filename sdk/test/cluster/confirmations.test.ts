@@ -7,7 +7,7 @@ import type { AccountReport } from "../../src/transport/responses.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
-import { createTransferOperation, getResultCode } from "../support/wallets.js";
+import { createHookedSigner, createTransferOperation, getResultCode } from "../support/wallets.js";
 
 const payment = { recipient: 1, minorUnits: 1n };
 const invoice = { ...payment, idempotencyKey: "invoice", reference: "INV-7" };
@@ -133,7 +133,9 @@ void describe("an answer that needs a confirmation", () => {
     const signalProvers = (signal: string) => {
       for (const { pid } of cluster.listNodes("prover")) process.kill(pid, signal);
     };
-    const wallet = await cluster.createWallet(15);
+    const signedNonces = new Set<bigint>();
+    const signer = await createHookedSigner(cluster, 15, (signedNonce) => signedNonces.add(signedNonce));
+    const wallet = await cluster.createWallet(15, undefined, { signer });
     const nonce = BigInt((await wallet.pay(invoice)).transaction.nonce) + 1n;
     const repeatInvoice = (timeoutMs: number) =>
       limitTime(getResultCode(wallet.pay(invoice)), timeoutMs, () => new Error("timeout")).catch(() => "timeout");
@@ -146,10 +148,14 @@ void describe("an answer that needs a confirmation", () => {
       }
       assert.equal(await repeatInvoice(60_000), "applied");
       payments.push(getResultCode(wallet.pay({ ...payment, idempotencyKey: "new", reference: "INV-8" })));
+      payments.push(getResultCode(wallet.pay({ ...payment, idempotencyKey: "default-reference" })));
       const result = await repeatInvoice(2000);
       assert.match(result, /^(applied|timeout)$/);
       expectKnownFailure("a new key with a reference blocks the only batch of reservations", () => {
         assert.equal(result, "applied");
+      });
+      expectKnownFailure("a new key with the default reference waits behind one with a reference", () => {
+        assert.ok(signedNonces.size > 2);
       });
     } finally {
       signalProvers("SIGCONT");

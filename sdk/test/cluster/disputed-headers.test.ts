@@ -29,6 +29,25 @@ void test("one of two producers can neither void a final block nor confirm a los
   const { cursor } = await readOutcome();
   assert.notEqual((await readOutcome(cursor)).cursor, cursor);
   await assert.rejects(readOutcome(`${height}-1-${falseHash.slice(0, 16)}`), { code: "cursor_invalid" });
+
+  // An abort during the first page of headers ends the proof before the second.
+  const controller = new AbortController();
+  const paths = new Set<string>();
+  const startObservedProducer = (target: string) =>
+    startMockProducer(context, ({ path, forward }) => {
+      if (path.startsWith("/v1/blocks/") && path !== `/v1/blocks/${cursorHeight}`) controller.abort();
+      paths.add(path);
+      return forward(target);
+    });
+  const cursorHeight = parseInt(cursor, 10);
+  const urls = await Promise.all([url, lyingUrl].map(startObservedProducer));
+  const stream = cluster
+    .createClient({ urls, attemptTimeoutMs: 30_000 })
+    .streamOutcomes({ account: 10, cursor, follow: false, signal: controller.signal });
+  assert.equal((await stream.next()).done, true);
+  assert.ok(controller.signal.aborted);
+  assert.ok(!paths.has(`/v1/blocks/${cursorHeight + 1}`), "the proof continued after the abort");
+
   const wallet = await cluster.createWallet(10, client);
   // A wallet that assumes a restore claims another window.
   assert.equal((await wallet.pay({ ...request, idempotencyKey: "february" })).transaction.nonce, "1");
