@@ -445,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
+- [upgrade-check-failed-once](upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [upgrade-with-clocks-set-back](upgrade-with-clocks-set-back.md): An upgrade halted on a locked block if the clocks were set back
 - [upgrade-with-unproven-lock](upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
