@@ -463,6 +463,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
 - [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
 - [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
+- [restarted-peer-pools-stale-batches](restarted-peer-pools-stale-batches.md): Open: one restarted holder accepts the submissions of a producer that missed a restore
+- [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): Open: `--cosigned-from-height` waits for two timeouts
+- [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): Open: a disconnection can fail a payout under a small query quota
+- [late-recovery-restarts-all-holders](late-recovery-restarts-all-holders.md): Open: a late or repeated recovery restarts every holder
 - [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): Open: after an unsigned recovery draft, a producer that misses a restore keeps its submissions
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped

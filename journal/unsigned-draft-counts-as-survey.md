@@ -3,7 +3,7 @@
 **Found by** a model tester of the recovery and storage fixes, on real processes.
 
 **Symptom.** `recovery draft` ran on a healthy chain, and was never signed. Later, one of five producers was suspended through a restore, and a lost payout was repeated.
-When the producer resumed, 420 of 60,000 rows were paid again in one of three runs. In the other two, it aborted on a conflicting header, and no row was paid twice.
+When the producer resumed, 420 and 712 of 60,000 rows were paid again in two of four runs. Without the draft, none were in three runs.
 
 **Cause.** A holder [restarts to drop its submissions](missed-recovery-keeps-submissions.md) only if it has reported to no survey. `RecoveryExchange::is_surveyed_` names no survey,
 and only a recovery clears it, so the report to the unsigned draft counts for the signed one.

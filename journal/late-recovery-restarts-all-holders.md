@@ -1,0 +1,11 @@
+# Open: a late or repeated recovery restarts every holder
+
+**Found by** a model tester of the recovery and storage fixes, on real processes.
+
+**Symptom.** If the holders had restarted since `recovery draft`, applying that recovery late or again restarted all of them, in four of four runs. No payment failed.
+
+**Cause,** from reading the code. The new processes have reported to no survey, so each concludes that it [missed the recovery](missed-recovery-keeps-submissions.md).
+
+**Not fixed.** No fix was attempted.
+
+**Test.** None yet.

@@ -1,0 +1,11 @@
+# Open: `--cosigned-from-height` waits for two timeouts
+
+**Found by** a model tester of the recovery and storage fixes, on real processes.
+
+**Symptom.** With two lost blocks and rebuilt indexes, each payout with the option took twice its `--timeout`: 16 s at 8 s, in place of under 1 s.
+
+**Cause.** This is a regression of the [comparison with intact blocks](payout-cosigned-height-omits-intact-blocks.md), which queries the lost range on every run.
+
+**Not fixed.** No fix was attempted.
+
+**Test.** None yet.
