@@ -448,6 +448,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [upgrade-check-failed-once](upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [upgrade-with-clocks-set-back](upgrade-with-clocks-set-back.md): An upgrade halted on a locked block if the clocks were set back
+- [upgrade-after-corrected-clock-jump](upgrade-after-corrected-clock-jump.md): Open: an upgrade from 0.2.0 halts if a forward clock jump is corrected
+- [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Open: some split amounts are still paid in part
 - [upgrade-with-unproven-lock](upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
 - [validator-ahead-of-reads](validator-ahead-of-reads.md): Open: a validator shows a final block that reads omit
 - [validator-header-gap](validator-header-gap.md): A validator that keeps all headers had a permanent gap
