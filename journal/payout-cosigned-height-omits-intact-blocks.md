@@ -11,3 +11,4 @@
 **Test.** `test_cosigned_leg_below_a_lost_block_is_compared` fails without the fix.
 
 **Cost.** That part is not cached. An intact block between two lost ones is in the reported range, and is still omitted.
+A model tester of the recovery and storage fixes confirmed that on real processes: a dry run accepted the row of such a leg. It has no test yet.
