@@ -66,7 +66,11 @@ export class Cluster {
     await this.runCommand("cluster", "up", ...counts, ...options);
     if (this.#portReservation.listening) return;
     const { base_port: basePort } = JSON.parse(this.readFile("deployment.json")) as { base_port: number };
-    await once(this.#portReservation.listen(basePort + portBlockSize - 1, "127.0.0.1"), "listening");
+    this.#portReservation.listen(basePort + portBlockSize - 1, "127.0.0.1");
+    // Another listener on that port reserves the block too.
+    await once(this.#portReservation, "listening").catch((error: unknown) => {
+      assert.equal((error as NodeJS.ErrnoException).code, "EADDRINUSE");
+    });
   }
 
   async stop(): Promise<void> {
