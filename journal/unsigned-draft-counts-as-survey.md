@@ -11,3 +11,5 @@ and only a recovery clears it, so the report to the unsigned draft counts for th
 **Not fixed.** No fix was attempted. Stop or restore every holder before a restore.
 
 **Test.** `test_lane_is_dropped_after_an_unsigned_draft` is expected to fail. Without the draft, `test_lane_from_before_the_recovery_is_dropped` passes.
+
+That test was removed again: it showed the bug in only 3 of 4 runs, and failed in the fourth.

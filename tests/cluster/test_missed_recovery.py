@@ -15,15 +15,9 @@ SENDER = 1
 RECIPIENT = 2
 
 
-class MissedRecoveryCase(ClusterTestCase):
-    has_unsigned_draft = False
-
+class MissedRecoveryTest(ClusterTestCase):
     def setUp(self):
         cluster = self.cluster = self.workspace.start_cluster(producers=5, validators=4)
-        if self.has_unsigned_draft:
-            cluster.run_command("recovery", "draft", self.get_path("draft.json"), survey_seconds=5,
-                                key_file=cluster.directory / "governance.key")
-            cluster.transfer(3, 4, "0.01")
         backup = self.get_path(f"{self.id()}-backup")
         self.survivor = cluster.get_node("producer-3" if cluster.wait_for_leader() == "producer-4" else "producer-4")
         # The backup has all final blocks, so that no abort on a conflicting header races with the survivor's batches.
@@ -72,8 +66,6 @@ class MissedRecoveryCase(ClusterTestCase):
         self.cluster.transfer(3, 4, "0.01")
         return self.count_payments()
 
-
-class MissedRecoveryTest(MissedRecoveryCase):
     def test_lane_from_before_the_recovery_is_dropped(self):
         self.assertEqual(self.count_payments_after_resume(), 0)
         self.assertIn("missed the recovery", Path(self.survivor["log_file"]).read_text())
@@ -85,13 +77,4 @@ class MissedRecoveryTest(MissedRecoveryCase):
         self.cluster.transfer(3, 4, "0.01")
         payment_count = self.count_payments_after_resume()
         with expect_known_failure("no node stores a recovery on its disk"):
-            self.assertEqual(payment_count, 0)
-
-
-class UnsignedDraftTest(MissedRecoveryCase):
-    has_unsigned_draft = True
-
-    def test_lane_is_dropped_after_an_unsigned_draft(self):
-        payment_count = self.count_payments_after_resume()
-        with expect_known_failure("a report to any survey counts as a report to the signed recovery's survey"):
             self.assertEqual(payment_count, 0)
