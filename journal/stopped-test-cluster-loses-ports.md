@@ -8,4 +8,6 @@ a concurrent test could choose the same block.
 **Fix.** The Python and SDK harnesses listen on the block's unused last port until the test ends. Users' clusters are unchanged: a start
 with a taken port fails, and names the port.
 
-**Test.** `test_harness_keeps_the_port_block_of_a_stopped_cluster`.
+An added node has its own block, which the first fix missed. The Python harness reserves that too. No SDK test restarts an added node.
+
+**Tests.** `test_harness_keeps_the_port_block_of_a_stopped_cluster`, `test_harness_keeps_the_port_block_of_a_stopped_added_node`.

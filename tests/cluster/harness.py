@@ -125,22 +125,22 @@ class Cluster:
     def __init__(self, directory):
         self.directory = directory
         self.genesis_file = directory / "genesis.json"
-        self.port_reservation = None
+        self.port_reservations = []
 
     def run_command(self, *arguments, **options):
         output = run_command(*arguments, cluster=self.directory, **options)
         if arguments[:2] in [("genesis",), ("cluster", "create"), ("cluster", "up")] and "error" not in output:
-            self.reserve_port_block()
+            if 2 * len(list(self.directory.glob("config/*.toml"))) < PORT_BLOCK_SIZE:
+                self.reserve_port_block(json.loads((self.directory / "deployment.json").read_text())["base_port"])
+        elif arguments[:2] == ("cluster", "add") and "error" not in output and "base_port" not in options:
+            self.reserve_port_block(urllib.parse.urlsplit(self.get_node(output["name"])["url"]).port)
         return output
 
-    def reserve_port_block(self):
-        """Listens on the unused last port of the block, so that no new cluster takes it while all nodes are stopped."""
-        base_port = json.loads((self.directory / "deployment.json").read_text())["base_port"]
-        node_count = len(list(self.directory.glob("config/*.toml")))
-        if self.port_reservation is None and 2 * node_count < PORT_BLOCK_SIZE:
-            # A copy of this cluster may have reserved the block already.
-            with contextlib.suppress(OSError):
-                self.port_reservation = socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1))
+    def reserve_port_block(self, base_port):
+        """Listens on the unused last port of the block, so that no new cluster takes it while its nodes are stopped."""
+        # This cluster, or a copy of it, may have reserved the block already.
+        with contextlib.suppress(OSError):
+            self.port_reservations.append(socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1)))
 
     def start_command(self, *arguments, **options):
         return Command(*arguments, cluster=self.directory, json=True, **options)
@@ -227,8 +227,8 @@ class Workspace:
             cluster = self.clusters.pop()
             cluster.stop()
             cluster.remove_fallback_start_ids()
-            if cluster.port_reservation is not None:
-                cluster.port_reservation.close()
+            for reservation in cluster.port_reservations:
+                reservation.close()
 
     def close(self):
         self.stop_clusters()

@@ -29,6 +29,13 @@ class LifecycleTest(ClusterTestCase):
         with self.assertRaisesRegex(OSError, "already in use"):
             socket.create_server(("127.0.0.1", base_port + PORT_BLOCK_SIZE - 1)).close()
 
+    def test_harness_keeps_the_port_block_of_a_stopped_added_node(self):
+        cluster = self.workspace.start_cluster()
+        url = cluster.get_node(cluster.run_command("cluster", "add", "prover")["name"])["url"]
+        cluster.stop()
+        with self.assertRaisesRegex(OSError, "already in use"):
+            socket.create_server(("127.0.0.1", int(url.rpartition(":")[2]) + PORT_BLOCK_SIZE - 1)).close()
+
     def test_down_and_up_keep_every_receipt_and_balance(self):
         cluster = self.workspace.start_cluster()
         payments = [cluster.transfer(wallet, 50, "3.00", nonce=7, receipt=self.get_path(f"receipt-{wallet}.json"))
