@@ -172,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [closed-standard-streams](closed-standard-streams.md): A closed standard stream released the directory lock
 - [cluster-addresses-pinned](cluster-addresses-pinned.md): `--cluster` pinned each holder's index to an outdated address
 - [command-repeats-brokered-deal](command-repeats-brokered-deal.md): `transfer --legs` repeated a deal that a broker had applied
+- [compaction-test-counts-obsolete-files](compaction-test-counts-obsolete-files.md): A fault test of the index could wait for ever
 - [compiler-hardening](compiler-hardening.md): The programs had no stack protector
 - [complete-backup-of-unknown-role](complete-backup-of-unknown-role.md): A holder's backup with only headers was complete
 - [complete-backup-of-unmounted-volumes](complete-backup-of-unmounted-volumes.md): A backup of empty mount points was complete
@@ -321,6 +322,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version are paid again
 - [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
 - [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
+- [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Open: some split amounts are still paid in part
 - [payout-split-amount-before-remark](payout-split-amount-before-remark.md): Further text hid a split amount with decimals or a unit
 - [payout-split-cleared-by-unrelated-row](payout-split-cleared-by-unrelated-row.md): An unrelated note cleared a split amount
 - [payout-stem-regressions](payout-stem-regressions.md): Comparing stems paid revisions that had been refused
@@ -342,7 +344,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [ready-with-unread-corruption](ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
 - [receipt-without-three-copies](receipt-without-three-copies.md): A receipt for a block with one or two copies
 - [recovered-lock-without-proof](recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
-- [running-validator-offers-no-lock-proof](running-validator-offers-no-lock-proof.md): Open: a validator that kept running does not offer its lock proof
 - [recovery-apply-false-success](recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)
@@ -382,6 +383,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [rollback-across-handover-fork](rollback-across-handover-fork.md): A rollback across a hand-over forked the chain
 - [rolled-back-disk-images](rolled-back-disk-images.md): A rolled-back site forked the chain
 - [rolling-upgrade-procedure](rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
+- [running-validator-offers-no-lock-proof](running-validator-offers-no-lock-proof.md): Open: a validator that kept running does not offer its lock proof
 - [salt-tail-memory](salt-tail-memory.md): The tail took more memory than its limit assumed
 - [scoped-cosigner-cannot-draft](scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](scoped-draft-refused.md): A scoped token could not draft with `--nonce`
@@ -445,11 +447,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
+- [upgrade-after-corrected-clock-jump](upgrade-after-corrected-clock-jump.md): Open: an upgrade from 0.2.0 halts if a forward clock jump is corrected
 - [upgrade-check-failed-once](upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [upgrade-with-clocks-set-back](upgrade-with-clocks-set-back.md): An upgrade halted on a locked block if the clocks were set back
-- [upgrade-after-corrected-clock-jump](upgrade-after-corrected-clock-jump.md): Open: an upgrade from 0.2.0 halts if a forward clock jump is corrected
-- [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Open: some split amounts are still paid in part
 - [upgrade-with-unproven-lock](upgrade-with-unproven-lock.md): Open: an upgrade from 0.2.0 halts on a locked removal, or a locked block with few copies
 - [validator-ahead-of-reads](validator-ahead-of-reads.md): Open: a validator shows a final block that reads omit
 - [validator-header-gap](validator-header-gap.md): A validator that keeps all headers had a permanent gap
@@ -464,12 +465,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
 - [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
-- [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
-- [restarted-peer-pools-stale-batches](restarted-peer-pools-stale-batches.md): Open: one restarted holder accepts the submissions of a producer that missed a restore
-- [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): Open: `--cosigned-from-height` waits for two timeouts
-- [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): Open: a disconnection can fail a payout under a small query quota
 - [late-recovery-restarts-all-holders](late-recovery-restarts-all-holders.md): Open: a late or repeated recovery restarts every holder
-- [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): Open: after an unsigned recovery draft, a producer that misses a restore keeps its submissions
+- [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
 - [payout-ambiguous-revision](payout-ambiguous-revision.md): Three kinds of revised reference were paid again
@@ -489,11 +486,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
+- [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): Open: `--cosigned-from-height` waits for two timeouts
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): Open: `--cosigned-from-height` fails on a lost block that is still indexed
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
-- [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Open: some full-width separators still hide a revision marker
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
@@ -518,7 +515,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
+- [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): Open: a disconnection can fail a payout under a small query quota
 - [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
+- [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Open: some full-width separators still hide a revision marker
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
@@ -548,6 +547,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
 - [payout-verification-under-quota](payout-verification-under-quota.md): A payout under two quotas ends long after its last row
+- [restarted-peer-pools-stale-batches](restarted-peer-pools-stale-batches.md): Open: one restarted holder accepts the submissions of a producer that missed a restore
+- [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): Open: after an unsigned recovery draft, a producer that misses a restore keeps its submissions
 
 ### SDK
 

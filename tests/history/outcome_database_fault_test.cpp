@@ -202,6 +202,19 @@ class OutcomeDatabaseFaultTest : public testing::Test {
     return names;
   }
 
+  /// With the table of the creation, the next one is the 20th, which starts a compaction.
+  void write_tables_until_compaction_threshold() const {
+    for (Height height = 1; height <= 18; ++height) open_database()->ingest_blocks(make_blocks(height, height));
+    EXPECT_EQ(open_database()->count_uncompacted_tables(), 19);
+  }
+
+  /// Waits until the 20 tables are compacted or an access has failed, and returns true in the first case.
+  bool wait_for_compaction(const OutcomeDatabase& database) const {
+    while ((database.count_uncompacted_tables() >= 20 && remaining_count >= 0) || database.is_compacting())
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    return database.count_uncompacted_tables() < 20;
+  }
+
   void corrupt_first_block(const std::string& table_name) const {
     std::fstream file(path / table_name, std::ios::in | std::ios::out | std::ios::binary);
     const int byte = file.get();
@@ -330,21 +343,32 @@ TEST_P(FailedAccessTest, CreationIngestionAndLookUpsAreExactOrFail) {
 }
 
 TEST_P(FailedAccessTest, CompactionLosesNoRow) {
-  const auto count_tables = [&] {
-    return std::ranges::count_if(fs::directory_iterator(path),
-                                 [](const auto& file) { return file.path().extension() == ".sst"; });
-  };
-  // With the table of the creation, the next one is the 20th, which starts a compaction.
-  for (Height height = 1; height <= 18; ++height) open_database()->ingest_blocks(make_blocks(height, height));
+  write_tables_until_compaction_threshold();
   bool is_compacted = false;
   fail_each_access(GetParam().access, GetParam().burst_length, [&](OutcomeDatabase& database) {
     database.ingest_blocks(make_blocks(database.get_recovered_height() + 1, 19));
     durable_height = 19;
-    while ((count_tables() >= 20 && remaining_count >= 0) || database.is_compacting())
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    is_compacted = count_tables() < 20;
+    is_compacted = wait_for_compaction(database);
   });
   EXPECT_TRUE(is_compacted);
+}
+
+TEST_F(OutcomeDatabaseFaultTest, CompactionThatEndsDuringALookUpLosesNoRow) {
+  write_tables_until_compaction_threshold();
+  const auto test_thread_id = std::this_thread::get_id();
+  bool is_ingesting = false;
+  // Delays the read-back of the ingestion, whose reference keeps the files of the compacted tables on the disk.
+  const auto file_system = std::make_shared<FailingFileSystem>(Access::read, [&](uint64_t) {
+    if (std::this_thread::get_id() == test_thread_id && is_ingesting)
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    return false;
+  });
+  const auto database = OutcomeDatabase::open(path, Hash(), file_system).value();
+  is_ingesting = true;
+  database->ingest_blocks(make_blocks(19, 19));
+  is_ingesting = false;
+  EXPECT_TRUE(wait_for_compaction(*database));
+  EXPECT_EQ(count_failed_lookups(*database, 19), 0);
 }
 
 TEST_F(OutcomeDatabaseFaultTest, CorruptionAtATableBoundaryIsReported) {

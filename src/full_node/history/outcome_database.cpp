@@ -337,14 +337,15 @@ bool OutcomeDatabase::is_compacting() const {
   return database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &count) && count != 0;
 }
 
+int OutcomeDatabase::count_uncompacted_tables() const {
+  std::string count;
+  return database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count) ? std::stoi(count) : 0;
+}
+
 // RocksDB's write stalls do not apply to ingestion, so a long replay would otherwise pile up tables without bound.
 void OutcomeDatabase::wait_for_compaction() const {
-  const auto is_behind = [&] {
-    std::string table_count;
-    return database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &table_count) &&
-           std::stoi(table_count) >= uncompacted_table_count_max && is_compacting();
-  };
-  while (is_behind()) std::this_thread::sleep_for(10ms);
+  while (count_uncompacted_tables() >= uncompacted_table_count_max && is_compacting())
+    std::this_thread::sleep_for(10ms);
 }
 
 void OutcomeDatabase::prune_through(Height height) {

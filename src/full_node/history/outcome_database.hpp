@@ -44,6 +44,8 @@ class OutcomeDatabase {
 
   /// Returns true while a compaction runs.
   bool is_compacting() const;
+  /// The live tables of level 0. The files of compacted ones can remain until the next compaction.
+  int count_uncompacted_tables() const;
 
   /// Records `height` durably, and then lets compactions drop the rows of the heights up to it.
   void prune_through(Height height);
