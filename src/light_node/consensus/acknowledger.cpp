@@ -15,7 +15,7 @@ Acknowledger::Acknowledger(ConsensusContext& context, Follower& follower, Voting
 }
 
 void Acknowledger::advance() {
-  follower_.offer_lock_proof(record_file_.get_initial_record());
+  follower_.offer_lock_proofs(record_file_.get_initial_record(), rules_.get_record());
   if (const auto& finality = follower_.get_finality_certificate()) {
     rules_.rejoin_by_finality(follower_.get_challenge(), *finality);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chain/vote_tips.hpp"
 #include "storage/stored_finality.hpp"
 
 namespace proofledger {
@@ -259,10 +260,12 @@ void Follower::adopt_held_quorums() {
 }
 
 std::optional<Status> Follower::apply_voting_rules(VotingRules& rules, const ProposalPool::Entry& proposal) {
+  const BlockReference locked_block = rules.get_record().locked_block;
   Status status = rules.accept_vote(proposal.vote, proposal.signed_proposal.proposal, *proposal.justify,
                                     view_certificate_->join, headers_);
-  if (status || status.error().code != "lock_not_extended") return status;
   const VotingRecord& record = rules.get_record();
+  if (record.locked_block != locked_block) lock_time_ = context_.get_time();
+  if (status || status.error().code != "lock_not_extended") return status;
   const HeaderTree::Key oldest = headers_.find_oldest_link(HeaderTree::get_key(proposal.vote.justify_tip), 0);
   if (oldest.height > std::max(record.locked_block.height, headers_.get_final_header().height)) {
     // The headers between the locked block and this justify have not arrived yet.
@@ -275,10 +278,16 @@ std::optional<Status> Follower::apply_voting_rules(VotingRules& rules, const Pro
   return status;
 }
 
-void Follower::offer_lock_proof(const std::optional<VotingRecord>& record) {
+void Follower::offer_lock_proofs(const std::optional<VotingRecord>& initial_record, const VotingRecord& record) {
+  const TimePoint now = context_.get_time();
   // A restart into a finalizing chain needs no broadcast.
-  if (context_.get_time() < get_finality_time() + lock_proof_offer_delay) return;
-  if (record && record->lock_proof) lock_proofs_.add_proof(*record->lock_proof);
+  if (now < get_finality_time() + lock_proof_offer_delay) return;
+  if (initial_record && initial_record->lock_proof) lock_proofs_.add_proof(*initial_record->lock_proof);
+  // Nor does an idle chain, whose locked block is final, or the round that follows a slow proof.
+  if (record.lock_proof && now >= lock_time_ + lock_proof_offer_delay &&
+      record.locked_block.height > get_commit_tip(certificates_.get_highest().vote).height) {
+    lock_proofs_.add_proof(*record.lock_proof);
+  }
 }
 
 void Follower::refuse_join(View view) {

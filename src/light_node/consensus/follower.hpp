@@ -98,8 +98,8 @@ class Follower {
   const HeaderRepairer& get_header_repairer() const { return header_repairer_; }
   const ProposalPool::Entries& get_proposals() const { return proposals_.get_entries(); }
   const LockProofPool& get_lock_proofs() const { return lock_proofs_; }
-  /// Adds the lock proof of the node's own `record` to the pool, if there is one and it is current.
-  void offer_lock_proof(const std::optional<VotingRecord>& record);
+  /// Adds the current lock proofs of the node's `initial_record` and latest `record` to the pool, once finality stalls.
+  void offer_lock_proofs(const std::optional<VotingRecord>& initial_record, const VotingRecord& record);
   const HeaderTree& get_headers() const { return headers_; }
   const RestartChallenge& get_challenge() const { return restart_.get_challenge(); }
   /// Returns a recent quorum certificate with `challenge_root`, or null.
@@ -182,6 +182,8 @@ class Follower {
   HeartbeatCursor certified_heartbeat_;
   HeartbeatCursor pending_heartbeat_;
   HubList hubs_;
+  /// When apply_voting_rules() last changed the locked block.
+  TimePoint lock_time_ = TimePoint::min();
   TimePoint next_lock_report_time_ = TimePoint::min();
   /// Reports up to this view are ignored until next_view_report_time_.
   View reported_view_ = 0;

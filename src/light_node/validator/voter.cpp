@@ -37,7 +37,7 @@ Voter::Voter(Dependencies dependencies, const KeySeed& key_seed, VotingRecordFil
 }
 
 void Voter::advance() {
-  dependencies_.follower.offer_lock_proof(record_file_.get_initial_record());
+  dependencies_.follower.offer_lock_proofs(record_file_.get_initial_record(), rules_.get_record());
   apply_restart_rules();
   if (adopt_lock_proof()) write_and_sign(std::nullopt);
   consider_proposals();

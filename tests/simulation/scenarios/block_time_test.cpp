@@ -178,6 +178,14 @@ class LockedTailTest : public LoadedClusterTest, public testing::WithParamInterf
   explicit LockedTailTest(const TestChainOptions& chain = {.producer_count = GetParam()})
       : LoadedClusterTest({.chain = chain}) {}
 
+  HostList list_hosts(NodeRole role) {
+    HostList hosts;
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == role) hosts.push_back(&member.host);
+    }
+    return hosts;
+  }
+
   /// Stops all holders for a minute, while validators are locked on a block whose votes were lost.
   void stop_holders_before_finality() {
     bool is_proposed = false;
@@ -187,13 +195,8 @@ class LockedTailTest : public LoadedClusterTest, public testing::WithParamInterf
     };
     cluster.schedule_after_message(is_proposal, [&] { is_proposed = true; });
     ASSERT_TRUE(cluster.get_simulator().run_until([&] { return is_proposed; }, 10s));
-    HostList holders;
-    HostList validators;
-    for (ClusterMember& member : cluster.get_members()) {
-      if (member.get_id().role == NodeRole::producer) holders.push_back(&member.host);
-      if (member.get_id().role == NodeRole::validator) validators.push_back(&member.host);
-    }
-    cluster.get_network().partition_one_way(validators, holders);
+    const HostList holders = list_hosts(NodeRole::producer);
+    cluster.get_network().partition_one_way(list_hosts(NodeRole::validator), holders);
     cluster.run_for(200ms);
     cluster.stop_load();
     for (SimulatedHost* host : holders) host->crash();
@@ -247,6 +250,24 @@ class RelayedLockTest : public LockedTailTest {
     VotingRecord record = file->get_loaded_record().value();
     record.lock_proof.reset();
     file->write_record(record);
+  }
+
+  void delay_votes() {
+    cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
+      const bool is_from_validator = message.sender.get_id().role == NodeRole::validator;
+      return is_from_validator && message.receiver.get_id().role == NodeRole::producer ? 100ms : 0ms;
+    });
+  }
+
+  /// Calls erase_lock_proof() for all holders and validators once those lock a block above `height`. Requires
+  /// delay_votes().
+  void stop_with_unproven_lock(Height height) {
+    ASSERT_TRUE(cluster.get_simulator().run_until(
+        [&] { return get_validator(0).get_number("last_vote_height") > height; }, 10s));
+    cluster.run_for(50ms);
+    for (const ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role != NodeRole::prover) erase_lock_proof(member.get_id());
+    }
   }
 
   /// Only holder 0 keeps its disk, and only the first `proof_count` validators keep their lock proofs.
@@ -317,6 +338,35 @@ TEST_P(RelayedLockTest, RecoveredValidatorsStoreTheProofOfTheReporter) {
   wait_for_progress(200s);
 }
 
+TEST_P(RelayedLockTest, RunningReporterOffersItsProof) {
+  stop_holders_before_finality();
+  erase_lock_proof(make_producer_id(0));
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member == &get_validator(0)) continue;
+    if (member.get_id() != make_producer_id(0)) member.restore_disk({});
+    member.restart();
+  }
+  expect_finality_halt(10s);
+  RecoveryOperator governance(cluster);
+  const RecoveryDraft draft = governance.create_draft({.accepted_warnings = {"witnesses_missing"}});
+  get_validator(0).host.crash();
+  ASSERT_EQ(get_error_code(governance.apply_draft(draft)), "ok");
+  wait_for_progress(200s);
+}
+
+TEST_P(RelayedLockTest, IdleChainAndLateProofCauseNoOffer) {
+  const auto offer_count = std::make_shared<size_t>();
+  cluster.get_network().add_observer([offer_count](const SentMessage& message) {
+    if (is_consensus_message<LockProof>(message)) ++*offer_count;
+  });
+  cluster.finish();
+  cluster.run_for(5s);
+  for (SimulatedHost* prover : list_hosts(NodeRole::prover)) prover->settings.job_duration = {1500ms, 1500ms};
+  wait_for_progress();
+  cluster.run_for(5s);
+  EXPECT_EQ(*offer_count, 0);
+}
+
 TEST_P(RelayedLockTest, RestoredHolderOffersItsProof) {
   stop_holders_before_finality();
   for (uint32_t index = 0; index < 7; ++index) erase_lock_proof(make_validator_id(index));
@@ -368,19 +418,11 @@ class UnprovenRemovalTest : public RelayedLockTest {};
 
 TEST_P(UnprovenRemovalTest, LockWithoutAProofOnARemovalNeedsNoOperator) {
   cluster.stop_load();
-  cluster.get_network().set_delay_rule([](const SentMessage& message) -> Duration {
-    const bool is_from_validator = message.sender.get_id().role == NodeRole::validator;
-    return is_from_validator && message.receiver.get_id().role == NodeRole::producer ? 100ms : 0ms;
-  });
+  delay_votes();
   wait_for_progress();
   const Height height = cluster.get_leader().get_number("executed_height");
   cluster.change_membership({.producers = {{.index = 3}}, .provers = {{.index = 3}}});
-  ASSERT_TRUE(
-      cluster.get_simulator().run_until([&] { return get_validator(0).get_number("last_vote_height") > height; }, 10s));
-  cluster.run_for(50ms);
-  for (const ClusterMember& member : cluster.get_members()) {
-    if (member.get_id().role != NodeRole::prover) erase_lock_proof(member.get_id());
-  }
+  ASSERT_NO_FATAL_FAILURE(stop_with_unproven_lock(height));
   ASSERT_EQ(cluster.get_final_epoch(), 0);
   for (ClusterMember& member : cluster.get_members()) member.restart();
   cluster.run_for(30s);
