@@ -118,7 +118,11 @@ std::optional<Height> BlockClock::find_acceptable_height(Height certified_height
     const BlockTree::Entry* entry = tree_.find_entry(key);
     const RulesVersion version = entry != nullptr ? entry->manifest.descriptor.rules_version : current_rules_version;
     // Validators may have locked an inherited block without a LockProof, before the clocks were set back.
-    if (is_out_of_range && (height >= inherited_height || get_timestamp(certified_height) <= range.latest_ms)) break;
+    if (is_out_of_range &&
+        (height >= inherited_height ||
+         std::max({timestamp_ms, get_timestamp(height), get_timestamp(certified_height)}) <= range.latest_ms)) {
+      break;
+    }
     if (!is_out_of_range && version == current_rules_version && timestamp_ms + stale_age_ms >= range.earliest_ms) {
       timely_blocks_.insert(key);
     } else if (const size_t signer_count = custody_.list_attestations(key).size(); signer_count <= faulty_count_max) {

@@ -433,6 +433,47 @@ TEST_P(UnprovenRemovalTest, LockWithoutAProofOnARemovalNeedsNoOperator) {
 
 INSTANTIATE_TEST_SUITE_P(HolderCounts, UnprovenRemovalTest, testing::Values(6));
 
+class CorrectedClockJumpTest : public RelayedLockTest {
+ protected:
+  void set_clock_offsets(Duration offset) {
+    for (ClusterMember& member : cluster.get_members()) member.host.settings.wall_clock_offset = offset;
+  }
+
+  /// Locks one block for each of `clock_offsets`, and restarts all nodes with correct clocks and no lock proof.
+  void expect_progress_after_upgrade(const std::vector<Duration>& clock_offsets) {
+    delay_votes();
+    cluster.finish();
+    const Height height = cluster.get_finalized_height();
+    for (SimulatedHost* prover : list_hosts(NodeRole::prover)) prover->pause();
+    for (const Duration offset : clock_offsets) {
+      set_clock_offsets(offset);
+      cluster.run_for(300ms);
+      cluster.get_workload().submit_transfer(1, 2, 1);
+      cluster.run_for(500ms);
+    }
+    const Height ordered_height = cluster.get_leader().get_number("executed_height");
+    ASSERT_GE(ordered_height, height + clock_offsets.size());
+    for (SimulatedHost* prover : list_hosts(NodeRole::prover)) prover->resume();
+    ASSERT_NO_FATAL_FAILURE(stop_with_unproven_lock(ordered_height - 1));
+    ASSERT_EQ(cluster.get_finalized_height(), height);
+    set_clock_offsets(0h);
+    cluster.run_for(10s);
+    for (ClusterMember& member : cluster.get_members()) member.restart();
+    wait_for_progress(200s);
+    cluster.finish();
+  }
+};
+
+TEST_P(CorrectedClockJumpTest, LockWithoutAProofOnAFutureBlockResumesTheChain) {
+  expect_progress_after_upgrade({1h});
+}
+
+TEST_P(CorrectedClockJumpTest, LockWithoutAProofOnTheChildOfAFutureBlockResumesTheChain) {
+  expect_progress_after_upgrade({1h, 0h});
+}
+
+INSTANTIATE_TEST_SUITE_P(HolderCounts, CorrectedClockJumpTest, testing::Values(4, 7));
+
 using PausedHolderTimeTest = LoadedClusterTest;
 
 TEST_F(PausedHolderTimeTest, BufferedHeartbeatsBackdateNoBlock) {
