@@ -5,6 +5,7 @@ namespace proofledger {
 void ProverProbe::start(Height height) {
   if (task_) return;
   task_ = context_.provers.create_task();
+  start_time_ = context_.holder.get_time();
   const SegmentRange range{height, 0, std::min(context_.get_block(height).descriptor.transaction_count, 1U)};
   context_.pipeline.build_witness(range, [this, task = *task_](SegmentWitness witness) {
     if (task_ != task) return;

@@ -15,10 +15,12 @@ class ProverProbe {
   void reset();
   /// Returns the time at which a prover answered the current probe.
   std::optional<TimePoint> get_answer_time() const { return answer_time_; }
+  TimePoint get_start_time() const { return start_time_; }
 
  private:
   const ProvingContext& context_;
   std::optional<TaskId> task_;
+  TimePoint start_time_;
   std::optional<TimePoint> answer_time_;
 };
 

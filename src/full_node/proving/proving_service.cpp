@@ -172,7 +172,11 @@ bool ProvingService::is_leader_stalling() const {
   if (!answer_time || !context_.is_provable(get_proven_height() + 1)) return false;
   const uint64_t weight = context_.pipeline.get_block(get_proven_height() + 1).ordered->weight;
   const Duration expected = context_.costs.estimate_range(weight, 0, provers_.count_connected_threads());
-  const Duration timeout = table_.get_lessees().get_timeout(expected);
+  // Only finished leases lower the measured slowdown, so a leader that grants none would keep that of a past overload.
+  // The probe is current, and proves at most one transaction.
+  const Duration serial_duration = (*answer_time - probe_.get_start_time()) * static_cast<int64_t>(weight + 1);
+  const Duration timeout = std::min(table_.get_lessees().get_timeout(expected),
+                                    std::max(stall_timeout_min, 2 * (expected + serial_duration)));
   return context_.holder.get_time() - *answer_time > stall_lease_round_count * timeout &&
          worker_.get_longest_running_time() < timeout;
 }
