@@ -66,8 +66,8 @@ class CurrentReadTest : public LoadedClusterTest {
     cluster.get_network().partition(side, others);
   }
 
-  /// Cuts `side` off when the leader sends a certificate that finalizes a new block. Returns that block's height.
-  Height partition_at_finality(const HostList& side) {
+  /// Runs `callback` when the leader sends a certificate that finalizes a new block. Returns that block's height.
+  Height run_at_finality(Callback callback) {
     const ClusterMember& leader = cluster.get_leader();
     Height height = UINT64_MAX;
     const auto finalizes_block = [&](const SentMessage& message) {
@@ -77,9 +77,32 @@ class CurrentReadTest : public LoadedClusterTest {
       height = get_commit_tip(certificate->vote).height;
       return true;
     };
-    cluster.schedule_after_message(finalizes_block, [&] { partition_members(side); });
+    cluster.schedule_after_message(finalizes_block, std::move(callback));
     cluster.wait_until("the block is final",
                        [&] { return leader.get_header_store()->get_last_header().height >= height; });
+    return height;
+  }
+
+  Height partition_at_finality(const HostList& side) {
+    return run_at_finality([&] { partition_members(side); });
+  }
+
+  /// Finalizes a block at the leader and the validators. No other holder verifies its certificate for a minute, but all
+  /// have released every earlier block, and answer probes. Returns the block's height.
+  Height finalize_without_followers() {
+    const HostList followers{&get_successor(1).host, &get_successor(2).host, &get_successor(3).host};
+    for (ClusterMember& member : cluster.get_members()) {
+      if (member.get_id().role == NodeRole::validator) cluster.get_network().partition({&member.host}, followers);
+    }
+    cluster.finish();
+    cluster.run_for(300ms);
+    cluster.get_workload().submit_transfer(1, 2, 1);
+    const Height height = run_at_finality([&] {
+      for (SimulatedHost* host : followers) host->settings.job_duration = {60s, 60s};
+    });
+    cluster.wait_until(
+        "a validator shows the block as final",
+        [&] { return get_validator(0).get_number("finalized_height") >= height; }, 1s);
     return height;
   }
 
@@ -150,20 +173,20 @@ TEST_F(CurrentReadTest, ReadMeetsTheQueryTimeoutDespiteVerySlowSyncs) {
 }
 
 TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal) {
-  install_faulty_leader("understate-heights");
-  wait_for_progress();
-  const ClusterMember& producer = get_successor(2);
-  for (const View offset : {1, 2, 3}) get_successor(offset).host.settings.job_duration = {500ms, 500ms};
-  Height height = 0;
-  cluster.wait_until("a validator is ahead of all honest holders", [&] {
-    height = get_validator(0).get_header_store()->get_last_header().height;
-    return std::ranges::all_of(std::array<View, 3>{1, 2, 3}, [&](View offset) {
-      return get_successor(offset).get_header_store()->get_last_header().height + 1 < height;
-    });
-  });
-  const Height read_height = client.read_height(producer).value_or(height);
+  const ClusterMember& liar = install_faulty_leader("understate-heights");
+  const Height height = finalize_without_followers();
+  ASSERT_EQ(&cluster.get_leader(), &liar);
+  const Height read_height = client.read_height(get_successor(2)).value_or(height);
+  for (const View offset : {1, 2, 3}) {
+    ASSERT_LT(get_successor(offset).get_header_store()->get_last_header().height, height);
+  }
   expect_known_failure("a read omits a block that a validator has shown as final",
                        [&] { EXPECT_GE(read_height, height); });
+}
+
+TEST_F(CurrentReadTest, ReadCoversABlockThatOnlyValidatorsAndAnHonestLeaderKnowToBeFinal) {
+  const Height height = finalize_without_followers();
+  expect_no_read_below(get_successor(2), height);
 }
 
 TEST_F(CurrentReadTest, HalfOfTheHoldersReleaseNoBlockThatOnlyTheyKnowToBeFinal) {
