@@ -7,6 +7,8 @@
 namespace proofledger {
 namespace {
 
+constexpr auto is_block_file = [](const auto& file) { return file.first.native().starts_with("/data/blocks/"); };
+
 class BlockTimeTest : public LoadedClusterTest, public testing::WithParamInterface<int> {
  protected:
   static Duration get_offset() { return GetParam() * 24h; }
@@ -151,6 +153,22 @@ TEST_F(ForgedTimeTest, ClocksThatAreSetBackAdmitNoBlockFromTheFuture) {
   forge_blocks(24h, -1h);
   fail_views(cluster);
   EXPECT_EQ(count_misdated_blocks(), 0);
+}
+
+TEST_F(ForgedTimeTest, UpgradeAdmitsNoForgedBlockThatAnEarlierVersionStored) {
+  forge_blocks(24h, 0h);
+  DiskBackup blocks = forger.back_up_disk();
+  std::erase_if(blocks.image.files, std::not_fn(is_block_file));
+  // Holders of version 0.2.0 also store the blocks whose timestamps they refuse.
+  for (ClusterMember* holder : {&get_successor(1), &get_successor(2), &get_successor(3)}) {
+    DiskBackup disk = holder->back_up_disk();
+    std::erase_if(disk.image.files, is_block_file);
+    disk.image.files.insert(blocks.image.files.begin(), blocks.image.files.end());
+    holder->restore_disk(disk);
+  }
+  for (ClusterMember& member : cluster.get_members()) member.restart();
+  const size_t misdated_count = count_misdated_blocks();
+  expect_known_failure("a block that version 0.2.0 stored counts as accepted", [&] { EXPECT_EQ(misdated_count, 0); });
 }
 
 using StaleTailTest = LoadedClusterTest;
@@ -401,7 +419,6 @@ TEST_P(RelayedLockTest, LockWithoutAProofNeedsTheBlockOnAThirdOfTheHolders) {
   restart_after_outage(0);
   expect_finality_halt(30s);
   const DiskBackup disk = cluster.get_member(make_producer_id(0)).back_up_disk();
-  const auto is_block_file = [](const auto& file) { return file.first.native().starts_with("/data/blocks/"); };
   for (uint32_t index = 1; index <= (GetParam() - 1) / 3; ++index) {
     DiskBackup copy = disk;
     std::erase_if(copy.image.files, std::not_fn(is_block_file));
