@@ -72,6 +72,7 @@ present.
 
 - [membership-change](membership-change.md): Deltas of slots, and the rules that guard them
 - [handover](handover.md): Consensus at an epoch boundary
+- [job-flood-prolongs-stalling-leader](job-flood-prolongs-stalling-leader.md): A flood of jobs kept a leader that omits leases for over a minute
 - [joining](joining.md): Joining, the genesis ceremony and the governance commands
 
 ## Faults
@@ -383,7 +384,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [rollback-across-handover-fork](rollback-across-handover-fork.md): A rollback across a hand-over forked the chain
 - [rolled-back-disk-images](rolled-back-disk-images.md): A rolled-back site forked the chain
 - [rolling-upgrade-procedure](rolling-upgrade-procedure.md): The documented upgrade from 0.2.0 failed
-- [running-validator-offers-no-lock-proof](running-validator-offers-no-lock-proof.md): Open: a validator that kept running does not offer its lock proof
+- [running-validator-offers-no-lock-proof](running-validator-offers-no-lock-proof.md): A validator that kept running did not offer its lock proof
 - [salt-tail-memory](salt-tail-memory.md): The tail took more memory than its limit assumed
 - [scoped-cosigner-cannot-draft](scoped-cosigner-cannot-draft.md): A party with a scoped token could not draft its deal
 - [scoped-draft-refused](scoped-draft-refused.md): A scoped token could not draft with `--nonce`
@@ -447,7 +448,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed
 - [unreleased-final-blocks](unreleased-final-blocks.md): A rollback reverted final blocks that had no receipt yet
-- [upgrade-after-corrected-clock-jump](upgrade-after-corrected-clock-jump.md): Open: an upgrade from 0.2.0 halts if a forward clock jump is corrected
+- [upgrade-after-corrected-clock-jump](upgrade-after-corrected-clock-jump.md): An upgrade from 0.2.0 halted if a forward clock jump was corrected
 - [upgrade-check-failed-once](upgrade-check-failed-once.md): The upgrade check from 0.1.0 failed once
 - [upgrade-refused-idle-interval](upgrade-refused-idle-interval.md): A valid configuration of 0.2.0 no longer started
 - [upgrade-with-clocks-set-back](upgrade-with-clocks-set-back.md): An upgrade halted on a locked block if the clocks were set back

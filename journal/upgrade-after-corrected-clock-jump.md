@@ -12,6 +12,8 @@ holder accepted it before, or f + 1 have attested it. The tester's case paid 1.7
 
 **Cost.** This version stores only blocks whose timestamps it has accepted, but 0.2.0 stored all. So a future timestamp that a lying leader of 0.2.0 forges in its last
 view before the upgrade can become final, as it could under 0.2.0 after f + 1 failed views. The holders' disks are the same as after a real jump, and the validators' locks have no proof.
-A jump of over a minute is [provisional](clock-excursion-changes-closed-periods.md), so the next honest block corrects that date.
+A jump of over a minute is [provisional](clock-excursion-changes-closed-periods.md), so the next honest block corrects that date. A backdated block passed in the same way before this fix.
+The halt needed no liar and had no remedy, so it was the worse fault.
 
 **Tests.** Both cases of `CorrectedClockJumpTest` failed before. `ForgedTimeTest.FailedViewsAdmitNoBlockFromTheFuture` covers the evidence.
+`UpgradeAdmitsNoForgedBlockThatAnEarlierVersionStored` shows the cost, and is expected to fail.
