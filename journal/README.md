@@ -203,6 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [deal-search-late-archives](deal-search-late-archives.md): The search for a deal did not wait for archives
 - [deep-search-without-order-tips](deep-search-without-order-tips.md): A deep model search failed, because it checked progress without order tips
 - [default-cluster-copies](default-cluster-copies.md): The default cluster had two copies if one holder lies
+- [derived-files-not-scrubbed](derived-files-not-scrubbed.md): A corrupt derived file made every backup incomplete
 - [development-cluster-kept-weak-custody](development-cluster-kept-weak-custody.md): A development cluster kept three signers as it grew
 - [diagnosis-misses-lost-final-blocks](diagnosis-misses-lost-final-blocks.md): `diagnose` missed the loss of the newest final blocks
 - [disk-alert-misses-volume](disk-alert-misses-volume.md): `DiskLow` missed a volume that was over 90% full
@@ -316,6 +317,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [outage-prolonged-restart](outage-prolonged-restart.md): An outage prolonged the next restart by a minute
 - [outage-redates-corrected-blocks](outage-redates-corrected-blocks.md): An outage redated blocks that corrected clocks stamped
 - [output-destroys-file](output-destroys-file.md): Outputs destroyed keys, tokens and earlier results
+- [output-path-through-dangling-link](output-path-through-dangling-link.md): `log_file` could name a derived file, and a token registry replaced a dangling link
 - [output-replaces-genesis](output-replaces-genesis.md): An output replaced the genesis, and an error was not valid JSON
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster

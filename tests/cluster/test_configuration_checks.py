@@ -80,6 +80,14 @@ class ConfigurationCheckTest(DaemonTestCase):
             *((key, path, "would overwrite") for key in ("start_id_file", "log_file") for path in paths),
             ("log_file", data_directory / "voting-record", "would overwrite data_directory")])
 
+    def test_no_log_file_overwrites_a_derived_or_temporary_file(self):
+        self.prepare_node("producer-3")
+        link = self.get_path("dangling-link")
+        link.symlink_to(self.data_directory / "handovers")
+        names = ("rules-heights", "unprovable-heights", "pruned-height", "identity.tmp")
+        self.assert_values_are_refused([("log_file", path, "would overwrite data_directory")
+                                        for path in (link, *(self.data_directory / name for name in names))])
+
     def test_check_refuses_localhost_with_the_http_port(self):
         self.prepare_node("validator-3")
         port = self.node["url"].rsplit(":", 1)[1]

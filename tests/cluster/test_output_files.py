@@ -39,6 +39,18 @@ class OutputFileTest(ClusterTestCase):
                 self.assert_error(output, "usage_invalid", "would overwrite")
                 self.assertEqual(path.read_bytes(), content)
 
+    def test_token_registry_is_created_at_the_target_of_a_dangling_link(self):
+        link, target = self.get_path("registry-link"), self.get_path("registry-target")
+        link.symlink_to(target.name)
+        run_command("token", "issue", registry=link, output=self.get_path("linked-token"), accounts="all")
+        self.assertTrue(link.is_symlink())
+        self.assertEqual(len(run_command("token", "list", registry=target)["tokens"]), 1)
+
+    def test_token_registry_does_not_overwrite_the_new_token(self):
+        output = run_command("token", "issue", registry=self.get_path("tokens"), output=self.get_path("tokens.tmp"),
+                             accounts="all", expected_exit_code=2)
+        self.assert_error(output, "usage_invalid", "--output names the registry")
+
     def test_json_is_valid_with_a_path_that_is_not_utf_8(self):
         for name in b"caf\xe9", b"\xff\xe2\x82", "café".encode():
             process = subprocess.run([BIN_DIRECTORY / "proofledger", "key", "show", b"missing/" + name, "--json"],

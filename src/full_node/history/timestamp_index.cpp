@@ -94,6 +94,21 @@ void TimestampIndex::store_rules_heights() {
   stored_rules_heights_ = heights;
 }
 
+void TimestampIndex::scrub_files() {
+  const std::lock_guard lock(mutex_);
+  const auto heights = read_timestamp_file<RulesHeights>(file_system_, path_.parent_path() / rules_heights_file_name,
+                                                         {rules_heights_format, chain_id_});
+  // The file has more than this object if its read failed only at the start.
+  unchecked_height_ = std::max(unchecked_height_, heights.unchecked_height);
+  checked_height_ = std::min(checked_height_, heights.checked_height);
+  stored_rules_heights_ = heights;
+  store_rules_heights();
+  if (file_system_.exists(path_) &&
+      read_timestamp_file<TimestampRuns>(file_system_, path_, {timestamp_format, chain_id_}).runs.empty()) {
+    file_system_.remove_file(path_);
+  }
+}
+
 void TimestampIndex::read_rules_version(Height height, RemoteReads* remote_reads) {
   if (is_rules_version_known(height)) return;
   const auto ordered = header_store_.read_header(height).and_then([&](const BlockHeader& header) {

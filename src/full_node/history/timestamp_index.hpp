@@ -33,6 +33,8 @@ class TimestampIndex {
                                                         RemoteReads* remote_reads = nullptr);
   /// Returns what a holder needs that has pruned through `last_height`. Fails like read_times() or read_header().
   Result<PrunedTimestamps> read_prefix(Height last_height);
+  /// Writes the rules heights again if their file is missing or invalid, and removes an invalid file of timestamps.
+  void scrub_files();
 
  private:
   /// Updates unchecked_height_ and checked_height_ from the stored PrunedTimestamps, and returns their runs.

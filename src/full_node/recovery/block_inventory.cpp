@@ -19,6 +19,18 @@ std::vector<HeightRange> list_lowest_ranges(const HeightSet& heights) {
   return ranges;
 }
 
+/// Makes the file at `path` hold the lowest ranges of `heights`, or removes it if there are none. Blocking.
+void store_heights(FileSystem& file_system, const std::filesystem::path& path, const Hash& chain_id,
+                   const HeightSet& heights) {
+  const std::vector<HeightRange> ranges = list_lowest_ranges(heights);
+  if (ranges.empty()) {
+    if (file_system.exists(path)) file_system.remove_file(path);
+    return;
+  }
+  const auto stored_ranges = read_timestamp_file<std::vector<HeightRange>>(file_system, path, {file_format, chain_id});
+  if (encode(stored_ranges) != encode(ranges)) write_value_file(file_system, path, {file_format, chain_id}, ranges);
+}
+
 /// Returns no height if the file is missing, invalid or unreadable. Blocking.
 HeightSet read_recorded_heights(const HolderContext& holder, const std::filesystem::path& path) {
   HeightSet heights;
@@ -109,7 +121,10 @@ void BlockInventory::check_heights(Height previous_height, Height height_max, st
   is_in_job_ = true;
   run_job(
       queue_,
-      [this, previous_height, height_max, recorded_heights = recorded_heights_] {
+      [this, previous_height, height_max, recorded_heights = recorded_heights_,
+       chain_id = context_.holder.chain->chain_id] {
+        // Restores a corrupt or deleted file.
+        store_heights(context_.holder.runtime.file_system, path_, chain_id, recorded_heights);
         return check_next_segment(context_, previous_height + 1, height_max, recorded_heights);
       },
       [this, previous_height, on_done = std::move(on_done),
@@ -138,13 +153,9 @@ void BlockInventory::update_unprovable_heights(const HeightInterval& checked_hei
 void BlockInventory::record_unprovable_heights() {
   const HeightSet heights = unprovable_heights_ + unverified_heights_ - HeightInterval(0, get_pruned_height() + 1);
   if (std::exchange(recorded_heights_, heights) == heights) return;
-  queue_.submit(
-      [this, chain_id = context_.holder.chain->chain_id, ranges = list_lowest_ranges(heights)] {
-        FileSystem& file_system = context_.holder.runtime.file_system;
-        if (!ranges.empty()) return write_value_file(file_system, path_, {file_format, chain_id}, ranges);
-        if (file_system.exists(path_)) file_system.remove_file(path_);
-      },
-      [] {});
+  queue_.submit([this, chain_id = context_.holder.chain->chain_id,
+                 heights] { store_heights(context_.holder.runtime.file_system, path_, chain_id, heights); },
+                [] {});
 }
 
 void BlockInventory::handle_finalized(Height height) {

@@ -32,6 +32,7 @@ void TimestampExchange::update() {
   run_job(
       queue_,
       [this, pruned_height, final_height, &index = context_.host.get_timestamp_index()]() -> std::optional<Fetch> {
+        index.scrub_files();
         const auto stored = read_pruned_timestamps(context_.holder.runtime.file_system, data_directory_, chain_id_);
         if (stored.timestamps.last_height < pruned_height) return Fetch{pruned_height, Fetch::Cause::pruning};
         const auto prefix = index.read_prefix(final_height);

@@ -5,6 +5,7 @@
 #include "cli/integer_option.hpp"
 #include "deployment/token_administration.hpp"
 #include "files/directory_lock.hpp"
+#include "files/path_resolution.hpp"
 
 namespace proofledger {
 namespace {
@@ -30,7 +31,7 @@ Result<fs::path> resolve_registry_file(const TokenOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(path);
   // A registry in a mistyped directory would reach no producer.
   if (options.registry_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(load_client_chain(options.connection));
-  return fs::weakly_canonical(fs::absolute(*path));
+  return resolve_path(*path);
 }
 
 Result<AccountRange> parse_account_range(std::string_view text) {
@@ -75,8 +76,9 @@ Result<CommandOutput> run_issue(const TokenOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(grant);
   const auto registry_file = resolve_registry_file(options);
   PROOFLEDGER_RETURN_IF_ERROR(registry_file);
-  if (fs::weakly_canonical(fs::absolute(options.output_file)) == *registry_file) {
-    return make_error(usage_error_code, "--output names the registry, expected a new file");
+  const fs::path output_file = resolve_path(options.output_file);
+  if (output_file == *registry_file || output_file == fs::path(*registry_file).concat(".tmp")) {
+    return make_error(usage_error_code, "--output names the registry or its temporary file, expected a new file");
   }
   if (!parse_json(format_indented_json(write_json(options.name)))) {
     return make_error(usage_error_code, "--name is not valid UTF-8");
