@@ -446,6 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-holder-counted-as-copy](unreadable-holder-counted-as-copy.md): A holder that could not read any block stayed ready
 - [unreadable-identity-sector](unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
+- [unreadable-small-files](unreadable-small-files.md): An unreadable sector in a start id file or `final-certificate` ended every start
 - [unreadable-timestamp-files](unreadable-timestamp-files.md): An unreadable timestamp file ended the producer
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed

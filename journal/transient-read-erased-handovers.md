@@ -16,4 +16,4 @@ writes nothing until it has rejoined.
 
 **Tests.** `TransientReadErrorsChangeNoByteAndHideNoEpoch`, `UnreadablePageChangesNothingAndIsNotFatal` and `UnreadableCopyBesideACorruptOneIsNoEmptyDisk`.
 
-**Cost.** A sector of `handovers` or `final-certificate` that stays unreadable ends every start again.
+**Cost.** A sector of `handovers` or `final-certificate` that stays unreadable ends every start again. The latter has since got [a mirror](unreadable-small-files.md).

@@ -8,7 +8,7 @@
 
 **Fix.** That part is undone: a failed read fails the start, and the next start loads the record.
 
-**Cost.** A sector that stays unreadable ends every start again, which is a known issue. Ignoring the file is unsafe, since it may name a later start.
+**Cost.** A sector that stays unreadable ended every start again, until the files got [a mirror](unreadable-small-files.md). Ignoring the file is unsafe, since it may name a later start.
 
 **Tests.** `TransientReadErrorFailsTheStartAndKeepsTheRecord`, and the expected failure `BadSectorOfAStartIdFileIsNotFatal`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** An unreadable `identity` counts as corrupt: the other entries of the directory show the role and the chain.
 
-**Open.** An unreadable `blocks/final-certificate` still ends every start. Zeroing its page was tried and reverted, because
-[a transient error would erase it](transient-read-erased-handovers.md).
+Zeroing the page of `blocks/final-certificate` was tried and reverted, because
+[a transient error would erase it](transient-read-erased-handovers.md). That file now has [a mirror](unreadable-small-files.md).
 
-**Tests.** `UnreadableIdentityTest`, which threw without the fix. `UnreadablePageChangesNothingAndIsNotFatal` has an expected failure.
+**Test.** `UnreadableIdentityTest`, which threw without the fix.

@@ -23,5 +23,10 @@ where it expected an exception.
 **Cost.** Sharding stops at a segment with an unreadable block that the holder need not keep. If the only copy of a block fails one read,
 it can count as lost until a restart.
 
-**Still open.** Headers are repaired in place, which fails in a bad page, so they need a new file. Offset files and snapshots were not
-attempted. `BadSectorOfAnOldHeaderIsNotFatal` is expected to fail.
+**Fix, for snapshots.** A failed read rejects the snapshot without removing it, so the holder replays or downloads its state. A snapshot that was
+just downloaded and is unreadable still ends the node. `UnreadableSectorTest.test_snapshot` failed without the fix.
+
+**Still open.** Headers are repaired in place, which fails in a bad page, so they need a new file. Reporting an unreadable header as corrupt was
+considered and not implemented: by the code, one transient error would mark its block as missing, and an only copy as lost until a restart.
+Rebuilding an offset file truncates and appends to the block file, which `FailedReadChangesNoBlockFile` forbids after a failed read.
+`BadSectorOfAnOldHeaderIsNotFatal` and `BadSectorOfAnOffsetFileIsNotFatal` are expected to fail.

@@ -3,7 +3,6 @@
 #include "consensus/voting_record.hpp"
 #include "simulator/simulated_file_system.hpp"
 #include "support/bad_sector_file.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -134,7 +133,7 @@ TEST_F(FallbackStartIdTest, TransientReadErrorFailsTheStartAndKeepsTheRecord) {
   for (const std::filesystem::path& path :
        {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
     SCOPED_TRACE(path);
-    bad_offsets = {{path, {0}}};
+    bad_offsets = {{path, {0, 4096}}};
     EXPECT_THROW(open_file("/first"), IoError);
     bad_offsets.clear();
     EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
@@ -145,9 +144,29 @@ TEST_F(FallbackStartIdTest, BadSectorOfAStartIdFileIsNotFatal) {
   for (const std::filesystem::path& path :
        {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
     SCOPED_TRACE(path);
+    for (const uint64_t offset : {0, 4096}) {
+      bad_offsets = {{path, {offset}}};
+      EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
+    }
+  }
+}
+
+TEST_F(FallbackStartIdTest, BadSectorsReviveNoSupersededRecord) {
+  open_file("/second")->write_record({.view = 2});
+  bad_offsets = {{external_file, {0}}, {fallback_file, {0}}, {"/first/voting-start-id", {0}}};
+  EXPECT_FALSE(open_file("/first")->get_loaded_record());
+}
+
+TEST_F(FallbackStartIdTest, FileWithoutAMirrorLoadsOnlyIfItIsReadable) {
+  for (const std::filesystem::path& path :
+       {external_file, fallback_file, std::filesystem::path("/first/voting-start-id")}) {
+    SCOPED_TRACE(path);
+    // Earlier versions wrote only the file header and one record.
+    disk.open_file(path, OpenMode::read_write_create)->truncate(256);
     bad_offsets = {{path, {0}}};
-    expect_known_failure("a bad sector in a start id file fails every start",
-                         [&] { EXPECT_NO_THROW(open_file("/first")); });
+    EXPECT_THROW(open_file("/first"), IoError);
+    bad_offsets.clear();
+    EXPECT_EQ(open_file("/first")->get_loaded_record(), VotingRecord{.view = 1});
   }
 }
 

@@ -258,6 +258,13 @@ TEST_F(UnreadablePageTest, BadSectorOfAnOldHeaderIsNotFatal) {
   expect_known_failure("an unreadable header ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
 }
 
+TEST_F(UnreadablePageTest, BadSectorOfAnOffsetFileIsNotFatal) {
+  write_blocks(2);
+  bad_offsets["blocks/00000000000000000001/00000000000000000001.offsets"] = {0};
+  const bool has_thrown = throws_io_error([&] { open_blocks(); });
+  expect_known_failure("an unreadable offset file ends the node after every start", [&] { EXPECT_FALSE(has_thrown); });
+}
+
 TEST_F(UnreadablePageTest, UnlistedBlockIsNotTruncatedAsATornTail) {
   const BlockKey key = write_blocks(2).back()->block->get_key();
   const std::string stem = "blocks/00000000000000000001/00000000000000000001";

@@ -104,6 +104,9 @@ MUTATIONS = [
              "[&]() -> Result<StoredIds> { try { return read_value_file<StoredIds>(file_system, path, "
              "{start_id_format, options.chain_id}); } catch (const IoError&) { return StoredIds{}; } }();",
              [Test("consensus_tests", "FallbackStartIdTest.TransientReadErrorFailsTheStartAndKeepsTheRecord")]),
+    disable_condition("absent_mirror_is_read", "src/light_node/storage/mirrored_file_system.cpp",
+                      "base_->read_at(mirror_offset_ + offset, output) != output.size()",
+                      [Test("consensus_tests", "FallbackStartIdTest.FileWithoutAMirrorLoadsOnlyIfItIsReadable")]),
     disable_condition("unreadable_record_is_empty", "src/light_node/consensus/voting_record.cpp",
                       "read_error && !loaded_record_ && !restored_record_",
                       [Test("consensus_tests", "StartIdTest.UnreadableCopyBesideACorruptOneIsNoEmptyDisk")]),

@@ -6,7 +6,6 @@
 #include "storage/pruned_height_file.hpp"
 #include "storage/stored_finality.hpp"
 #include "support/bad_sector_file.hpp"
-#include "support/known_failure.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -57,8 +56,17 @@ TEST_F(FinalityCopyTest, UnreadablePageChangesNothingAndIsNotFatal) {
     bad_offsets.clear();
     EXPECT_TRUE(disk.copy_image().files == image.files);
   }
-  expect_known_failure("an unreadable final-certificate ends the node at every start",
-                       [&] { EXPECT_EQ(failed_start_count, 0); });
+  EXPECT_EQ(failed_start_count, 0);
+
+  // Page 7 is the mirror of page 3.
+  const auto open_faulty_file = [&] {
+    return FinalityCopyFile::open(file_system, "data", chain.get_context().chain_id, 0).value();
+  };
+  bad_offsets = {3 * RecordLog::page_size, 7 * RecordLog::page_size};
+  EXPECT_THROW(open_faulty_file(), IoError);
+  EXPECT_TRUE(disk.copy_image().files == image.files);
+  bad_offsets = {3 * RecordLog::page_size};
+  EXPECT_EQ(open_faulty_file()->get_value().certificate, make_certificate(3));
 }
 
 TEST_F(FinalityCopyTest, PowerLossKeepsEverySyncedCertificate) {

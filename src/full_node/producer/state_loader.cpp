@@ -45,7 +45,13 @@ Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSour
   const std::filesystem::path path = get_snapshot_path(get_snapshot_directory(options), header.height);
   const auto chain = find_chain_after(epochs, header);
   PROOFLEDGER_RETURN_IF_ERROR(chain);
-  auto state = load_snapshot(runtime.file_system, **chain, path, header);
+  Result<LedgerState> state;
+  try {
+    state = load_snapshot(runtime.file_system, **chain, path, header);
+  } catch (const IoError& error) {
+    // The error may be transient, so the file is not removed.
+    return make_error("io_error", "{}", error.what());
+  }
   if (!state && (state.error().code == "corrupt" || state.error().code == "state_root_mismatch")) {
     runtime.file_system.remove_file(path);
   }

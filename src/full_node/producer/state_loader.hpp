@@ -6,8 +6,8 @@
 
 namespace proofledger {
 
-/// Loads the stored snapshot of the final `header`, and removes it if it is corrupt or has another state root.
-/// Blocking.
+/// Loads the stored snapshot of the final `header`, and removes it if it is corrupt or has another state root. Fails
+/// with "io_error", and keeps the file, if it is unreadable. Blocking.
 Result<LedgerState> load_stored_snapshot(const Runtime& runtime, const EpochSource& epochs,
                                          const ProducerOptions& options, const BlockHeader& header);
 

@@ -226,6 +226,8 @@ void SnapshotSync::record_timeout(uint32_t peer_index) {
 void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& header) {
   context_.holder.runtime.logger.info("loading the snapshot of height {}", header.height);
   context_.host.load_snapshot(header, [this, candidate](const Status& status) {
+    // A disk that cannot read a new file would fail every further download too.
+    if (!status && candidate.peer_index && status.error().code == "io_error") throw IoError(status.error().message);
     ++(status ? loaded_count_ : failed_count_);
     // Pruning must know of the snapshot before the backfill begins, which is sooner than the next listing.
     if (status && std::ranges::count(local_heights_, candidate.height) == 0) {

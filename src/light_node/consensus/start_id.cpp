@@ -1,5 +1,6 @@
 #include "consensus/start_id.hpp"
 
+#include "storage/mirrored_file_system.hpp"
 #include "storage/start_id_file.hpp"
 #include "storage/value_file.hpp"
 
@@ -8,8 +9,9 @@ namespace {
 
 constexpr const char* internal_file_name = "voting-start-id";
 
-Result<StoredIds> read_ids(FileSystem& file_system, const std::filesystem::path& path,
+Result<StoredIds> read_ids(FileSystem& base_file_system, const std::filesystem::path& path,
                            const StartId::Options& options) {
+  MirroredFileSystem file_system(base_file_system, start_id_mirror_offset);
   auto ids = read_value_file<StoredIds>(file_system, path, {start_id_format, options.chain_id});
   if (ids ? ids->identity_key != options.identity_key : ids.error().code == "chain_mismatch") return StoredIds{};
   return ids;
@@ -43,7 +45,8 @@ Result<StartId> StartId::load(FileSystem& file_system, Options options) {
 
 void StartId::store_next_id() const {
   const auto write_ids = [this](const std::filesystem::path& path, const Hash& previous_id) {
-    write_value_file(*file_system_, path, {start_id_format, options_.chain_id},
+    MirroredFileSystem mirrored_file_system(*file_system_, start_id_mirror_offset);
+    write_value_file(mirrored_file_system, path, {start_id_format, options_.chain_id},
                      StoredIds{options_.identity_key, options_.next_id, previous_id});
   };
   write_ids(options_.data_directory / internal_file_name, external_id_);

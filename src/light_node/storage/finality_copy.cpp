@@ -1,5 +1,6 @@
 #include "storage/finality_copy.hpp"
 
+#include "storage/mirrored_file_system.hpp"
 #include "storage/segment_scan.hpp"
 #include "storage/value_file.hpp"
 
@@ -9,6 +10,7 @@ namespace {
 constexpr FileFormat finality_copy_format{{'P', 'L', 'F', 'I', 'N', 'A', 'L', 'C'}, 1};
 /// One slot is durable, one is being synced, and one takes new writes. Each is a page, after that of the file header.
 constexpr uint64_t slot_count = 3;
+constexpr uint64_t mirror_offset = (slot_count + 1) * RecordLog::page_size;
 /// Half a page holds a record without the bitmap of its signers.
 static_assert(member_count_max / 8 <= RecordLog::page_size / 2);
 
@@ -19,7 +21,8 @@ Height get_certified_height(const FinalityCopy& copy) {
 }  // namespace
 
 std::optional<FinalityCopy> read_finality_copy(FileSystem& file_system, const std::filesystem::path& data_directory) {
-  const auto log = open_record_file(file_system, data_directory / finality_copy_path);
+  MirroredFileSystem mirrored_file_system(file_system, mirror_offset);
+  const auto log = open_record_file(mirrored_file_system, data_directory / finality_copy_path);
   if (!log) return std::nullopt;
   std::optional<FinalityCopy> newest;
   uint64_t offset = RecordLog::first_record_offset;
@@ -39,7 +42,9 @@ Result<std::unique_ptr<FinalityCopyFile>> FinalityCopyFile::open(FileSystem& fil
                                                                  const std::filesystem::path& data_directory,
                                                                  const Hash& chain_id, Height height_min) {
   const std::filesystem::path path = data_directory / finality_copy_path;
-  PROOFLEDGER_RETURN_IF_ERROR(read_value_file<FinalityCopy>(file_system, path, {finality_copy_format, chain_id}));
+  MirroredFileSystem mirrored_file_system(file_system, mirror_offset);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      read_value_file<FinalityCopy>(mirrored_file_system, path, {finality_copy_format, chain_id}));
   FinalityCopy value = read_finality_copy(file_system, data_directory).value_or(FinalityCopy());
   value.height = std::max(value.height, height_min);
   std::unique_ptr<FinalityCopyFile> file(new FinalityCopyFile(file_system, path, chain_id, std::move(value)));
@@ -48,8 +53,10 @@ Result<std::unique_ptr<FinalityCopyFile>> FinalityCopyFile::open(FileSystem& fil
 }
 
 void FinalityCopyFile::replace_file() {
-  write_value_file(file_system_, path_, {finality_copy_format, chain_id_}, value_);
-  auto log = RecordLog::open(file_system_, path_, OpenMode::read_write_create, {finality_copy_format, chain_id_});
+  MirroredFileSystem mirrored_file_system(file_system_, mirror_offset);
+  write_value_file(mirrored_file_system, path_, {finality_copy_format, chain_id_}, value_);
+  auto log =
+      RecordLog::open(mirrored_file_system, path_, OpenMode::read_write_create, {finality_copy_format, chain_id_});
   if (!log) throw IoError(log.error().message);
   log_ = std::move(*log);
 }

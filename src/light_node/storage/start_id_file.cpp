@@ -1,5 +1,6 @@
 #include "storage/start_id_file.hpp"
 
+#include "storage/mirrored_file_system.hpp"
 #include "storage/segment_scan.hpp"
 
 namespace proofledger {
@@ -26,7 +27,8 @@ std::optional<uint64_t> find_start_time_ms(const Hash& id) {
 }
 
 std::optional<uint64_t> read_start_time_ms(FileSystem& file_system, const std::filesystem::path& path) {
-  const auto log = open_record_file(file_system, path);
+  MirroredFileSystem mirrored_file_system(file_system, start_id_mirror_offset);
+  const auto log = open_record_file(mirrored_file_system, path);
   if (!log) return std::nullopt;
   const auto ids = read_value<StoredIds>(*log, RecordLog::first_record_offset);
   return ids ? find_start_time_ms(ids->id) : std::nullopt;

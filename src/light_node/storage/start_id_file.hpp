@@ -8,6 +8,8 @@
 namespace proofledger {
 
 inline constexpr FileFormat start_id_format{{'P', 'L', 'S', 'T', 'A', 'R', 'T', 'I'}, 1};
+/// For MirroredFileSystem.
+inline constexpr uint64_t start_id_mirror_offset = RecordLog::page_size;
 
 struct StoredIds {
   PublicKey identity_key;

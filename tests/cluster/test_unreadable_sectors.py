@@ -1,0 +1,51 @@
+"""Nodes start with an unreadable sector in a file whose content has another copy."""
+
+import os
+from pathlib import Path
+
+from harness import ClusterTestCase, wait_until
+from test_backup_disk_faults import PAGE_SIZE, inject_unreadable_page
+
+HOLDER = "producer-2"
+VALIDATOR = "validator-1"
+
+
+class UnreadableSectorTest(ClusterTestCase):
+    def setUp(self) -> None:
+        self.cluster = self.workspace.start_cluster(validators=4, set="producer.snapshot_interval_transactions=500")
+        self.assert_payment_applies(self.cluster)
+
+    def get_data_directory(self, name: str) -> Path:
+        return Path(self.cluster.get_node(name)["data_directory"])
+
+    def assert_node_starts(self, name: str, path: Path, offset: int) -> None:
+        """Starts the stopped node `name` with an unreadable page at `offset` in the current inode of `path`."""
+        link = self.get_path("bad-inode")
+        link.unlink(missing_ok=True)
+        os.link(path, link)
+        with inject_unreadable_page(link, offset):
+            self.cluster.restart_node(name)
+        wait_until(f"{name} is ready or has exited", lambda: self.cluster.get_states()[name] in ("ready", "stopped"))
+        self.assert_payment_applies(self.cluster)
+        self.assertNotEqual(self.cluster.get_states()[name], "stopped")
+
+    def test_final_certificate(self) -> None:
+        for offset in (0, PAGE_SIZE):
+            self.cluster.kill_node(HOLDER)
+            self.assert_node_starts(HOLDER, self.get_data_directory(HOLDER) / "blocks/final-certificate", offset)
+
+    def test_start_id_files(self) -> None:
+        # Each payment then needs the vote of VALIDATOR, and so its voting record.
+        self.cluster.kill_node("validator-0")
+        self.assert_payment_applies(self.cluster)
+        for path in (self.get_data_directory(VALIDATOR) / "voting-start-id",
+                     self.cluster.directory / f"keys/{VALIDATOR}.key.start-id"):
+            self.cluster.kill_node(VALIDATOR)
+            self.assert_node_starts(VALIDATOR, path, 0)
+
+    def test_snapshot(self) -> None:
+        self.assertEqual(self.cluster.run_command("bench", rate=500, seconds=3)["unresolved"], 0)
+        wait_until("a snapshot exists", lambda: self.cluster.fetch_node_status(HOLDER)["snapshot_height"])
+        self.cluster.kill_node(HOLDER)
+        self.assert_node_starts(HOLDER, max(self.get_data_directory(HOLDER).glob("snapshots/*.snapshot")), 0)
+        self.assert_audit_passes(self.cluster)
