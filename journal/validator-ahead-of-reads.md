@@ -7,14 +7,28 @@ Six `unknown` answers in one recorded history were not traced.
 **Cause.** A read covers what an honest holder may have released. Validators get a certificate before any release, and the
 honest holders cannot tell such a block from one that still awaits its proof.
 
-**Attempt.** Holders reported their highest block with custody, and a read waited for it. The test then passed, but
+**First attempt.** Holders reported their highest block with custody, and a read waited for it. The test then passed, but
 `CurrentReadTest.ReadsContinueInAHaltWithOneProducerDown` failed: in a halt, that block never becomes final. Nor could a read then
 show a pending result of an earlier block. The change was undone.
 
-**Why no rule has both.** Take a block with custody, and validators with a third of the stake that no honest holder can reach. In one
+**Why no rule has both,** if a validator shows a block once it has the certificate. Take a block with custody, and validators with a third of the stake that no honest holder can reach. In one
 run they are down, and the block is not final. In another, a lying leader reaches them, and finalizes it with the votes of the others,
 which have not seen the certificate. Every message to an honest holder is the same in both. So a read that is answered in the first run,
 as reads in a halt are, omits a final block in the second. Making votes depend on the holders' signatures only moves the same two runs
 to the block that they have signed, and a lying leader skips any acknowledgement that validators do not verify. A client that holds the certificate can compare its height with a read's `finalized_height`.
 
+**Second attempt.** That leaves one option: a validator hides a certified block until a release quorum has signed that it is final. In a prototype, each holder signed
+every new final height, the overlay carried all signatures down, and they limited a validator's `finalized_height`. The test's validator then did not show the block.
+Of 148 other tests of validators, reads, partitions, rollbacks and recoveries, `NewLeaderRetriesWithTheValidatorsLock` failed, which was not traced. The prototype was dropped:
+
+- It hides only one field. `recovery draft` needs a validator's true `stored_final_height`, or it could replace a final block. `audit` and `diagnose` compare
+  its `last_header_height` and its headers. The lying leader can also show the certificate itself.
+- A restarted validator would show height 0 until it hears from a release quorum, unless the signatures get a new file.
+- It adds a member message, and one signature check for each holder and certificate at every validator. Producers are already at their target of 20 Mbit/s.
+  The cost is unmeasured: `fan_out_benchmark` no longer finished within 200 s.
+
+So a fix of `finalized_height` alone is possible, with a protocol change. The two runs above rule one out for every report that rests on the certificate alone.
+
 **Test.** `CurrentReadTest.ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` is expected to fail.
+It stops the honest holders' verification at the event that sends the certificate, on an idle chain, and asserts that none has the block after the read. So the
+order of events does not depend on the schedule: it failed as expected with each of 100 seeds. The same steps with an honest leader passed with all of them.
