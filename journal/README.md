@@ -271,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [intact-index-prevented-timestamp-fetch](intact-index-prevented-timestamp-fetch.md): A holder with an intact index never fetched lost timestamps
 - [interrupted-initialization](interrupted-initialization.md): A failed `--initialize` could not be repeated
 - [invalid-registry-ends-producer](invalid-registry-ends-producer.md): An invalid token registry later ended a running producer
+- [job-outlives-failed-start](job-outlives-failed-start.md): A failed start crashed a producer that had pruned
 - [lagging-holders-with-single-url](lagging-holders-with-single-url.md): With one URL, `diagnose` reported holders as lagging that only awaited the validators
 - [lagging-holders-without-quorum](lagging-holders-without-quorum.md): `diagnose` reported holders as lagging that only awaited the validators
 - [late-handover-shortens-survey](late-handover-shortens-survey.md): A late hand-over left the survey of its epoch no time

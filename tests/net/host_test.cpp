@@ -60,6 +60,15 @@ TEST_F(HostTest, QueueUsesAllItsThreadsAtOnce) {
   EXPECT_TRUE(started_jobs.try_wait());
 }
 
+TEST_F(HostTest, NoJobStartsBeforeRun) {
+  std::atomic<bool> has_started = false;
+  runtime.scheduler.create_job_queue("test", 1).submit([&] { has_started = true; }, [&] { host->stop(); });
+  std::this_thread::sleep_for(200ms);
+  EXPECT_FALSE(has_started);
+  host->run();
+  EXPECT_TRUE(has_started);
+}
+
 TEST_F(HostTest, JobExceptionEndsRunAndNoLaterJobStarts) {
   JobQueue& queue = runtime.scheduler.create_job_queue("test", 1);
   queue.submit([] { throw IoError("disk full"); }, [] { ADD_FAILURE(); });

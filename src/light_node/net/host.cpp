@@ -92,6 +92,8 @@ class NativeHost final : public Host, private Scheduler {
 
   void run() override {
     try {
+      is_running_ = true;
+      for (ThreadJobQueue& queue : job_queues_) queue.start_threads();
       for (EventLoop& loop : network_loops_) network_threads_.emplace_back([this, &loop] { run_network_loop(loop); });
       protocol_loop_.run();
     } catch (...) {
@@ -114,7 +116,9 @@ class NativeHost final : public Host, private Scheduler {
   void schedule(Duration delay, Callback callback) override { protocol_loop_.schedule(delay, std::move(callback)); }
 
   JobQueue& create_job_queue(std::string_view name, unsigned thread_count) override {
-    return job_queues_.emplace_back(std::string(name), thread_count, std::bind_front(&NativeHost::post, this));
+    auto& queue = job_queues_.emplace_back(std::string(name), thread_count, std::bind_front(&NativeHost::post, this));
+    if (is_running_) queue.start_threads();
+    return queue;
   }
 
   EventLoop& select_network_loop() {
@@ -152,6 +156,7 @@ class NativeHost final : public Host, private Scheduler {
   size_t selected_loop_count_ = 0;
   std::vector<std::thread> network_threads_;
   std::list<ThreadJobQueue> job_queues_;
+  bool is_running_ = false;
   std::optional<asio::signal_set> signals_;
   std::vector<std::unique_ptr<HttpServer>> http_servers_;
   std::optional<TlsTransport> transport_;

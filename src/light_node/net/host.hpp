@@ -58,7 +58,8 @@ class Host {
   /// Makes the first SIGINT or SIGTERM call `on_signal` on the protocol thread, and the second one call stop().
   virtual void handle_stop_signals(Callback on_signal) = 0;
   /// Makes the calling thread the protocol thread until stop(). When it returns, all other threads have ended and no
-  /// callback will run. It rethrows an exception that escaped a job or callback.
+  /// callback will run. It rethrows an exception that escaped a job or callback. No job starts before it, so a node
+  /// whose construction throws is destroyed while none of its jobs runs.
   virtual void run() = 0;
   /// Thread-safe.
   virtual void stop() = 0;

@@ -17,13 +17,20 @@ void ThreadJobQueue::submit(Callback work, Callback on_done) {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
     jobs_.push_back({std::move(work), std::move(on_done)});
-    if (jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_) {
+    if (is_started_ && jobs_.size() > idle_thread_count_ && threads_.size() < thread_count_max_) {
       threads_.emplace_back([this] { run_worker(); });
     }
     // The worker that takes the earlier job wakes the next one, which spares the protocol thread a system call.
     if (jobs_.size() > 1) return;
   }
   condition_.notify_one();
+}
+
+void ThreadJobQueue::start_threads() {
+  const std::lock_guard lock(mutex_);
+  is_started_ = true;
+  while (threads_.size() < std::min<size_t>(jobs_.size(), thread_count_max_))
+    threads_.emplace_back([this] { run_worker(); });
 }
 
 void ThreadJobQueue::request_stop() {

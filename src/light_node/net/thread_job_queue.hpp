@@ -22,6 +22,8 @@ class ThreadJobQueue final : public JobQueue {
   ~ThreadJobQueue() override { join_threads(); }
 
   void submit(Callback work, Callback on_done) override;
+  /// Jobs only accumulate until this call.
+  void start_threads();
   /// Starts no further job.
   void request_stop();
   /// Waits for the running jobs and discards the others.
@@ -44,6 +46,7 @@ class ThreadJobQueue final : public JobQueue {
   std::deque<Job> jobs_;
   std::vector<std::thread> threads_;
   size_t idle_thread_count_ = 0;
+  bool is_started_ = false;
   bool is_stopping_ = false;
 };
 
