@@ -9,7 +9,8 @@
 **Fix.** If the certificates [show a recovery](sdk-pruned-anchor-hides-restore.md) after the wallet's last claim, a store cancels the next 1,024 unclaimed windows, and
 imports again, before it claims or signs.
 
-**Open.** A lost window beyond those. The restored chain and the second store have no trace of it, and it can be any window, so a complete fence would leave no nonce to pay with.
+**Open.** A lost window beyond those, unless it is [that of an earlier recovery](sdk-second-restore-defeats-fence.md). The restored chain and the second store have no trace of it, and it can be any window, so a complete fence would leave no nonce to pay with.
+For the same reason, a refusal would have to cover each new key of each wallet after any recovery. The expiry height does not bound that, since the lost height is unknown.
 
 **Test.** `cluster-restore.test.ts`: "is delivered after it", "once for each recovery", and the expected failure "far above the surviving claims".
 

@@ -49,6 +49,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   let idleStreamOutcome: Promise<IteratorResult<StreamedOutcome>>;
   let isIdleStreamBlocked = false;
   let lowerChainWallet: Wallet;
+  let firstWindowTransaction: Transaction;
   let distantTransaction: Transaction;
   const cleanups: (() => void)[] = [];
   let inFlightPayment: Promise<unknown>;
@@ -138,6 +139,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     await startBlockedBatch(21);
     await startPartialBatch(23);
     lostTransaction = (await (await createWallet(22)).pay(createRequest("invoice"))).transaction;
+    firstWindowTransaction = (await (await createWallet(31)).pay(createRequest("invoice"))).transaction;
     const distantWallet = await cluster.createWallet(26, undefined, {
       store: new MemoryStore(),
       firstNonce: 2n ** 40n,
@@ -298,10 +300,17 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     assert.equal(await resendTransaction(lostTransaction), "conflict");
   });
 
+  test("nor if the first store that pays after the restore has a raised firstNonce", async () => {
+    const options = { store: new MemoryStore(), firstNonce: 2n ** 40n };
+    await (await cluster.createWallet(31, undefined, options)).pay(createRequest("other"));
+    await (await createOtherWallet(31)).pay(createRequest("invoice"));
+    assert.equal(await resendTransaction(firstWindowTransaction), "conflict");
+  });
+
   test("nor if the window of that transaction is far above the surviving claims", async () => {
     await (await createOtherWallet(26)).pay(createRequest("invoice"));
     const status = await resendTransaction(distantTransaction);
-    expectKnownFailure("a store fences only the next 1,024 windows after a recovery", () => {
+    expectKnownFailure("of the windows that precede the first recovery, a store fences only the next 1,024", () => {
       assert.equal(status, "conflict");
     });
   });
@@ -310,8 +319,32 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     const nonces = [];
     for (const key of ["first", "second"])
       nonces.push((await (await createWallet(27)).pay(createRequest(key))).transaction.nonce);
-    assert.deepEqual(nonces, [1024 * 65_536, 1025 * 65_536].map(String));
+    const [first, second] = nonces.map(BigInt) as [bigint, bigint];
+    assert.deepEqual([first % 65_536n, second - first], [0n, 65_536n]);
+    await cluster.waitForProducers();
+    assert.equal((await cluster.createClient().getAccount(27)).nextNonce, 1024n * 65_536n);
   });
+
+  for (const [account, rangeCount] of [
+    [29, 1],
+    [30, 1100],
+  ] as const) {
+    test(`cancels no timestamp nonces of another program that has used ${rangeCount}`, async () => {
+      const operation = createTransferOperation("other");
+      const sendTransfers = (nonces: bigint[]) =>
+        cluster.sendTransactions(
+          account,
+          nonces.map((nonce) => ({ nonce, operation })),
+        );
+      const timeMs = BigInt(Date.now());
+      await sendTransfers(Array.from({ length: rangeCount }, (_, index) => timeMs - 60_000n * BigInt(index + 1)));
+      const wallets = await Promise.all([createWallet(account), createWallet(account), createOtherWallet(account)]);
+      const outcomes = await Promise.all(wallets.map((wallet) => wallet.pay(createRequest("invoice"))));
+      assert.equal(new Set(listNonces(outcomes)).size, 1);
+      const statuses = await sendTransfers([timeMs / 1000n, timeMs, timeMs * 1000n, timeMs * 1_000_000n]);
+      assert.deepEqual(statuses, ["final", "final", "final", "final"]);
+    });
+  }
 
   test("detects the restore once the archive with the replaced header answers again", async (context) => {
     let isArchiveAvailable = false;
