@@ -13,4 +13,4 @@ receipt's certificate precedes a recovery that the session has seen, it also com
 
 **Cost.** Two header queries for each view in a response that precedes a recovery, unless a block of that view at or above it is confirmed.
 
-**Limits.** The receipt is accepted if the client has seen no certificate since the recovery, or if the restored chain is higher and every reachable URL has pruned that header.
+**Limits.** [A later entry](sdk-lost-receipt-new-client.md) has the remaining cases.

@@ -63,6 +63,8 @@ const accountHedgeDelayMs = 250;
 const headerProbeTimeoutMs = 1000;
 /** How long a client without a token waits for the only producer that reports an exhausted quota. */
 const quotaRefillTimeMs = 1000;
+/** A restore and a recovery of the cluster take longer, so a check for them of this age still holds. */
+export const restoreCheckAgeMaxMs = 1000;
 
 /** The requests that a client and its wallets share. Final outcomes and balances are verified unless stated. */
 export class Session {
@@ -75,6 +77,8 @@ export class Session {
   readonly #statusPageLimit: PageLimit;
   /** By `getViewKey`, the highest block that is confirmed to have survived the recoveries up to `highestView`. */
   #intactHeights = new Map<string, bigint>();
+  /** By producer, the last query for another one's latest certificate, and the `Date.now()` at its start. */
+  readonly #restoreChecks = new Map<Producer, { startTimeMs: number; query: Promise<unknown> }>();
 
   constructor(
     readonly chain: ChainVerifier,
@@ -127,6 +131,23 @@ export class Session {
     }
     // A higher view can be that of a recovery which the earlier checks did not know.
     if (this.highestView !== highestView) await this.#acceptReceipts(producer, proofs);
+  }
+
+  /**
+   * Throws if another producer's latest certificate shows that one of the verified `outcomes` of `producer` is lost. A
+   * session that reads only from `producer` would not learn of the recovery.
+   */
+  async confirmOutcomes(producer: Producer, outcomes: readonly (TransactionStatus | undefined)[]): Promise<void> {
+    const proofs = new Set(outcomes.flatMap((row) => (row?.status === "final" ? row.receipt.proof.finality : [])));
+    if (proofs.size === 0) return;
+    const startTimeMs = Date.now();
+    let check = this.#restoreChecks.get(producer);
+    if (check === undefined || Math.abs(startTimeMs - check.startTimeMs) >= restoreCheckAgeMaxMs) {
+      const query = this.#runSecondQuery(producer, (other) => this.#fetchRegistry(other, 0), accountHedgeDelayMs);
+      this.#restoreChecks.set(producer, (check = { startTimeMs, query }));
+    }
+    await check.query;
+    await this.#acceptReceipts(producer, [...proofs]);
   }
 
   /** Queries a header only if `proof` precedes a recovery, and no block of its view at or above it is confirmed. */
@@ -335,9 +356,11 @@ export class Session {
   async fetchStatuses(keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
     const results: TransactionStatus[] = [];
     while (results.length < keys.length) {
-      const { producer, page, statuses } = await this.runQuery((target) =>
-        this.#queryStatusPage(target, keys, results.length),
-      );
+      const { producer, page, statuses } = await this.runQuery(async (target) => {
+        const result = await this.#queryStatusPage(target, keys, results.length);
+        await this.confirmOutcomes(target, result.statuses);
+        return result;
+      });
       const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
       const secondStatuses =
         openKeys.length === 0

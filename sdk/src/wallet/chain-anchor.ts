@@ -3,7 +3,7 @@
 // store starts a new generation, in which only its reservations and signed transactions remain.
 
 import { type FinalityProof, hashHeader, type Header } from "../format/chain.js";
-import type { Session } from "../session.js";
+import { restoreCheckAgeMaxMs, type Session } from "../session.js";
 import { type ChainTime, hasRecoverySince } from "../verification/recovery.js";
 import { StaleViewError, type StoreView } from "./store-view.js";
 
@@ -20,8 +20,6 @@ export interface Anchor extends ChainTime {
 type AnchoredBlock = ChainTime & Pick<Anchor, "height" | "headerHash">;
 
 const probeOffsets = Array.from({ length: 24 }, (_, exponent) => 2 ** exponent);
-/** A restore and a recovery of the cluster take longer, so a check of this age still holds. */
-const anchorCheckAgeMaxMs = 1000;
 const digitCount = 16;
 const hashDigitCount = 64;
 
@@ -95,7 +93,7 @@ export async function confirmAnchor(session: Session, view: StoreView, accountId
   const { anchor } = view;
   // The monotonic clock omits the time for which the machine was suspended.
   const startTimeMs = Date.now();
-  if (anchor === undefined || Math.abs(startTimeMs - view.anchorCheckTimeMs) < anchorCheckAgeMaxMs) return;
+  if (anchor === undefined || Math.abs(startTimeMs - view.anchorCheckTimeMs) < restoreCheckAgeMaxMs) return;
   // This waits for a recovery to end. Until then, producers can deny having any header.
   const block = describeBlock(session, (await session.fetchAccount(accountId)).proof.finality);
   if (block.height < anchor.height && hasRecoverySince(anchor, block.highestView)) discardView(view);

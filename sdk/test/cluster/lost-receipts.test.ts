@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
+import type { StreamedOutcome } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
@@ -14,6 +15,7 @@ void describe("a payment that a restore of the cluster lost", () => {
   const { tables } = new MemoryStore();
   /** By account. */
   const lostPayments = new Map<number, { height: number; statusQuery: string; statusResponse: unknown }>();
+  let lostPage: unknown;
   let fillerNonce = 0n;
 
   async function advanceChain(height: number) {
@@ -28,7 +30,7 @@ void describe("a payment that a restore of the cluster lost", () => {
     await advanceChain(1);
     await cluster.createBackups();
     await advanceChain((await cluster.createClient().getAccount(2)).height + 30);
-    for (const sender of [10, 11]) {
+    for (const sender of [10, 11, 13]) {
       const wallet = await cluster.createWallet(sender, undefined, { store: new MemoryStore(tables) });
       const { height, transaction } = await wallet.pay(request);
       await cluster.waitForProducers();
@@ -40,6 +42,9 @@ void describe("a payment that a restore of the cluster lost", () => {
       });
       lostPayments.set(sender, { height, statusQuery, statusResponse: await response.json() });
     }
+    await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
+    await cluster.waitForProducers();
+    lostPage = await (await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=3&receipts=true&cursor=1-0`)).json();
     await cluster.restoreBackups();
     await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("restored") }]);
     await cluster.waitForProducers();
@@ -70,6 +75,50 @@ void describe("a payment that a restore of the cluster lost", () => {
   test("is not reported from a replayed receipt once the restored chain is higher", (context) =>
     assertReplayIsRefused(context, 11, true));
 
+  /** The first URL that gets a query of `pathPrefix` replays `response`. With `isPruned`, no URL serves a header. */
+  async function createReplayClient(context: TestContext, pathPrefix: string, response: unknown, isPruned = false) {
+    let liarUrl: string | undefined;
+    const startProducer = (url: string) =>
+      startMockProducer(context, ({ path, forward }) => {
+        if (isPruned && path.startsWith("/v1/blocks/"))
+          return { status: 410, code: "pruned", detail: "pruned", retryable: true };
+        return path.startsWith(pathPrefix) && (liarUrl ??= url) === url ? response : forward(url);
+      });
+    return cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
+  }
+
+  async function fetchReplayedStatus(context: TestContext, isPruned: boolean) {
+    const { statusResponse } = lostPayments.get(13) ?? assert.fail();
+    const client = await createReplayClient(context, "/v1/transactions/status", statusResponse, isPruned);
+    return (await client.getStatus({ sender: 13, nonce: 0n })).status;
+  }
+
+  test("is not reported to a client whose first response is the replayed receipt", async (context) => {
+    assert.equal(await fetchReplayedStatus(context, false), "unknown");
+  });
+
+  test("is not streamed to a client whose first response is the replayed page", async (context) => {
+    const client = await createReplayClient(context, "/v1/outcomes", lostPage);
+    const outcome = (await client.streamOutcomes({ account: 3, follow: false }).next()).value as StreamedOutcome;
+    assert.deepEqual(outcome.operation, createTransferOperation("restored"));
+  });
+
+  test("is not reported from a replayed receipt whose height every URL has pruned", async (context) => {
+    await advanceChain(lostPayments.get(13)?.height ?? assert.fail());
+    const status = await fetchReplayedStatus(context, true);
+    expectKnownFailure("without its header, a lost receipt cannot be distinguished from an intact one", () => {
+      assert.equal(status, "unknown");
+    });
+  });
+
+  test("is not reported from a replayed receipt of the only reachable URL", async (context) => {
+    const url = await startMockProducer(context, () => lostPayments.get(13)?.statusResponse);
+    const { status } = await cluster.createClient({ urls: [url] }).getStatus({ sender: 13, nonce: 0n });
+    expectKnownFailure("only another producer can show the recovery", () => {
+      assert.equal(status, "unknown");
+    });
+  });
+
   test("cannot repeat a second store's payment after a second restore of the same backups", async () => {
     const createWallet = () => cluster.createWallet(12, undefined, { store: new MemoryStore() });
     const wallet = await createWallet();
@@ -80,8 +129,6 @@ void describe("a payment that a restore of the cluster lost", () => {
     const [status] = await cluster.sendTransactions(12, [
       { nonce: BigInt(nonce), operation, expiryHeight: BigInt(expiry_height) },
     ]);
-    expectKnownFailure("the second fence ends below the window that follows the first fence", () => {
-      assert.equal(status, "conflict");
-    });
+    assert.equal(status, "conflict");
   });
 });
