@@ -8,9 +8,9 @@
 
 **Fix.** The ledger changes a supply only in a currency that the sender issues, so the code must be the only one that the verified registry lists for it.
 
-**Cost.** An issuer of several currencies needs a token that covers the account, or `minorUnits` without `currency`.
+Nothing can verify a leg's code: the transaction has no currency, and the token may read neither account. So it is refused unless the registry has no other currency.
+A key that the store has is exempt, since it can execute only its stored operation.
 
-**Open.** Nothing can verify a leg's code: the transaction has no currency, and the token may read neither account. A refusal would break the documented exchange
-of every customer with a scoped token. The leg's cosigner sees the accounts and the minor units, and can refuse.
+**Cost.** An issuer of several currencies, and such a leg, need a token that covers an account, or `minorUnits` without `currency`. The exchange in the manual of 0.2.0 needs that change under a scoped token.
 
-**Test.** `currencies.test.ts`: "changes no supply in another currency". "A leg whose accounts the token cannot read" is an expected failure.
+**Test.** `currencies.test.ts`: "changes no supply in another currency" and "a leg whose accounts the token cannot read".

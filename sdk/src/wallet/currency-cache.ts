@@ -1,6 +1,7 @@
 import { LedgerError } from "../errors.js";
 import type { Session } from "../session.js";
 import { findDecimalCount } from "../verification/proofs.js";
+import type { FinalRegistry } from "../verification/registry.js";
 import { waitForExecutedBlocks } from "./pending-blocks.js";
 import type { WalletCurrency } from "./requests.js";
 
@@ -27,12 +28,22 @@ export class CurrencyCache {
   /** Returns the currencies in which `issuerId` can change the supply of an account, or undefined if that is readable. */
   async listIssuableCodes(issuerId: number, accountId: number): Promise<string[] | undefined> {
     if ((await this.#getCode(accountId)) !== undefined) return undefined;
-    // This raises the registry's minimum height above each grant that is pending, or that one producer's proof omits.
-    await waitForExecutedBlocks(this.session, issuerId);
-    const { roles } = await this.session.fetchRegistry();
+    const { roles } = await this.#fetchRecentRegistry(issuerId);
     return roles.flatMap(({ role, account_id, currency }) =>
       role === "issuer" && account_id === issuerId ? (currency ?? []) : [],
     );
+  }
+
+  /** Returns the currencies in which a leg between `accountIds` can apply, or undefined if one of them is readable. */
+  async listLegCodes(senderId: number, accountIds: number[]): Promise<string[] | undefined> {
+    if ((await this.findCurrency(accountIds)) !== undefined) return undefined;
+    return (await this.#fetchRecentRegistry(senderId)).currencies.map(({ code }) => code);
+  }
+
+  async #fetchRecentRegistry(readableAccountId: number): Promise<FinalRegistry> {
+    // This raises the registry's minimum height above each change that is pending, or that one producer's proof omits.
+    await waitForExecutedBlocks(this.session, readableAccountId);
+    return this.session.fetchRegistry();
   }
 
   #getCode(accountId: number): Promise<string | undefined> {

@@ -22,7 +22,7 @@ export interface Cosigner {
 
 /**
  * `currency` is checked against the accounts concerned. If the token can read none, `amount` requires it. Then that of an
- * issuance or redemption must be the only one that the wallet issues, and that of a leg is not verified.
+ * issuance or redemption must be the only one that the wallet issues, and that of a leg the ledger's only one.
  */
 type CurrencyAmount = Amount & { currency?: string };
 
@@ -41,7 +41,7 @@ export interface FreezeRequest extends ReferencedRequest {
   account: AccountName;
 }
 
-export type CurrencyFinder = Pick<CurrencyCache, "findCurrency" | "listIssuableCodes">;
+export type CurrencyFinder = Pick<CurrencyCache, "findCurrency" | "listIssuableCodes" | "listLegCodes">;
 
 const legCountMax = 16;
 const referenceFields: FieldTypes<ReferencedRequest> = {
@@ -84,6 +84,9 @@ export async function createAtomicTransfer(
       ...parties,
       amount: await convertAmount(leg, Object.values(parties), currencyFinder),
     })),
+  );
+  await Promise.all(
+    requestedLegs.map(({ leg, parties }) => checkLegCurrency(leg, Object.values(parties), sender, currencyFinder)),
   );
   return {
     ...createReferencedIntent(request, (reference) => ({ kind: "atomic_transfer", legs, reference, cosignatures: [] })),
@@ -137,6 +140,22 @@ export function createFreezing(request: FreezeRequest, isFrozen: boolean): Inten
   }));
 }
 
+/** The transaction names no currency, so a leg applies in whichever its accounts have. */
+async function checkLegCurrency(
+  { currency }: Leg,
+  accountIds: number[],
+  sender: number,
+  currencyFinder: CurrencyFinder,
+): Promise<void> {
+  const codes = currency === undefined ? undefined : await currencyFinder.listLegCodes(sender, accountIds);
+  if (codes === undefined || codes.every((code) => code === currency)) return;
+  throw new LedgerError(
+    "currency_invalid",
+    `currency is ${currency}, but the ledger has ${codes.length} currencies, and the token cannot read that of account ` +
+      `${accountIds.join(" or ")}. Use a token that covers one, or minorUnits without currency`,
+  );
+}
+
 async function convertAmount(
   value: CurrencyAmount,
   accountIds: number[],
@@ -144,6 +163,10 @@ async function convertAmount(
 ): Promise<string> {
   if (value.amount === undefined && value.currency === undefined) return String(getMinorUnits(value, 0));
   const currency = await currencyFinder.findCurrency(accountIds, value.currency);
+  if (currency === undefined && value.currency === undefined) {
+    const message = `the token cannot read the currency of account ${accountIds.join(" or ")}; use minorUnits instead of amount`;
+    throw new LedgerError("currency_invalid", message);
+  }
   if (currency === undefined || (value.currency ?? currency.code) !== currency.code) {
     throw createArgumentError(
       "currency_invalid",

@@ -324,15 +324,18 @@ export class Wallet {
     const throwUnresolvedError = (error: unknown): never => {
       throw new UnresolvedError(idempotencyKey, toError(error));
     };
-    const listIssuableCodes = async (issuerId: number, accountId: number) => {
+    const listNewKeyCodes = async (listCodes: () => Promise<string[] | undefined>) => {
       const { store, walletId } = this.#dependencies;
-      // A reserved key can execute only its stored operation, so later roles must not refuse its repetition.
+      // A reserved key can execute only its stored operation, so a later registry must not refuse its repetition.
       const [reservation] = await store.findReservations(walletId, [idempotencyKey]);
-      return reservation === undefined ? this.#currencies.listIssuableCodes(issuerId, accountId) : undefined;
+      return reservation === undefined ? listCodes() : undefined;
     };
     return {
       findCurrency: (accountIds, code) => this.#currencies.findCurrency(accountIds, code).catch(throwUnresolvedError),
-      listIssuableCodes: (issuerId, accountId) => listIssuableCodes(issuerId, accountId).catch(throwUnresolvedError),
+      listIssuableCodes: (issuerId, accountId) =>
+        listNewKeyCodes(() => this.#currencies.listIssuableCodes(issuerId, accountId)).catch(throwUnresolvedError),
+      listLegCodes: (senderId, accountIds) =>
+        listNewKeyCodes(() => this.#currencies.listLegCodes(senderId, accountIds)).catch(throwUnresolvedError),
     };
   }
 

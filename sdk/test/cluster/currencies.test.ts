@@ -5,8 +5,6 @@ import { after, before, describe, test } from "node:test";
 import { createSigner, FileStore, formatAddress, getCosigningMessage, type Signer, Verifier } from "../../src/index.js";
 import { launchBrowser, openCheckedPage, waitForResult } from "../support/browser.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
-import { getResultCode } from "../support/wallets.js";
 
 const signer = createSigner(Buffer.alloc(32, 1));
 const [provider, recipient] = [1000, 1001];
@@ -63,11 +61,14 @@ void describe("a currency that governance added", () => {
     assert.equal((await wallet.getAccount()).balance, "999990.00");
   });
 
-  test("a scoped token needs the currency of a leg that it cannot read", async () => {
+  test("a scoped token needs the minor units of a leg that it cannot read", async () => {
     const wallet = await cluster.createWallet(11, cluster.createClient({ token: await cluster.issueToken("11") }));
     await assert.rejects(wallet.payAtomically(createExchange(11, "1")), { code: "currency_invalid" });
     await assert.rejects(wallet.payAtomically({ ...createExchange(11, "1", "KWD"), cosigners: [] }), /no signer/);
-    assert.equal((await wallet.payAtomically(createExchange(11, "1", "KWD"))).outcome, "applied");
+    const request = createExchange(11, "1", "KWD");
+    await assert.rejects(wallet.payAtomically(request), { code: "currency_invalid", message: /minorUnits/ });
+    const legs = [...request.legs.slice(0, 1), { sender: provider, recipient, minorUnits: 1000n }];
+    assert.equal((await wallet.payAtomically({ ...request, legs })).outcome, "applied");
     await assert.rejects((await cluster.createWallet(12)).payAtomically(createExchange(12, "1", "USD")), {
       code: "currency_invalid",
     });
@@ -105,11 +106,14 @@ void describe("a currency that governance added", () => {
   });
 
   test("a leg whose accounts the token cannot read is refused with a wrong currency", async () => {
-    const result = await getResultCode((await createScopedWallet(14)).payAtomically(createExchange(14, "1.00", "USD")));
-    assert.match(result, /^(applied|currency_invalid)$/);
-    expectKnownFailure("nothing verifies the currency of a leg outside the token's scope", () => {
-      assert.equal(result, "currency_invalid");
-    });
+    const wallet = await createScopedWallet(14);
+    await assert.rejects(wallet.payAtomically(createExchange(14, "1.00", "USD")), { code: "currency_invalid" });
+  });
+
+  test("a key that the store has gets its outcome although the token cannot read a leg", async () => {
+    const request = createExchange(15, "1", "KWD");
+    const { transaction } = await (await cluster.createWallet(15)).payAtomically(request);
+    assert.deepEqual((await (await createScopedWallet(15)).payAtomically(request)).transaction, transaction);
   });
 
   test("the explorer shows each leg in its currency, and a frozen account", async (context) => {
