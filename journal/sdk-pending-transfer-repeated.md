@@ -11,6 +11,8 @@ and a third producer decides if two disagree about it. Allocated nonces are exem
 
 **Cost.** A batch with the caller's references waits for the wallet's own pending transfers, so it reserves at most 2,048 rows in each round of finality.
 
-**Open.** If only two URLs answer and one denies the block, nothing distinguishes that from the other inventing a block. Waiting for one claim would let one producer stop the wallet.
+**Two URLs.** If one denies the block, nothing distinguishes that from the other inventing one, and waiting for its height would let one producer stop the wallet. So that wait also ends
+once a new final block is dated a second after the call: it follows each block that was executed before. An idle chain has a block every 2 s.
+If the client's clock is over a second behind, or a faulty leader postdates a block, the wait can end at a final block below the pending one.
 
-**Test.** `pending-transfers.test.ts`. "If one of two producers denies its block" is an expected failure.
+**Test.** `pending-transfers.test.ts`. "If one of two producers denies its block" failed without that wait. `pending-blocks.test.ts` has an expected failure for the clock.

@@ -3,7 +3,6 @@ import { after, before, describe, test, type TestContext } from "node:test";
 
 import type { AccountReport } from "../../src/transport/responses.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
-import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
 import { createHookedSigner, createTransferOperation, getResultCode } from "../support/wallets.js";
 
@@ -105,10 +104,17 @@ void describe("another program's pending transfer is not repeated", () => {
 
   test("if one of two producers denies its block", async (context) => {
     const scenario = { account: 14, nonce: 1_000_000n, urlCount: 2, forgePendingState: ({ final }: Report) => final };
-    const result = await repeatPendingTransfer(context, scenario);
-    assert.match(result, /^(applied|possible_duplicate)$/);
-    expectKnownFailure("the wallet waits only for a block that two producers have executed", () => {
-      assert.equal(result, "possible_duplicate");
+    assert.equal(await repeatPendingTransfer(context, scenario), "possible_duplicate");
+  });
+
+  test("and a block that one of two producers invents does not stop the wallet", async (context) => {
+    const [url] = cluster.listUrls();
+    const liarUrl = await startMockProducer(context, async ({ path, forward }) => {
+      if (path !== "/v1/accounts/15") return forward(url);
+      const report = await forward<Report>(url);
+      return { ...report, pending: { ...report.pending, height: 1_000_000_000, next_nonce: "1000000" } };
     });
+    const wallet = await cluster.createWallet(15, cluster.createClient({ urls: [url, liarUrl] }));
+    assert.equal((await wallet.pay({ ...request, idempotencyKey: "invoice", reference: "INV-7" })).outcome, "applied");
   });
 });
