@@ -100,21 +100,33 @@ void describe("an applied deal", { concurrency: true }, () => {
     });
   }
 
-  for (const [role, firstAccount, sender] of [
-    ["a party", 70, 70],
-    ["a broker whose token covers no party", 80, 82],
+  for (const [role, firstAccount, sender, coveredAccounts] of [
+    ["a party", 70, 70, []],
+    ["a broker whose token covers a party", 170, 172, [171]],
   ] as const) {
     test(`is refused with a new key in the same store of ${role}`, async () => {
       const request = await createDeal([firstAccount, firstAccount + 1]);
-      const wallet = await cluster.createWallet(sender, await createScopedClient(sender));
-      const { transaction } = await wallet.payAtomically({ ...request, allowDuplicate: sender !== firstAccount });
+      const wallet = await cluster.createWallet(sender, await createScopedClient(sender, ...coveredAccounts));
+      const { transaction } = await wallet.payAtomically(request);
       await assert.rejects(wallet.payAtomically({ ...request, idempotencyKey: "retry" }), {
         code: "possible_duplicate",
+        message: new RegExp(`account ${sender} has applied .* with nonce ${transaction.nonce}\\.`),
       });
       assert.deepEqual((await wallet.payAtomically(request)).transaction, transaction);
       await assertPaidTotal(await cluster.createWallet(firstAccount + 1), 1n);
     });
   }
+
+  test("of a broker whose token covers no party needs allowDuplicate, which exempts no other key", async () => {
+    const request = await createDeal([80, 81]);
+    const wallet = await cluster.createWallet(82, await createScopedClient(82));
+    const expectedError = { code: "possible_duplicate", message: /the token covers none of the accounts 80, 81, 1,/ };
+    await assert.rejects(wallet.payAtomically(request), expectedError);
+    const { transaction } = await wallet.payAtomically({ ...request, allowDuplicate: true });
+    await assert.rejects(wallet.payAtomically({ ...request, idempotencyKey: "retry" }), expectedError);
+    assert.deepEqual((await wallet.payAtomically(request)).transaction, transaction);
+    await assertPaidTotal(await cluster.createWallet(81), 1n);
+  });
 
   test("of a broker is refused from the only debited wallet, which needs no cosigner", async () => {
     const request = await createDeal([90]);
