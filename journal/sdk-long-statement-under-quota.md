@@ -6,6 +6,7 @@
 
 **Cause.** Each quota refusal moves the search to the next producer, and each producer has its own position. So the statement is read from all five instead of two.
 
-**Status.** Open; no fix was tried. The search would have to stay with a refusing producer, without letting a lying one block it.
+**Status.** Open. Staying with a refusing producer for a quarter of `timeoutMs`, once it had served a page, passed the test, but the deal above still timed out, so it was dropped.
+The statement costs 400 queries at each of two producers, which is 80 s of that quota.
 
 **Test.** "is searched in the statements of only two producers under a query quota" in `deals.test.ts`, expected to fail.
