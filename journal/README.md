@@ -470,7 +470,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [csv-second-readings](csv-second-readings.md): The other rows of a file decide between two readings of one
 - [genesis-short-row](genesis-short-row.md): A short row of genesis balances took another column's number
-- [late-recovery-restarts-all-holders](late-recovery-restarts-all-holders.md): Open: a late or repeated recovery restarts every holder
+- [late-recovery-restarts-all-holders](late-recovery-restarts-all-holders.md): A late or repeated recovery restarts every holder
 - [missed-recovery-keeps-submissions](missed-recovery-keeps-submissions.md): A producer that missed a restore sent its old submissions to the restored chain
 - [payout-after-hides-later-amendment](payout-after-hides-later-amendment.md): `--after` hid a later amendment of an older payout
 - [payout-after-hides-old-skipped-row](payout-after-hides-old-skipped-row.md): `--amend --after` paid the row that 0.2.0 had skipped
@@ -552,8 +552,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-unreachable-search](payout-unreachable-search.md): Two cases of `--skip-paid` had lost their tests
 - [payout-upgraded-name-pays-again](payout-upgraded-name-pays-again.md): A name that version 0.1.0 recorded paid again in another case
 - [payout-verification-under-quota](payout-verification-under-quota.md): A payout under two quotas ends long after its last row
-- [restarted-peer-pools-stale-batches](restarted-peer-pools-stale-batches.md): Open: one restarted holder accepts the submissions of a producer that missed a restore
-- [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): Open: after an unsigned recovery draft, a producer that misses a restore keeps its submissions
+- [restarted-peer-pools-stale-batches](restarted-peer-pools-stale-batches.md): One restarted holder accepts the submissions of a producer that missed a restore
+- [unsigned-draft-counts-as-survey](unsigned-draft-counts-as-survey.md): After an unsigned recovery draft, a producer that misses a restore keeps its submissions
 
 ### SDK
 

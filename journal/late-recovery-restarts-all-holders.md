@@ -1,4 +1,4 @@
-# Open: a late or repeated recovery restarts every holder
+# A late or repeated recovery restarts every holder
 
 **Found by** a model tester of the recovery and storage fixes, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. The new processes have reported to no survey, so each concludes that it [missed the recovery](missed-recovery-keeps-submissions.md).
 
-**Not fixed.** No fix was attempted.
+**Fix.** Surveys no longer count. A holder keeps running if it is linked to a release quorum when they adopt the recovery. It stores the recovery, so a repetition is not new to it.
 
-**Test.** None yet.
+**Test.** `test_holders_that_restarted_after_the_draft_keep_running` fails without the fix.

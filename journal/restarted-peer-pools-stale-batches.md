@@ -1,4 +1,4 @@
-# Open: one restarted holder accepts the submissions of a producer that missed a restore
+# One restarted holder accepts the submissions of a producer that missed a restore
 
 **Found by** a model tester of the recovery and storage fixes, on real processes.
 
@@ -8,6 +8,6 @@ In three of three runs, 214 to 846 of 60,000 rows of a repeated payout were paid
 **Cause,** from reading the code. [No node stores a recovery](missed-recovery-keeps-submissions.md), so the restarted holder pools the old batches.
 It then adopts the recovery without dropping them, and forwards them.
 
-**Not fixed.** No fix was attempted.
+**Fix.** Holders store the recovery. One that has lost it empties its pool when it learns of it.
 
-**Test.** None yet.
+**Test.** Both tests of `RestartedPeerTest` fail without the fix.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/epoch_history.hpp"
 #include "simulator/simulator.hpp"
 #include "support/test_batches.hpp"
 
@@ -17,8 +18,13 @@ TEST(BatchExchangeTest, MembershipChangesOfOneHolderHaveTheirOwnLimit) {
   const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
   BatchPool pool(4);
   EvidenceStore evidence_store(runtime, chain.get_context(), "/evidence");
-  BatchExchange exchange(
-      {.context = context, .pool = pool, .evidence_store = evidence_store, .pooled_transaction_count_max = 10'000});
+  const EpochHistory epochs(chain.get_shared_context());
+  const RecoveryFence fence({.context = context, .epochs = epochs, .path = "/recovery"});
+  BatchExchange exchange({.context = context,
+                          .pool = pool,
+                          .evidence_store = evidence_store,
+                          .fence = fence,
+                          .pooled_transaction_count_max = 10'000});
   const auto receive_batch = [&](const BatchPtr& batch) {
     exchange.handle_message(1, encode<BulkMessage>(LaneBatch{.batch = batch->batch}));
   };
@@ -31,25 +37,6 @@ TEST(BatchExchangeTest, MembershipChangesOfOneHolderHaveTheirOwnLimit) {
   simulator.run_for(1s);
   EXPECT_EQ(pool.get_change_count(1), 256);
   EXPECT_EQ(pool.get_transaction_count(1), 257);
-}
-
-TEST(BatchExchangeTest, DropsALaneBatchThatIsNotAccepted) {
-  const TestChain chain;
-  Simulator simulator(1);
-  const Runtime& runtime = simulator.add_host(make_producer_id(0)).start_runtime();
-  const SigningKey key = chain.get_signing_key(make_producer_id(0));
-  PeerTable peers(runtime, 4, 0);
-  const HolderContext context{runtime, chain.get_shared_context(), 0, key, peers, [] {}};
-  BatchPool pool(4);
-  EvidenceStore evidence_store(runtime, chain.get_context(), "/evidence");
-  BatchExchange exchange(
-      {.context = context, .pool = pool, .evidence_store = evidence_store, .pooled_transaction_count_max = 10'000});
-  const Bytes message = encode<BulkMessage>(LaneBatch{.batch = make_test_batch(chain, 1, 0, 1)->batch});
-  for (const bool accepts_lane_batch : {false, true}) {
-    exchange.handle_message(1, message, accepts_lane_batch);
-    simulator.run_for(1s);
-    EXPECT_EQ(pool.get_transaction_count(1), accepts_lane_batch ? 1 : 0);
-  }
 }
 
 }  // namespace

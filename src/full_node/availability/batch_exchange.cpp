@@ -26,6 +26,7 @@ BatchExchange::BatchExchange(Dependencies dependencies)
     : context_(dependencies.context),
       pool_(dependencies.pool),
       evidence_store_(dependencies.evidence_store),
+      fence_(dependencies.fence),
       pooled_transaction_count_max_(dependencies.pooled_transaction_count_max),
       on_block_response_(std::move(dependencies.on_block_response)),
       on_probe_(std::move(dependencies.on_probe)),
@@ -49,8 +50,12 @@ void BatchExchange::start_epoch(const ChainContext& previous) {
   }
 }
 
+SharedBytes BatchExchange::encode_lane_batch(const HashedBatch& batch, bool is_forwarded) const {
+  return encode_shared<BulkMessage>(LaneBatch{batch.batch, is_forwarded, fence_.get_confirmed_id()});
+}
+
 void BatchExchange::publish_batch(BatchPtr batch) {
-  context_.peers.broadcast(Channel::bulk, encode_shared<BulkMessage>(LaneBatch{.batch = batch->batch}));
+  context_.peers.broadcast(Channel::bulk, encode_lane_batch(*batch));
   pool_.add_batch(context_.self_index, std::move(batch));
   context_.request_update();
 }
@@ -60,7 +65,7 @@ void BatchExchange::resend_to(uint32_t peer_index) const {
     context_.peers.send(peer_index, Channel::bulk, encode_evidence(evidence));
   }
   for (const BatchPtr& batch : pool_.get_oldest_batches(context_.self_index, pooled_transaction_count_max_)) {
-    context_.peers.send(peer_index, Channel::bulk, encode_shared<BulkMessage>(LaneBatch{.batch = batch->batch}));
+    context_.peers.send(peer_index, Channel::bulk, encode_lane_batch(*batch));
   }
 }
 
@@ -70,8 +75,7 @@ void BatchExchange::forward_batches(uint32_t source_index, uint32_t leader_index
   const bool is_sole_sender = source_index == context_.self_index || !context_.peers.is_responsive(source_index);
   const size_t transaction_count = is_sole_sender ? forwarded_transaction_count : 1;
   for (const BatchPtr& batch : pool_.get_oldest_batches(source_index, transaction_count)) {
-    context_.peers.send(leader_index, Channel::bulk,
-                        encode_shared<BulkMessage>(LaneBatch{.batch = batch->batch, .is_forwarded = true}));
+    context_.peers.send(leader_index, Channel::bulk, encode_lane_batch(*batch, /*is_forwarded=*/true));
   }
 }
 
@@ -86,6 +90,11 @@ void BatchExchange::restore_batches(OrderedBlockPtr block) {
   });
 }
 
+void BatchExchange::drop_batches() {
+  ++drop_count_;
+  for (uint32_t index = 0; index < context_.peers.get_count(); ++index) pool_.remove_lane(index);
+}
+
 void BatchExchange::recheck_batches(std::function<std::vector<BatchPtr>()> get_batches) {
   run_job(
       check_queue_.get_sender_queue(context_.self_index),
@@ -94,7 +103,8 @@ void BatchExchange::recheck_batches(std::function<std::vector<BatchPtr>()> get_b
         for (BatchPtr& batch : get_batches()) results.push_back(check_batch(std::move(batch), signers));
         return results;
       },
-      [this](const std::vector<CheckedBatch>& results) {
+      [this, drop_count = drop_count_](const std::vector<CheckedBatch>& results) {
+        if (drop_count != drop_count_) return;
         for (const CheckedBatch& checked : results) {
           if (!pool_.is_recently_finalized(checked.batch->hash)) {
             admit_batch(checked.batch->batch.position.producer_index, checked);
@@ -124,15 +134,15 @@ void BatchExchange::report_invalid_batches(OrderedBlockPtr block, uint32_t begin
       });
 }
 
-void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message, bool accepts_lane_batch) {
+void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message) {
   // A dropped batch is forwarded again, and a dropped block is requested again.
   if (queued_sizes_[sender_index] > queued_size_max_per_holder) return;
   const size_t charged_size = message.size() + 1024;
   queued_sizes_[sender_index] += charged_size;
   run_job(
       check_queue_.get_sender_queue(sender_index),
-      [this, sender_index, bytes = Bytes(message.begin(), message.end()), signers = signers_, accepts_lane_batch] {
-        return check_message(sender_index, bytes, signers, accepts_lane_batch);
+      [this, sender_index, bytes = Bytes(message.begin(), message.end()), signers = signers_] {
+        return check_message(sender_index, bytes, signers);
       },
       [this, sender_index, charged_size](const Continuation& continuation) {
         queued_sizes_[sender_index] -= charged_size;
@@ -146,17 +156,17 @@ void BatchExchange::handle_message(uint32_t sender_index, ByteSpan message, bool
 }
 
 // Runs on a worker thread. Only the returned callback, which runs on the protocol thread, touches mutable state.
-BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers,
-                                                         bool accepts_lane_batch) {
+BatchExchange::Continuation BatchExchange::check_message(uint32_t sender_index, ByteSpan bytes,
+                                                         const Signers& signers) {
   auto message = decode<BulkMessage>(bytes);
   PROOFLEDGER_RETURN_IF_ERROR(message);
   const auto check_lane_batch = [&](LaneBatch& lane_batch) -> Continuation {
-    if (!accepts_lane_batch) return [] {};
     CheckedBatch checked = check_batch(hash_batch(std::move(lane_batch.batch)), signers);
     // A forwarder in another epoch knows other producers.
     if (!checked.signer && !lane_batch.is_forwarded)
       return tl::unexpected(verify_batch(*signers.chain, *checked.batch).error());
-    return [this, sender_index, checked, is_forwarded = lane_batch.is_forwarded] {
+    return [this, sender_index, checked, is_forwarded = lane_batch.is_forwarded, recovery_id = lane_batch.recovery_id] {
+      if (recovery_id != fence_.get_latest_id()) return;
       // The forwarder has not seen the batch in any block, and will suspect this leader unless it is ordered again.
       if (!is_forwarded && pool_.is_recently_finalized(checked.batch->hash)) return;
       if (checked.batch->governance_change_count > 0 && pool_.get_change_count(sender_index) >= pooled_change_count_max)

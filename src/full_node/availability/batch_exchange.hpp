@@ -6,6 +6,7 @@
 #include "availability/evidence_store.hpp"
 #include "availability/fair_job_queue.hpp"
 #include "availability/peer_table.hpp"
+#include "availability/recovery_fence.hpp"
 #include "ordering/batch_pool.hpp"
 
 namespace proofledger {
@@ -18,6 +19,7 @@ class BatchExchange {
     const HolderContext& context;
     BatchPool& pool;
     EvidenceStore& evidence_store;
+    const RecoveryFence& fence;
     /// Batches from a holder are dropped while the pool has this many transactions from it.
     size_t pooled_transaction_count_max = 0;
     std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response;
@@ -36,13 +38,14 @@ class BatchExchange {
   void forward_batches(uint32_t source_index, uint32_t leader_index) const;
   /// Returns the valid batches of a dropped block to the pool.
   void restore_batches(OrderedBlockPtr block);
+  /// Empties the pool, and discards the batches that are about to return to it.
+  void drop_batches();
   /// Finds the batches with an invalid transaction signature among the transactions [begin, end) of `block`, and sends
   /// them to all holders as evidence.
   void report_invalid_batches(OrderedBlockPtr block, uint32_t begin, uint32_t end);
 
-  /// Decodes in the background, and disconnects the sender of a malformed message. Drops a lane batch unless
-  /// `accepts_lane_batch`.
-  void handle_message(uint32_t sender_index, ByteSpan message, bool accepts_lane_batch = true);
+  /// Decodes in the background, and disconnects the sender of a malformed message.
+  void handle_message(uint32_t sender_index, ByteSpan message);
 
   /// Returns the hashes of the batches in the executed tail that make their blocks unprovable.
   const std::set<Hash>& get_invalid_batches() const { return invalid_batches_; }
@@ -65,9 +68,10 @@ class BatchExchange {
   using Continuation = Result<Callback>;
 
   void reset_signers();
+  SharedBytes encode_lane_batch(const HashedBatch& batch, bool is_forwarded = false) const;
   static CheckedBatch check_transactions(BatchPtr batch, const Signers& signers);
   static CheckedBatch check_batch(BatchPtr batch, const Signers& signers);
-  Continuation check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers, bool accepts_lane_batch);
+  Continuation check_message(uint32_t sender_index, ByteSpan bytes, const Signers& signers);
   void recheck_batches(std::function<std::vector<BatchPtr>()> get_batches);
   /// Returns true if the batch is signed by a producer of the current epoch, which may be later than its job's.
   bool is_signed(const CheckedBatch& checked) const;
@@ -77,6 +81,7 @@ class BatchExchange {
   const HolderContext& context_;
   BatchPool& pool_;
   EvidenceStore& evidence_store_;
+  const RecoveryFence& fence_;
   size_t pooled_transaction_count_max_;
   std::function<void(const Manifest&, const std::vector<BatchPtr>&)> on_block_response_;
   std::function<void(uint32_t sender_index, const DelayProbe&)> on_probe_;
@@ -85,6 +90,8 @@ class BatchExchange {
   std::vector<size_t> queued_sizes_;
   Signers signers_;
   std::set<Hash> invalid_batches_;
+  /// The number of calls of drop_batches().
+  uint64_t drop_count_ = 0;
 };
 
 }  // namespace proofledger

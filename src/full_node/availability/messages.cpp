@@ -24,11 +24,16 @@ Batch read_packed_batch(Reader& reader) {
 void LaneBatch::encode_to(Writer& writer) const {
   write_packed_batch(writer, batch);
   writer.write(is_forwarded);
+  if (recovery_id != RecoveryId{}) writer.write(recovery_id);
 }
 
 void LaneBatch::decode_from(Reader& reader) {
   batch = read_packed_batch(reader);
   reader.read(is_forwarded);
+  recovery_id = {};
+  if (reader.get_remaining_size() == 0) return;
+  reader.read(recovery_id);
+  if (recovery_id == RecoveryId{}) reader.fail("a default recovery_id must be omitted");
 }
 
 void BlockResponse::encode_to(Writer& writer) const {

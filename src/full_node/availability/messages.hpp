@@ -7,6 +7,7 @@
 
 #include "chain/certificate.hpp"
 #include "chain/custody.hpp"
+#include "chain/halt_recovery.hpp"
 #include "ordering/manifest.hpp"
 
 namespace proofledger {
@@ -155,18 +156,39 @@ struct ReleaseGrant {
   Height synced_height = 0;
 };
 
-/// A CustodyCertificate is sent on connect, for each certified fork.
-using OrderingMessage =
-    std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest, BlockMissing,
-                 AttestationList, CustodyCertificate, HeightProbe, HeightReport, ReleaseGrant>;
+/// Identifies a halt recovery. Both fields are 0 before the first.
+struct RecoveryId {
+  Epoch epoch = 0;
+  View view_floor = 0;
+
+  auto operator<=>(const RecoveryId&) const = default;
+};
+
+/// Sent when it differs from the previous one on the link, or at first from the default. See RecoveryFence.
+struct RecoveryStatus {
+  /// The sender's latest_id when the link opened.
+  RecoveryId initial_id;
+  RecoveryId latest_id;
+  /// The last latest_id that the sender has received on the link.
+  RecoveryId acknowledged_id;
+
+  bool operator==(const RecoveryStatus&) const = default;
+};
+
+/// A CustodyCertificate is sent on connect, for each certified fork. So is the latest SignedRecovery.
+using OrderingMessage = std::variant<HolderStatus, BlockOrder, ManifestRequest, ManifestResponse, BlockRequest,
+                                     BlockMissing, AttestationList, CustodyCertificate, HeightProbe, HeightReport,
+                                     ReleaseGrant, RecoveryStatus, SignedRecovery>;
 
 /// An unordered batch.
 struct LaneBatch {
   Batch batch;
   /// True if the sender relays the batch to a leader that has not ordered it.
   bool is_forwarded = false;
+  /// The last recovery that the sender has confirmed.
+  RecoveryId recovery_id;
 
-  /// Transactions have the packed encoding.
+  /// Transactions have the packed encoding. A default recovery_id is omitted, so this must end its message.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };

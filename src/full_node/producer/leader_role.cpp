@@ -153,7 +153,7 @@ uint64_t LeaderRole::get_block_size_max() const {
 
 bool LeaderRole::can_order_block() const {
   return has_selected_tail_ && context_.is_tip_executed() && context_.get_tail_capacity() != 0 &&
-         !context_.is_epoch_ending();
+         !context_.is_epoch_ending() && context_.fence.is_confirmed();
 }
 
 bool LeaderRole::cut_block() {

@@ -39,6 +39,13 @@ OrderingService::OrderingService(const Dependencies& dependencies)
       lane_backlog_max_(std::clamp<size_t>(compute_tail_size_max(dependencies.settings) / holder_.peers.get_count(), 1,
                                            block_transaction_count_max)),
       recovered_blocks_(list_stored_blocks(dependencies.block_store, dependencies.final_height)),
+      may_hold_submissions_(dependencies.may_hold_submissions),
+      fence_({.context = holder_,
+              .epochs = dependencies.epochs,
+              .path = dependencies.recovery_path,
+              .may_hold_submissions = may_hold_submissions_,
+              .on_adopted = std::bind_front(&OrderingService::handle_adopted_recovery, this),
+              .on_confirmed = std::bind_front(&OrderingService::handle_confirmed_recovery, this)}),
       tree_(dependencies.pipeline.get_key(dependencies.pipeline.get_finalized_height())),
       pool_(holder_.peers.get_count()),
       evidence_store_(holder_.runtime, *holder_.chain, dependencies.evidence_directory),
@@ -54,6 +61,7 @@ OrderingService::OrderingService(const Dependencies& dependencies)
       exchange_({.context = holder_,
                  .pool = pool_,
                  .evidence_store = evidence_store_,
+                 .fence = fence_,
                  .pooled_transaction_count_max = pooled_backlog_factor * lane_backlog_max_,
                  .on_block_response =
                      [this](const Manifest& manifest, const std::vector<BatchPtr>& batches) {
@@ -75,8 +83,19 @@ OrderingService::OrderingService(const Dependencies& dependencies)
              dependencies.block_store.list_blocks(dependencies.final_height + 1)),
       change_guard_(holder_, tree_, pool_, custody_, dependencies.settings.allows_copy_loss,
                     dependencies.removes_needed_copies),
-      context_{holder_,  dependencies.settings, tree_,  pool_,         writer_,      exchange_,
-               custody_, dependencies.pipeline, clock_, change_guard_, delay_meter_, dependencies.leader_timeout},
+      context_{holder_,
+               dependencies.settings,
+               tree_,
+               pool_,
+               writer_,
+               exchange_,
+               custody_,
+               dependencies.pipeline,
+               clock_,
+               change_guard_,
+               delay_meter_,
+               fence_,
+               dependencies.leader_timeout},
       announced_heads_(producer_count_max) {}
 
 void OrderingService::start_epoch(const ChainContext& previous) {
@@ -240,7 +259,29 @@ void OrderingService::handle_rollback(const std::vector<OrderedBlockPtr>& droppe
   if (monitor_) monitor_->count_rollback();
   for (const OrderedBlockPtr& block : dropped_blocks) {
     pool_.mark_rolled_back(*block);
+    if (fence_.get_latest_id() != RecoveryId{} && fenced_blocks_.contains(block->block->get_key())) continue;
     exchange_.restore_batches(block);
+  }
+}
+
+// The processes that sealed the other lanes may have ended before a restore, and this holder would forward their
+// batches long after the chain has resumed. Those that still run send them again.
+void OrderingService::handle_adopted_recovery() {
+  if (!may_hold_submissions_()) return;
+  for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) {
+    if (index != holder_.self_index) pool_.remove_lane(index);
+  }
+}
+
+void OrderingService::handle_confirmed_recovery(bool is_missed) {
+  holder_.request_update();
+  if (!is_missed) {
+    for (uint32_t index = 0; index < holder_.peers.get_count(); ++index) exchange_.resend_to(index);
+    return;
+  }
+  exchange_.drop_batches();
+  for (Height height = tree_.get_final_height() + 1; height <= tree_.get_tip().height; ++height) {
+    fenced_blocks_.insert(tree_.get_key(height));
   }
 }
 
@@ -268,6 +309,7 @@ void OrderingService::handle_connect(uint32_t peer_index) {
   releases_.forget_stored_height(peer_index);
   holder_.peers.send(peer_index, Channel::ordering,
                      encode_shared<OrderingMessage>(holder_.peers.get_status(holder_.self_index)));
+  fence_.handle_connect(peer_index);
   resend_custody(peer_index);
   exchange_.resend_to(peer_index);
 }
@@ -295,6 +337,8 @@ Status OrderingService::handle_ordering_message(uint32_t sender_index, ByteSpan 
                  [&](HeightProbe& probe) { freshness_.handle_probe(sender_index, probe); },
                  [&](HeightReport& report) { status = freshness_.handle_report(sender_index, std::move(report)); },
                  [&](ReleaseGrant& grant) { releases_.handle_grant(sender_index, grant); },
+                 [&](RecoveryStatus& recovery_status) { fence_.handle_status(sender_index, recovery_status); },
+                 [&](SignedRecovery& recovery) { fence_.handle_recovery(sender_index, std::move(recovery)); },
                  [&](BlockMissing& missing) { fetcher_.handle_missing(sender_index, missing.block); },
                  [&](CustodyCertificate& certificate) {
                    if (is_same_epoch) status = custody_.handle_certificate(certificate);

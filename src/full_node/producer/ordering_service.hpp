@@ -27,6 +27,10 @@ class OrderingService {
     StageTimer& stage_timer;
     Duration leader_timeout;
     ChangeGuard::DeltaPredicate removes_needed_copies;
+    // See RecoveryFence for these.
+    const EpochSource& epochs;
+    std::filesystem::path recovery_path;
+    std::function<bool()> may_hold_submissions;
   };
 
   explicit OrderingService(const Dependencies& dependencies);
@@ -93,6 +97,8 @@ class OrderingService {
   FreshnessMonitor& get_freshness() { return freshness_; }
   const FreshnessMonitor& get_freshness() const { return freshness_; }
   DelayMeter& get_delay_meter() { return delay_meter_; }
+  RecoveryFence& get_fence() { return fence_; }
+  const RecoveryFence& get_fence() const { return fence_; }
   Lane& get_lane() { return lane_; }
   BatchExchange& get_exchange() { return exchange_; }
   BlockFetcher& get_fetcher() { return fetcher_; }
@@ -104,6 +110,8 @@ class OrderingService {
   /// Selects the chain that was on disk at the start. Returns false while its blocks are still being read.
   bool load_recovered_tail();
   bool is_fork_limit_exceeded();
+  void handle_adopted_recovery();
+  void handle_confirmed_recovery(bool is_missed);
   size_t get_lane_backlog() const;
   std::optional<BlockKey> find_leader_head() const;
   /// Returns the height up to which the chain has had custody, or lies below the view's base.
@@ -120,6 +128,11 @@ class OrderingService {
   size_t lane_backlog_max_;
   /// The blocks that were on disk at the start. The highest is followed until a leader announces its head.
   std::set<BlockKey> recovered_blocks_;
+  /// The blocks that were on disk at the start, or on the chain when this process missed a recovery. They may precede
+  /// the latest recovery, so if there is one, their batches do not return to the pool.
+  std::set<BlockKey> fenced_blocks_{recovered_blocks_};
+  std::function<bool()> may_hold_submissions_;
+  RecoveryFence fence_;
   BlockTree tree_;
   BatchPool pool_;
   EvidenceStore evidence_store_;

@@ -26,6 +26,7 @@ struct ProducerContext {
   BlockClock& clock;
   ChangeGuard& change_guard;
   const DelayMeter& delay_meter;
+  const RecoveryFence& fence;
   Duration leader_timeout;
   /// It follows the prover threads that the producers report.
   uint64_t tail_size_max = compute_tail_size_max(settings);

@@ -43,7 +43,10 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .final_height = header_store_->get_last_header().height,
                  .stage_timer = stage_timer_,
                  .leader_timeout = options_.consensus.leader_timeout,
-                 .removes_needed_copies = std::bind_front(&ProducerNode::removes_needed_copies, this)}),
+                 .removes_needed_copies = std::bind_front(&ProducerNode::removes_needed_copies, this),
+                 .epochs = *epochs_,
+                 .recovery_path = options_.data_directory / "consensus" / "recovery",
+                 .may_hold_submissions = [this] { return catch_up_height_.has_value(); }}),
       final_headers_(holder_, *header_store_, ordering_.get_tree()),
       proving_({.context = holder_,
                 .costs = costs_,
@@ -154,7 +157,7 @@ Status ProducerNode::on_message(NodeId peer, Channel channel, ByteSpan message) 
   if (channel == Channel::ordering && is_producer) return handle_ordering_message(peer, message);
   if (channel == Channel::snapshot && is_producer) return recovery_.handle_message(peer.index, message);
   if (channel == Channel::bulk && is_producer) {
-    ordering_.get_exchange().handle_message(peer.index, message, consensus_->has_adopted_recovery(peer));
+    ordering_.get_exchange().handle_message(peer.index, message);
     return {};
   }
   return make_error("channel_not_allowed", "a {} may not use channel {}", get_role_name(peer.role),
@@ -411,6 +414,7 @@ void ProducerNode::update() {
 
 void ProducerNode::handle_tick() {
   peers_.update_silence(tick_interval);
+  ordering_.get_fence().update_links();
   proving_.handle_tick();
   ordering_.update_tail_limit();
   update();

@@ -31,7 +31,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   void on_disconnected(NodeId peer) override;
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
   NodeStatus get_status() const override;
-  bool is_slot_outdated() const override { return consensus_->is_slot_outdated(); }
+  bool is_slot_outdated() const override {
+    return consensus_->is_slot_outdated() || ordering_.get_fence().needs_restart();
+  }
   void start_draining() override;
   bool is_drained() const override;
   const HeaderStore& get_header_store() const override { return *header_store_; }
@@ -47,6 +49,7 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   bool is_selecting_tail() const override;
   bool is_proving_inherited_blocks() const override;
   void on_challenge_joined() override;
+  void on_recovery_adopted(const SignedRecovery& recovery) override { ordering_.get_fence().adopt_recovery(recovery); }
   void on_finalized(const FinalityProof& proof) override;
   void on_challenge_covered(Height height) override;
   std::optional<ChainExtension> find_extension(const BlockReference& parent,

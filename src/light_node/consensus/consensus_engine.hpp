@@ -11,8 +11,8 @@ class ConsensusEngine : public Node {
   virtual ConsensusState get_consensus_state() const = 0;
   /// `recovery` is verified, and for this epoch. `is_named` says that its process_ids has this process.
   virtual void apply_recovery(const HaltRecovery& recovery, bool is_named) = 0;
-  /// Returns true if this process may have accepted transactions from clients.
-  virtual bool may_hold_submissions() const { return false; }
+  /// Precedes apply_recovery().
+  virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
 };
 
 }  // namespace proofledger

@@ -37,9 +37,7 @@ class EpochSwitch final : public Node, private Scheduler {
 
   /// Counters continue across epochs.
   NodeStatus get_status() const override;
-  bool is_slot_outdated() const override { return tracker_.is_slot_outdated() || recovery_->has_missed_recovery(); }
-  /// See RecoveryExchange.
-  bool has_adopted_recovery(NodeId peer) const { return recovery_->has_adopted_recovery(peer); }
+  bool is_slot_outdated() const override { return tracker_.is_slot_outdated(); }
   EpochTracker& get_tracker() { return tracker_; }
 
  private:

@@ -43,7 +43,6 @@ class EngineSequence final : public ProducerConsensus {
     engine_->set_leader_preference(std::move(preference));
   }
   bool is_slot_outdated() const override { return epochs_.is_slot_outdated(); }
-  bool has_adopted_recovery(NodeId peer) const override { return epochs_.has_adopted_recovery(peer); }
 
   void add_membership_delta(const BlockHeader& header, MembershipDelta delta) override {
     unfinalized_handover_ = {.delta = std::move(delta), .finality = {.headers = {header}}};

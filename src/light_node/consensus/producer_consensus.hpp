@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "chain/block_descriptor.hpp"
+#include "chain/halt_recovery.hpp"
 #include "chain/vote_tips.hpp"
 #include "consensus/leader_preference.hpp"
 #include "consensus/settings.hpp"
@@ -54,6 +55,8 @@ class ConsensusHost {
   /// Called when a view certificate covers this process's restart challenge. The holder must then attest: after a power
   /// loss, no finality certificate forms before the locked blocks have custody again.
   virtual void on_challenge_joined() = 0;
+  /// Reports each verified halt recovery before consensus applies it.
+  virtual void on_recovery_adopted(const SignedRecovery& /*recovery*/) {}
   /// `proof` continues the previous one, and is already readable from the HeaderStore.
   virtual void on_finalized(const FinalityProof& proof) = 0;
   /// Called once, when a certificate covers this process's restart challenge. Every block that was final before the
@@ -117,8 +120,6 @@ class ProducerConsensus : public TransportHandler {
   virtual void set_leader_preference(LeaderPreference preference) = 0;
   /// See Node.
   virtual bool is_slot_outdated() const = 0;
-  /// See RecoveryExchange.
-  virtual bool has_adopted_recovery(NodeId peer) const = 0;
 };
 
 }  // namespace proofledger

@@ -99,6 +99,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
             .final_height = stored.height};
   }
 
+  void on_recovery_adopted(const SignedRecovery& recovery) override { host_.on_recovery_adopted(recovery); }
+
   void apply_recovery(const HaltRecovery& recovery, bool /*is_named*/) override {
     view_floor_ = recovery.view_floor;
     recovery_rank_ = recovery.lock.vote.rank;
@@ -107,8 +109,6 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     follower_.restore_state(recovery.view_floor, recovery.lock);
     schedule_update(0ms);
   }
-
-  bool may_hold_submissions() const override { return has_reported_recovery_; }
 
   NodeStatus get_status() const override {
     NodeStatus status;

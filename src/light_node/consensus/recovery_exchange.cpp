@@ -9,7 +9,7 @@ RecoveryExchange::RecoveryExchange(Dependencies dependencies)
       self_(dependencies_.chain->find_member(dependencies_.identity_key.get_public_key()).value()) {}
 
 void RecoveryExchange::add_member(NodeId peer) {
-  if (members_.try_emplace(peer).second && view_floor_ != 0) announce_recovery(peer);
+  if (members_.emplace(peer, 0).second && view_floor_ != 0) announce_recovery(peer);
 }
 
 void RecoveryExchange::remove_peer(NodeId peer) {
@@ -28,11 +28,6 @@ Status RecoveryExchange::handle_message(NodeId peer, const HaltMessage& message)
                     message);
 }
 
-bool RecoveryExchange::has_adopted_recovery(NodeId peer) const {
-  const auto member = members_.find(peer);
-  return (member == members_.end() ? 0 : member->second.announced_floor) >= view_floor_;
-}
-
 Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_survey) {
   const auto& [runtime, chain, identity_key, engine] = dependencies_;
   const Survey& survey = signed_survey.survey;
@@ -46,8 +41,6 @@ Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_s
   }
   if (survey.sequence > latest.survey.sequence && limiter.try_admit(runtime.scheduler.get_time())) {
     if (!process_id_) runtime.random.fill_bytes(process_id_.emplace().bytes);
-    is_surveyed_ = true;
-    reported_height_ = engine.get_consensus_state().final_height;
     latest = {.survey = survey, .signature = signed_survey.signature};
     latest.reports[self_] = encode_halt_message(
         sign_report(*chain, identity_key, {survey.nonce, self_, *process_id_, engine.get_consensus_state()}));
@@ -62,7 +55,7 @@ Status RecoveryExchange::handle_survey(NodeId peer, const SignedSurvey& signed_s
   }
   if (std::exchange(latest.is_forwarded, true)) return {};
   const SharedBytes message = encode_halt_message(signed_survey);
-  for (const auto& [member, link] : members_) {
+  for (const auto& [member, sent_floor] : members_) {
     if (member.role == NodeRole::validator) send_message(member, message);
   }
   return {};
@@ -83,9 +76,8 @@ Status RecoveryExchange::handle_report(const SignedReport& signed_report) {
 void RecoveryExchange::handle_announcement(NodeId peer, const RecoveryAnnouncement& announcement) {
   const auto member = members_.find(peer);
   if (member == members_.end()) return;
-  member->second.announced_floor = announcement.view_floor;
   if (announcement.view_floor > view_floor_) announce_recovery(peer);
-  if (announcement.view_floor < view_floor_ && std::exchange(member->second.sent_floor, view_floor_) != view_floor_) {
+  if (announcement.view_floor < view_floor_ && std::exchange(member->second, view_floor_) != view_floor_) {
     send_message(peer, recovery_message_);
   }
 }
@@ -95,21 +87,12 @@ Status RecoveryExchange::handle_recovery(NodeId peer, const SignedRecovery& sign
   const HaltRecovery& recovery = signed_recovery.recovery;
   if (recovery.lock.vote.epoch == chain->membership.epoch && recovery.view_floor > view_floor_) {
     PROOFLEDGER_RETURN_IF_ERROR(verify_signed_recovery(*chain, signed_recovery));
-    if (has_missed_recovery_) return {};
-    // Several drafts of one halt can all precede its first recovery.
-    const bool has_reported =
-        std::exchange(is_surveyed_, false) || reported_height_ == engine.get_consensus_state().final_height;
-    if (!has_reported && engine.may_hold_submissions()) {
-      has_missed_recovery_ = true;
-      runtime.logger.warn("this holder missed the recovery with view floor {}: restarting to drop its submissions",
-                          recovery.view_floor);
-      return {};
-    }
     view_floor_ = recovery.view_floor;
     recovery_message_ = encode_halt_message(signed_recovery);
     runtime.logger.info("governance has signed a recovery: view floor {}, lock at height {}", view_floor_,
                         recovery.locked_block.key.height);
-    for (const auto& [member, link] : members_) announce_recovery(member);
+    for (const auto& [member, sent_floor] : members_) announce_recovery(member);
+    engine.on_recovery_adopted(signed_recovery);
     engine.apply_recovery(recovery, process_id_ && std::ranges::binary_search(recovery.process_ids, *process_id_));
   }
   if (peer.role == NodeRole::client) announce_recovery(peer);

@@ -12,7 +12,7 @@ namespace proofledger {
 
 /// Carries the messages of a halt recovery during one epoch, on whatever links the node has: validators at home have no
 /// address, and a halted chain has no leader. Surveys go from a client through holders and relays to all validators,
-/// and reports return the same way. A signed recovery spreads in all directions. Nothing is stored on disk.
+/// and reports return the same way. A signed recovery spreads in all directions. This class stores nothing.
 class RecoveryExchange {
  public:
   struct Dependencies {
@@ -30,12 +30,6 @@ class RecoveryExchange {
   /// `peer` is a client or an added member.
   Status handle_message(NodeId peer, const HaltMessage& message);
 
-  /// Returns true if this process may hold submissions and was not surveyed for a recovery that it has received. Their
-  /// senders may have relied on blocks that the recovery replaced, so it adopts no recovery, and must restart.
-  bool has_missed_recovery() const { return has_missed_recovery_; }
-  /// Returns true unless this node has a recovery that `peer` has not announced on the current link.
-  bool has_adopted_recovery(NodeId peer) const;
-
  private:
   struct OpenSurvey {
     Survey survey;
@@ -45,12 +39,6 @@ class RecoveryExchange {
     /// Encoded, by their author.
     std::map<NodeId, SharedBytes> reports;
     bool is_forwarded = false;
-  };
-
-  struct MemberLink {
-    /// The view floor of the last recovery that was sent on the link.
-    View sent_floor = 0;
-    View announced_floor = 0;
   };
 
   struct SurveySigner {
@@ -69,12 +57,8 @@ class RecoveryExchange {
   const NodeId self_;
   /// Drawn for the first report.
   std::optional<Hash> process_id_;
-  /// This process has reported to a survey since it last adopted a recovery.
-  bool is_surveyed_ = false;
-  /// The final height of its last report.
-  std::optional<Height> reported_height_;
-  bool has_missed_recovery_ = false;
-  std::map<NodeId, MemberLink> members_;
+  /// With the view floor of the last recovery that was sent on the link.
+  std::map<NodeId, View> members_;
   /// Each signer displaces only its own surveys.
   std::map<PublicKey, SurveySigner> signers_;
   /// Of the adopted recovery; 0 without one.
