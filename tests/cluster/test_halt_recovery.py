@@ -65,6 +65,26 @@ class HaltRecoveryTest(ClusterTestCase):
                    lambda: cluster.fetch_node_status("producer-0")["finalized_height_age_ms"] > 2000)
         assert_failure("timeout", "apply", *copies, timeout=3)
 
+    def test_apply_succeeds_if_a_pending_change_then_ends_the_epoch(self):
+        cluster = self.workspace.start_cluster(producers=5)
+        key_file = cluster.directory / "governance.key"
+        change, recovery = self.get_path("change.json"), self.get_path("recovery.json")
+        public_key = run_command("key", "create", self.get_path("second.key"))["public_key"]
+        cluster.run_command("membership", "draft", change, add_governance_key=public_key)
+        cluster.run_command("membership", "sign", change, key_file=key_file)
+        for name in [f"validator-{index}" for index in range(3)]:
+            cluster.kill_node(name)
+            shutil.rmtree(cluster.get_node(name)["data_directory"])
+        submission = cluster.start_command("membership", "submit", change, timeout=250, **{"from": 0})
+        cluster.start(no_wait=True)
+        wait_for_diagnosis("stalled", ["voting_records_lost"], cluster=cluster.directory)
+        draft = cluster.run_command("recovery", "draft", recovery, key_file=key_file)
+        cluster.run_command("recovery", "sign", recovery, key_file=key_file, digest=draft["digest"])
+        # The command awaits this holder's answer, and gets the hand-over meanwhile.
+        cluster.kill_node("producer-4")
+        self.assertGreater(cluster.run_command("recovery", "apply", recovery)["finalized_height"], draft["lock_height"])
+        self.assertEqual((draft["epoch"], submission.wait_for_json()["epoch"]), (0, 1))
+
     def test_whole_cluster_is_restored_from_backups_of_its_holders(self):
         cluster = self.workspace.start_cluster()
         receipt = self.get_path("receipt.json")

@@ -162,14 +162,17 @@ std::optional<Status> RecoveryClient::find_application_result() const {
   const auto& [epoch, view_floor, on_done, answers] = *application_;
   const TimePoint now = runtime_.scheduler.get_time();
   const std::shared_ptr<const ChainContext> chain = epochs_.get_chain();
+  const bool is_confirmed = std::ranges::count(std::views::values(answers), view_floor) != 0;
   if (chain->membership.epoch > epoch) {
+    // A membership change that was pending during the halt ends the epoch as soon as the chain resumes.
+    if (is_confirmed) return Status();
     return make_error("recovery_outdated", "the recovery is for epoch {}, but the chain has reached epoch {}", epoch,
                       chain->membership.epoch);
   }
   if (answers.size() < count_members(chain->membership.producers) && now < request_time_ + answer_timeout) {
     return std::nullopt;
   }
-  if (std::ranges::count(std::views::values(answers), view_floor) != 0) return Status();
+  if (is_confirmed) return Status();
   for (const auto& [holder, announced_floor] : answers) {
     if (announced_floor < view_floor) continue;
     return make_error("recovery_outdated", "the recovery has view_floor {}, but {} has adopted one with {}", view_floor,
