@@ -153,6 +153,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [backup-check-link-cycles](backup-check-link-cycles.md): The backup's output check hung on link cycles, and missed a link
 - [backup-hid-corruption](backup-hid-corruption.md): A backup omitted corrupt files from its report
 - [backup-hid-missing-blocks](backup-hid-missing-blocks.md): A backup that lacked most blocks reported none missing
+- [backup-incomplete-during-handover](backup-incomplete-during-handover.md): A healthy holder's backup was incomplete if an epoch ended during it
 - [backup-inside-linked-store](backup-inside-linked-store.md): A backup could be written into a linked store
 - [backup-of-emptied-directory](backup-of-emptied-directory.md): A backup succeeded although its source was emptied meanwhile
 - [backup-of-unreadable-pruned-height](backup-of-unreadable-pruned-height.md): An unreadable `pruned-height` failed a whole backup
@@ -348,6 +349,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [ready-with-unread-corruption](ready-with-unread-corruption.md): Readiness ignored corruption that nobody had read
 - [receipt-without-three-copies](receipt-without-three-copies.md): A receipt for a block with one or two copies
 - [recovered-lock-without-proof](recovered-lock-without-proof.md): A recovery gave validators a lock without its proof
+- [recovery-apply-fails-after-handover](recovery-apply-fails-after-handover.md): `recovery apply` failed although it had resumed the chain
 - [recovery-apply-false-success](recovery-apply-false-success.md): Applying an earlier recovery reported success in a new halt
 - [recovery-without-witnesses](recovery-without-witnesses.md): A recovery without witnesses can replace unreported final blocks
 - [redemption-by-two-issuers](redemption-by-two-issuers.md): A redemption executed once for each issuer (partly open)

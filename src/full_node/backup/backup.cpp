@@ -7,6 +7,7 @@
 
 #include "backup/file_copy.hpp"
 #include "backup/file_scan.hpp"
+#include "chain/handover.hpp"
 #include "files/path_resolution.hpp"
 #include "history/block_segment.hpp"
 #include "history/block_store.hpp"
@@ -137,11 +138,24 @@ class BackupWriter {
     copy_segments("headers", ".headers", ".certificates");
     copy_other_files();
     copy_segments("blocks", ".offsets", ".blocks");
-    if (has_lost_replayed_segment()) return false;
+    if (has_lost_replayed_segment() || has_handover_above_headers()) return false;
     const bool is_pruned = copy_file(fs::path("headers") / pruned_height_file_name);
     if (is_pruned) copy_file(pruned_timestamps_file_name);
     return !is_pruned || snapshot_height_ == 0 ||
            read_stored_pruned_height(options_.output_directory / get_backup_path("headers")) < snapshot_height_;
+  }
+
+  /// Returns true if the pass has a hand-over above its last header, and the node has the missing headers by now.
+  bool has_handover_above_headers() const {
+    if (!current_paths_.contains(get_backup_path("handovers"))) return false;
+    const fs::path directory = options_.output_directory / backup_data_name;
+    Height handover_height = 0;
+    scan_copied_file(directory / "handovers", /*allows_truncated_end=*/true, [&](const Record& record) {
+      if (const auto handover = decode<Handover>(record.payload))
+        handover_height = std::max(handover_height, handover->finality.certificate.vote.justify_tip.height);
+    });
+    const Height source_height = scan_source_finality(options_.data_directory).value_or(StoredFinality()).header_height;
+    return read_last_header_height(directory) < handover_height && handover_height <= source_height;
   }
 
   /// Returns true if the pass lacks a block segment that a start from its snapshot replays, and the node has a newer
