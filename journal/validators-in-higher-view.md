@@ -19,3 +19,8 @@ in this state already stays there until the views pass it. Deleting its `voting-
 
 **Tests.** `ValidatorReconnectionTest.MinorityVotesAgainAfterAPartitionAndARestart`, `ReportedViewNeedsEnoughRequestsAndCountsOnce` and
 `VotingRecordTest.ViewRequestsAreKeptIfTheyFit`.
+
+**Still open.** A model tester of the operator's tools met that cost in 2 of 27 random sequences: the validator that stopped last for an upgrade had
+joined failed views. No signed request of those views survives, so only the two rejected designs would help. The upgrade steps now stop the producers first.
+`ValidatorThatAnEarlierVersionLeftInAHigherViewVotesAgain` is the expected failure. Its control, `ValidatorThatStoppedLastInAHigherViewVotesAgain`, now guards
+the fix: since holders acknowledge blocks, the partition of the first test halts both sides, and the views catch up by themselves.

@@ -1,6 +1,7 @@
 // Validators after an absence, a partition, a halt or the loss of their relays.
 
 #include "simulation/scenarios/loaded_cluster_test.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -9,6 +10,23 @@ class ValidatorReconnectionTest : public LoadedClusterTest {
  protected:
   ValidatorReconnectionTest() : LoadedClusterTest({.chain = {.validator_count = 7, .relay_indexes = {0, 1}}}) {
     cluster.start_load({.transactions_per_second = 2});
+  }
+
+  /// Returns the votes in a minute of a validator that stops after all others, and starts after the chain has resumed.
+  uint64_t count_votes_after_staggered_stop(const std::function<void(ClusterMember&)>& edit_disk) {
+    ClusterMember& validator = get_validator(0);
+    for (uint32_t index = 1; index < 7; ++index) get_validator(index).host.crash();
+    cluster.run_for(60s);
+    for (const ClusterMember& member : cluster.get_members()) member.host.crash();
+    edit_disk(validator);
+    for (ClusterMember& member : cluster.get_members()) {
+      if (&member != &validator) member.restart();
+    }
+    wait_for_progress(60s);
+    validator.restart();
+    cluster.run_for(60s);
+    wait_for_progress(5s);
+    return validator.get_number("votes_total");
   }
 };
 
@@ -37,6 +55,21 @@ TEST_F(ValidatorReconnectionTest, MinorityVotesAgainAfterAPartitionAndARestart) 
   const uint64_t vote_count = validator.get_number("votes_total");
   cluster.run_for(60s);
   EXPECT_GT(validator.get_number("votes_total"), vote_count);
+}
+
+TEST_F(ValidatorReconnectionTest, ValidatorThatStoppedLastInAHigherViewVotesAgain) {
+  EXPECT_GT(count_votes_after_staggered_stop([](ClusterMember&) {}), 0);
+}
+
+TEST_F(ValidatorReconnectionTest, ValidatorThatAnEarlierVersionLeftInAHigherViewVotesAgain) {
+  const uint64_t vote_count = count_votes_after_staggered_stop([&](ClusterMember& validator) {
+    const ChainContext& chain = cluster.get_chain();
+    const PublicKey& key = chain.get_identity_key(validator.host.get_id());
+    const auto file = VotingRecordFile::open(validator.host.get_file_system(), "/data", chain, key).value();
+    EXPECT_FALSE(file->get_view_requests().empty());
+    file->write_record(VotingRecord(file->get_loaded_record().value()), {});
+  });
+  expect_known_failure("a voting record of version 0.2.0 has no view requests", [&] { EXPECT_GT(vote_count, 0); });
 }
 
 TEST_F(ValidatorReconnectionTest, ReportedViewNeedsEnoughRequestsAndCountsOnce) {
