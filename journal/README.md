@@ -319,6 +319,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [outage-prolonged-restart](outage-prolonged-restart.md): An outage prolonged the next restart by a minute
 - [outage-redates-corrected-blocks](outage-redates-corrected-blocks.md): An outage redated blocks that corrected clocks stamped
 - [output-destroys-file](output-destroys-file.md): Outputs destroyed keys, tokens and earlier results
+- [output-file-is-standard-output](output-file-is-standard-output.md): An export to a redirected standard output lost its first rows
 - [output-path-through-dangling-link](output-path-through-dangling-link.md): `log_file` could name a derived file, and a token registry replaced a dangling link
 - [output-replaces-genesis](output-replaces-genesis.md): An output replaced the genesis, and an error was not valid JSON
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member

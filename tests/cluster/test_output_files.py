@@ -19,6 +19,20 @@ class OutputFileTest(ClusterTestCase):
         command = [BIN_DIRECTORY / "proofledger", *map(str, arguments), "--cluster", self.cluster.directory]
         self.assertNotEqual(subprocess.run(command, capture_output=True, preexec_fn=set_limits).returncode, 0)
 
+    def test_standard_output_that_is_a_file_keeps_all_its_content(self):
+        self.cluster.transfer(41, 42, "1.00", reference="first-entry")
+        arguments = [BIN_DIRECTORY / "proofledger", "wallet", "statement", "--cluster", self.cluster.directory,
+                     "--wallet", "41", "--csv", "/dev/stdout"]
+        rows = subprocess.run(arguments, check=True, capture_output=True, text=True).stdout.splitlines()[:2]
+        self.assertIn("first-entry", rows[1])
+        path = self.get_path("redirected.txt")
+        for mode, earlier_lines in [("w", []), ("a", ["earlier line"])]:
+            with self.subTest(mode=mode):
+                path.write_text("earlier line\n")
+                with path.open(mode) as file:
+                    subprocess.run(arguments, check=True, stdout=file)
+                self.assertEqual(path.read_text().splitlines()[:len(earlier_lines) + 2], earlier_lines + rows)
+
     def test_no_output_replaces_a_key_or_a_token(self):
         key_file, token_file, registry_file = (self.get_path(name) for name in ("key", "token", "registry"))
         run_command("key", "create", key_file)

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <fstream>
+#include <iostream>
 
 #include "net/host.hpp"
 
@@ -19,8 +20,7 @@ tl::unexpected<Error> make_write_error(const fs::path& path) {
   return make_error("file_unwritable", "cannot write {}: {}", path.string(), cause);
 }
 
-Status write_stream(const fs::path& path, const fs::path& reported_path, const ContentWriter& write_content) {
-  std::ofstream stream(path, std::ios::binary);
+Status write_stream(std::ostream&& stream, const fs::path& reported_path, const ContentWriter& write_content) {
   if (stream) PROOFLEDGER_RETURN_IF_ERROR(write_content(stream));
   if (stream.flush()) return {};
   return make_write_error(reported_path);
@@ -45,7 +45,7 @@ Status write_atomically(const fs::path& target, const ContentWriter& write_conte
   if (descriptor < 0) return make_write_error(target);
   Status status;
   try {
-    status = write_stream(temporary_path, target, write_content);
+    status = write_stream(std::ofstream(temporary_path, std::ios::binary), target, write_content);
     if (status && (::fsync(descriptor) != 0 || !publish(temporary_path.c_str()))) status = make_write_error(target);
     if (status) get_native_file_system().sync_directory(target.parent_path());
   } catch (const std::exception& error) {
@@ -67,9 +67,16 @@ bool is_empty_file(const fs::path& path) {
   return fs::file_size(path, ignored_error) == 0;
 }
 
+/// Opening that file again would give it a second offset, and the command's other output would overwrite the content.
+bool is_standard_output(const fs::path& path) {
+  std::error_code ignored_error;
+  return fs::equivalent(path, "/dev/stdout", ignored_error);
+}
+
 }  // namespace
 
 Status check_output_access(const fs::path& path) {
+  if (is_standard_output(path)) return {};
   const fs::file_status status = read_status(path);
   if (fs::is_other(status) || is_empty_file(path))
     return ::access(path.c_str(), W_OK) == 0 ? Status() : make_write_error(path);
@@ -80,9 +87,10 @@ Status check_output_access(const fs::path& path) {
 }
 
 Status write_output_file(const fs::path& path, const ContentWriter& write_content) {
+  if (is_standard_output(path)) return write_stream(std::ostream(std::cout.rdbuf()), path, write_content);
   const fs::file_status status = read_status(path);
   if (fs::is_other(status) || is_empty_file(path)) {
-    Status write_status = write_stream(path, path, write_content);
+    Status write_status = write_stream(std::ofstream(path, std::ios::binary), path, write_content);
     // A part of the content must not pass for the whole.
     std::error_code ignored_error;
     if (!write_status) fs::resize_file(path, 0, ignored_error);
