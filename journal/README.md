@@ -531,6 +531,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
 - [payout-sender-and-account-columns](payout-sender-and-account-columns.md): Columns of the payer and of the account were ignored
 - [payout-shifted-fields](payout-shifted-fields.md): `1,250/=` paid 1, and a short row paid its reference
+- [payout-signs-escaped-reference](payout-signs-escaped-reference.md): A reference that was copied from a results file was paid twice
 - [payout-skip-paid-cancels-other-payout](payout-skip-paid-cancels-other-payout.md): After a restore, `--skip-paid` cancels the rows of a concurrent payout
 - [payout-skip-paid-counts-earlier-period](payout-skip-paid-counts-earlier-period.md): `--skip-paid` counted last month's salaries
 - [payout-skip-paid-counts-earlier-retry](payout-skip-paid-counts-earlier-retry.md): `--skip-paid` counted January's retry for February

@@ -38,6 +38,20 @@ TEST(PayoutFile, HashesDependOnlyOnTheRows) {
   }
 }
 
+TEST(PayoutFile, RefusesAReferenceWithTheApostropheOfAnExport) {
+  const auto read_reference = [](const std::string& text) {
+    return read_text("recipient,amount,reference\n2,1.50," + text + "\n");
+  };
+  for (const char* text : {"'0012345", "'1234567890123456", "'=A1", "'-7", "'+44 20", "'@home", "'1e5"}) {
+    const Result<PayoutFile> file = read_reference(text);
+    ASSERT_FALSE(file) << text;
+    EXPECT_THAT(file.error().message, HasSubstr("apostrophe"));
+  }
+  for (const char* text : {"0012345", "'t Hooft", "'27 bonus", "'7012345", "'"})
+    EXPECT_TRUE(read_reference(text)) << text;
+  EXPECT_THAT(read_reference("'007").error().message, HasSubstr("27303037000000000000000000000000"));
+}
+
 TEST(PayoutFile, ThreeDecimalsNeedAnAmountThatShowsTheSeparator) {
   const Currency kwd{{'K', 'W', 'D'}, 3};
   EXPECT_EQ(read_text("recipient;amount\n1;1.234\n2;0.500\n", kwd).value().total_amount, 1734);

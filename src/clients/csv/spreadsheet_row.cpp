@@ -25,10 +25,14 @@ bool is_lossy_number(std::string_view field) {
   return is_lossy && std::from_chars(field.begin(), field.end(), value).ptr == field.end();
 }
 
+bool needs_apostrophe(std::string_view field) {
+  return starts_formula(field) || is_lossy_number(field);
+}
+
 void append_field(std::string& output, std::string_view field) {
   const bool needs_quotes = field.find_first_of(",;\t\r\n\"") != std::string_view::npos;
   if (needs_quotes) output += '"';
-  if (starts_formula(field) || is_lossy_number(field)) output += '\'';
+  if (needs_apostrophe(field)) output += '\'';
   if (!needs_quotes) {
     output += field;
     return;
@@ -43,6 +47,10 @@ void append_field(std::string& output, std::string_view field) {
 }
 
 }  // namespace
+
+bool is_escaped_field(std::string_view field) {
+  return field.starts_with('\'') && needs_apostrophe(field.substr(1));
+}
 
 void append_spreadsheet_row(std::string& output, std::initializer_list<std::string_view> fields) {
   const char* separator = "";

@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "base/hex.hpp"
 #include "csv/csv_reader.hpp"
+#include "csv/spreadsheet_row.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
@@ -55,6 +57,12 @@ Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk&
   if (!reference)
     return make_error(reference.error().code, "{}; correct it, or save the file as \"CSV UTF-8\"",
                       reference.error().message);
+  if (is_escaped_field(row.reference)) {
+    return make_error("reference_invalid",
+                      "reference {} starts with the apostrophe that an export adds for spreadsheets. Remove it or, if "
+                      "an earlier run of this file has signed it, write the reference as {}",
+                      quote_field(row.reference), format_hex(reference->bytes));
+  }
   chunk.texts.push_back(row.text);
   chunk.rows.push_back({row.line_number, {*recipient, amount->amount, *reference}, row.reference});
   return {};
