@@ -494,9 +494,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
 - [payout-continuation-checks](payout-continuation-checks.md): A continued payout did not check the funds, and a sorted, paid file was not recognized
-- [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): Open: `--cosigned-from-height` waits for two timeouts
+- [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): `--cosigned-from-height` waited for two timeouts
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
-- [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): Open: `--cosigned-from-height` fails on a lost block that is still indexed
+- [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): `--cosigned-from-height` failed on a lost block that was still indexed
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one

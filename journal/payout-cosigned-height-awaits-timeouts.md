@@ -1,4 +1,4 @@
-# Open: `--cosigned-from-height` waits for two timeouts
+# `--cosigned-from-height` waited for two timeouts
 
 **Found by** a model tester of the recovery and storage fixes, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** This is a regression of the [comparison with intact blocks](payout-cosigned-height-omits-intact-blocks.md), which queries the lost range on every run.
 
-**Not fixed.** No fix was attempted.
+**Fix.** The client repeats an `unavailable` statement until its query timeout. The command now reads lists of outcomes instead, whose scan takes each producer's first answer.
 
-**Test.** None yet.
+**Test.** `test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout`.

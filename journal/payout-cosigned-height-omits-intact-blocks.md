@@ -6,9 +6,13 @@
 
 **Cause.** The option started the whole search at its height.
 
-**Fix.** `fetch_available_legs` also reads the statement below that height, apart from the ranges that producers report as lost or pruned.
+**Failed attempt.** The statement was read below that height, apart from the range that its error named. That range spans all lost blocks. A model tester of the recovery
+and storage fixes showed on real processes that a leg in an intact block between two lost ones was still omitted.
 
-**Test.** `test_cosigned_leg_below_a_lost_block_is_compared` fails without the fix.
+**Fix.** `scan_available_outcomes` asks every producer for the wallet's outcomes, and omits only heights that none offers. Two must report them as lost, or all must have answered,
+so an unreachable archive or shard hides no leg.
 
-**Cost.** That part is not cached. An intact block between two lost ones is in the reported range, and is still omitted.
-A model tester of the recovery and storage fixes confirmed that on real processes: a dry run accepted the row of such a leg. It has no test yet.
+**Test.** `test_cosigned_leg_below_a_lost_block_is_compared` fails without a fix, and `test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout` with the failed attempt.
+`CosignedLegs.OmitsOnlyABlockThatIsLostOrThatEveryProducerLacks` covers the rule.
+
+**Cost.** That part is not cached. The option does not omit pruned blocks whose archives are unreachable.

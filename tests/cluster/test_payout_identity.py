@@ -165,10 +165,9 @@ class PayoutIdentityTest(PayoutTestCase):
         for (recipient, _, reference), marker in zip(rows, markers):
             ascii_file = self.write_rows([(recipient, 110, f"{reference}[v2]")])
             self.assert_error(self.run_payout(ascii_file, 1), "payout_similar", "revision")
-            self.start_payout(self.write_rows([(recipient, 110, reference + marker)])).wait_for_result()
-            received_amount = self.cluster.export_balances()[recipient] - self.initial_balances[recipient]
-            with expect_known_failure(f"U+{ord(marker[0]):04X} counts as a letter of the stem"):
-                self.assertEqual(received_amount, 100)
+            full_width_file = self.write_rows([(recipient, 110, reference + marker)])
+            self.assert_error(self.run_payout(full_width_file, 1), "payout_similar", "revision")
+        self.assert_paid_exactly(rows)
 
     def test_unnamed_file_with_two_edited_fields_in_every_row_is_refused(self):
         self.run_payout(self.write_rows(INVOICES))

@@ -1,6 +1,7 @@
 """Payouts on a chain whose first block is lost."""
 
 import re
+import time
 
 from api_client import sign_transactions
 from deal_case import make_old_exchange, post_transaction
@@ -60,11 +61,31 @@ class PayoutLostHistoryTest(LostBlockCase):
         arguments = "payout", file, "--cosigned-from-height", lost_height + 1
         # The lost block has no outcome of wallet 51.
         self.assertEqual(cluster.run_command(*arguments, "--from", 51)["paid_row_count"], 1)
-        report = cluster.start_command(*arguments, "--from", 50).wait_for_result()
-        if not report["ok"]:
-            self.assert_error(report, "unavailable", f"data at height {lost_height} is unavailable")
-        with expect_known_failure("the error of an indexed, unreadable block names no missing range"):
-            self.assertEqual(report.get("paid_row_count"), 1, report)
+        self.assertEqual(cluster.run_command(*arguments, "--from", 50)["paid_row_count"], 1)
+
+    def test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout(self):
+        cluster = self.workspace.start_cluster("two-lost-blocks", producers=5, validators=4,
+                                               set="producer.snapshot_interval_transactions=1000")
+        heights = []
+        for recipient in 10, 11, 12:
+            legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"],
+                             [(7, 8, "1"), (50, recipient, "5")])
+            cluster.run_command("transfer", legs=legs, reference=f"INV-{recipient}")
+            heights.append(int(cluster.transfer(20, 21, "1")["height"]))
+        self.lose_block(cluster, *heights[:2])
+        timeout_seconds = 30
+
+        def run_payout(recipient, **options):
+            file = write_csv(self.get_path("rows.csv"), ["recipient", "amount", "reference"],
+                             [(recipient, "5.00", f"INV-{recipient}")])
+            return cluster.run_command("payout", file, "--from", 50, cosigned_from_height=heights[1] + 1,
+                                       timeout=timeout_seconds, **options)
+
+        start_time = time.monotonic()
+        for recipient in 11, 10, 12:
+            self.assert_error(run_payout(recipient, expected_exit_code=1), "payout_similar", "cosigned")
+        self.assertEqual(run_payout(13)["paid_row_count"], 1)
+        self.assertLess(time.monotonic() - start_time, timeout_seconds)
 
     def assert_later_wallet_needs_no_option(self, cluster, file):
         key_file = self.get_path("payer.key")

@@ -121,5 +121,36 @@ TEST(CosignedLegs, RefusesAHistoryThatOnlyOneProducerServes) {
     EXPECT_EQ(count_found_legs({Role::omits_leg, Role::has_pruned, role}, 1s), "answer_unconfirmed");
 }
 
+/// Returns the number of legs in block 1, or the error code. Each producer gives one answer to every query for them.
+std::string count_available_legs(const std::array<Answer, 4>& answers, Duration timeout = 60s) {
+  std::array producers{LoopbackProducer(2, 0), LoopbackProducer(2, 1), LoopbackProducer(2, 2), LoopbackProducer(2, 3)};
+  ClientOptions options;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    options.producer_addresses.push_back(producers[index].get_address());
+    producers[index].run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) {
+      behavior.find_answer = [answer = answers[index]](const Query& query) {
+        return std::holds_alternative<OutcomesQuery>(query) ? std::optional(answer) : std::nullopt;
+      };
+    });
+  }
+  const std::unique_ptr<Client> client = Client::create(TestChain().get_shared_context(), options).value();
+  Wallet wallet(*client, 0, std::nullopt, timeout);
+  const Result<std::vector<PaidTransfer>> legs = fetch_available_legs(wallet, 1, 2);
+  return legs ? std::to_string(legs->size()) : std::string(legs.error().code.get_name());
+}
+
+TEST(CosignedLegs, OmitsOnlyABlockThatIsLostOrThatEveryProducerLacks) {
+  const QueryError lost{"unavailable", "the query needs blocks from height 1 to 1, of which some are lost", true};
+  const QueryError unreadable{"unavailable", "data at height 1 is unavailable here: corrupt", true};
+  const QueryError pruned{"pruned", "this producer has pruned the heights up to 1", true};
+  const QueryError lagging{"index_lagging", "the index is at height 0", true};
+  EXPECT_EQ(count_available_legs({unreadable, unreadable, lost, pruned}), "0");
+  EXPECT_EQ(count_available_legs({lost, lost, lost, lagging}, 2s), "0");
+  EXPECT_EQ(count_available_legs({lost, lost, lost, answer_outcomes(Role::honest, {.last_height = 1}, 0)}), "1");
+  EXPECT_EQ(count_available_legs({unreadable, unreadable, unreadable, lagging}, 2s), "answer_unconfirmed");
+  EXPECT_EQ(count_available_legs({pruned, pruned, pruned, lagging}, 2s), "answer_unconfirmed");
+  EXPECT_EQ(count_available_legs({lost, lost, lost, OutcomesAnswer{.next_position = {1, 1}}}), "answer_unconfirmed");
+}
+
 }  // namespace
 }  // namespace proofledger

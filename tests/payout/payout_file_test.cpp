@@ -552,6 +552,22 @@ TEST(PayoutFile, FurtherTextDoesNotHideASplitAmount) {
   }
 }
 
+TEST(PayoutFile, PunctuationDoesNotHideASplitAmount) {
+  const auto format_file = [](const char* fields) { return fmt::format("recipient,amount,note\n7,{}", fields); };
+  for (const char* fields : {"12,50 EUR-Miete", "12,50EUR-Miete", "12,50 Euro\u2013Miete", "12,50 €-Miete",
+                             "12,50 EUR. Danke", "12,50 USD_2027", "12,50€2027"})
+    expect_refusals("amount_invalid", {format_file(fields).c_str()});
+  for (const char* fields : {"1,250 #1002", "1,250 - 2 invoices", "1,250 / 2 months", "1,250 @ 5%", "1,250 [1002]"}) {
+    expect_refusals("amount_invalid", {format_file(fields).c_str()});
+    expect_refusals("ok", {format_file(fields).c_str()}, {.has_integer_amounts = true});
+  }
+  for (const char* fields :
+       {"12.00,50 EUR-Miete", "1.00,250 #1002", "800,12 #1002", "800,12-PHP-001", "800,123 / 2027", "800,100 - 200",
+        "800,100 % paid", "800,2 T-Shirts", "800,2 K-Mart cards", "800,12 Ft. Myers Road", "800,15 Mar. 2027",
+        "800,2 $50 vouchers", "800,3 all-day passes", "800,2 top-ups", "800,12 M.G. Road"})
+    expect_refusals("ok", {format_file(fields).c_str()});
+}
+
 TEST(PayoutFile, AcceptsADateAddressOrIdentifierAfterAnIntegerAmount) {
   for (const char* note : {"15 Mar 2027", "1.-15. Jan", "15.01.2027", "123.45.67", "12 St John Street",
                            "250 Park Avenue", "12 N Main St", "12 S Main St", "2 x 5 m cable", "5 m cable", "1 of 3",
@@ -608,7 +624,8 @@ TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
 
 TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
   for (const char* text : {"recipient,amount,note\n7,1,250 Per Month", "recipient,amount,note\n7,12,50 net",
-                           "recipient,amount,reference\n7,1,250\n8,800,1002", "recipient;amount;reference\n8;1002"}) {
+                           "recipient,amount,note\n7,1,250 2027-01", "recipient,amount,reference\n7,1,250\n8,800,1002",
+                           "recipient;amount;reference\n8;1002"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
   }

@@ -65,17 +65,65 @@ TEST(ReferenceRevision, AnotherMarkerReplacesThatOfAHashedReference) {
   EXPECT_TRUE(is_revision("Invoice 2027-000123 v1 corrected", "Invoice 2027-000123 v2 corrected"));
   EXPECT_TRUE(is_revision("Invoice 2027-000123 rev a", "Invoice 2027-000123 Rev B"));
   EXPECT_TRUE(is_revision("Invoice 2027-000123 Rev A", "Invoice 2027-000123 rev b"));
-  const bool is_refused = is_revision("Invoice 2027-000123 v2", "Corrected Invoice 2027-000123");
-  expect_known_failure("a hash has no stem", [&] { EXPECT_TRUE(is_refused); });
+  EXPECT_TRUE(is_revision("Invoice 2027-000123 v2", "Corrected Invoice 2027-000123"));
+  for (const char* paid_pattern : {"{} v2", "{}-v3", "{} Rev 1", "{} (corrected)", "Corrected {}", "Revised: {}"}) {
+    const std::string paid = fmt::format(fmt::runtime(paid_pattern), "Invoice 2027-000123");
+    for (const char* pattern : marked_patterns) {
+      const std::string row = fmt::format(fmt::runtime(pattern), "Invoice 2027-000123");
+      EXPECT_EQ(is_revision(paid, row), paid != row) << paid << ", " << row;
+      EXPECT_FALSE(is_revision(paid, fmt::format(fmt::runtime(pattern), "Invoice 2027-000124"))) << pattern;
+    }
+  }
+}
+
+TEST(ReferenceRevision, FindsAnUncommonOrRemovedMarkerOfAHashedReference) {
+  for (const auto& [paid, row] : {std::pair("Invoice 2027-0123 [fix 2]", "Corrected Invoice 2027-0123"),
+                                  {"Invoice 2027-0123 v2", "Invoice 2027-0123"}}) {
+    SCOPED_TRACE(row);
+    const bool is_refused = is_revision(paid, row);
+    expect_known_failure("a hash has no stem", [&] { EXPECT_TRUE(is_refused); });
+  }
 }
 
 TEST(ReferenceRevision, FindsTheOriginalOfALeadingOrMinorVersion) {
-  for (const auto& [paid, row] :
-       {std::pair("1", "Rev 1-b"), {"INV-1", "v2 INV-1"}, {"Invoice 2027-0123 v1.1", "Invoice 2027-0123 v1.2"}}) {
-    SCOPED_TRACE(row);
-    const bool is_refused = is_revision(paid, row);
-    expect_known_failure("the row does not look up the paid reference", [&] { EXPECT_TRUE(is_refused); });
+  for (const auto& [paid, row] : {std::pair("1", "Rev 1-b"),
+                                  {"INV-1", "v2 INV-1"},
+                                  {"Invoice 2027-0123 v1.1", "Invoice 2027-0123 v1.2"},
+                                  {"1001", "v2 1001"},
+                                  {"INV-1", "Rev. 2: INV-1"},
+                                  {"INV-1", "v1.1 INV-1"},
+                                  {"v2 INV-1", "v3 INV-1"},
+                                  {"Invoice 2027-0123", "[V2] Invoice 2027-0123"},
+                                  {"Invoice 2027-0123 v1", "Invoice 2027-0123 v1.1"},
+                                  {"Invoice 2027-0123 v1.3", "Invoice 2027-0123 v2.0"},
+                                  {"Invoice 2027-0123 v1.3", "Invoice 2027-0123 v2"}}) {
+    EXPECT_TRUE(is_revision(paid, row)) << paid << ", " << row;
   }
+}
+
+TEST(ReferenceRevision, LeadingSerialNumberOrWeekIsNoVersion) {
+  for (const auto& [paid, row] : {std::pair("V01-2027", "V02-2027"),
+                                  {"v1 lön", "v2 lön"},
+                                  {"Rev 01 2027", "Rev 02 2027"},
+                                  {"V12 Jan 2027", "V12 Feb 2027"},
+                                  {"INV-1", "v2 INV-2"}})
+    EXPECT_FALSE(is_revision(paid, row)) << row;
+  EXPECT_FALSE(is_revision("V1 Rent 2027", "V2 Rent 2027", 2));
+  EXPECT_EQ(count_matches({{1, "v1 lön 2027"}, {2, "v1 lön 2027"}}, {{1, "v2 lön 2027"}, {2, "v2 lön 2027"}}), 0);
+}
+
+TEST(ReferenceRevision, AnyUnicodePunctuationSeparatesAMarker) {
+  for (const std::string original : {"1001", "給与", "請求書2027-000123"}) {
+    for (const char* marker : {"：v2", "［v2］", "＿v2", "・v2", "〔v2〕", "｜v2", "～v2", "･v2", "«v2»", "·v2", "،v2"})
+      EXPECT_TRUE(is_revision(original, original + marker)) << original << marker;
+    EXPECT_TRUE(is_revision(original, "Corrected：" + original)) << original;
+  }
+  for (const auto& [paid, row] : {std::pair("給与：１月", "給与：２月"),
+                                  {"1・11", "11・1"},
+                                  {"給与＿Ａ", "給与＿Ｂ"},
+                                  {"ビル", "ビール"},
+                                  {"佐木", "佐々木"}})
+    EXPECT_FALSE(is_revision(paid, row)) << row;
 }
 
 TEST(ReferenceRevision, FindsAMarkerInFullWidthPunctuation) {

@@ -26,29 +26,6 @@ EntryVisitor make_leg_collector(AccountId account_id, std::vector<PaidTransfer>&
   };
 }
 
-/// Visits the statement outside the ranges that the producers report as lost or pruned.
-Status scan_available_entries(Wallet& wallet, Height first_height, Height last_height, const EntryVisitor& visit) {
-  std::vector<std::pair<Height, Height>> ranges{{first_height, last_height}};
-  while (!ranges.empty()) {
-    const auto [first, last] = ranges.back();
-    ranges.pop_back();
-    Status status = wallet.scan_statement(first, last, visit);
-    if (status) continue;
-    const std::optional<MissingRange> gap = parse_missing_range(status.error());
-    if (gap && gap->first_height > last) {
-      // A statement also needs the later blocks, unlike a list of outcomes.
-      PROOFLEDGER_RETURN_IF_ERROR(scan_confirmed_outcomes(wallet.get_client(), wallet.get_id(), first, last,
-                                                          wallet.get_timeout(),
-                                                          [&](uint32_t, const OutcomeEntry& entry) { visit(entry); }));
-      continue;
-    }
-    if (!gap || std::max(first, gap->first_height) > std::min(last, gap->last_height)) return status;
-    if (gap->first_height > first) ranges.emplace_back(first, gap->first_height - 1);
-    if (gap->last_height < last) ranges.emplace_back(gap->last_height + 1, last);
-  }
-  return {};
-}
-
 /// Visits the entries that any producer lists. Omits lost blocks only if two producers list a later opening.
 Status scan_entries(Wallet& wallet, Height first_height, Height last_height, const EntryVisitor& visit) {
   Status gap_status;
@@ -95,8 +72,10 @@ Result<std::vector<PaidTransfer>> fetch_available_legs(Wallet& wallet, Height fi
   std::vector<PaidTransfer> legs;
   first_height = std::max<Height>(first_height, 1);
   if (first_height < end_height) {
-    PROOFLEDGER_RETURN_IF_ERROR(
-        scan_available_entries(wallet, first_height, end_height - 1, make_leg_collector(wallet.get_id(), legs)));
+    const EntryVisitor visit = make_leg_collector(wallet.get_id(), legs);
+    PROOFLEDGER_RETURN_IF_ERROR(scan_available_outcomes(wallet.get_client(), wallet.get_id(), first_height,
+                                                        end_height - 1, wallet.get_timeout(),
+                                                        [&](uint32_t, const OutcomeEntry& entry) { visit(entry); }));
   }
   return legs;
 }

@@ -20,6 +20,15 @@ constexpr Duration retry_delay = 100ms;
 /// After it, all producers are asked, and two pages suffice even if they have different ends.
 constexpr Duration agreement_timeout = 1500ms;
 
+/// Which ranges a scan omits.
+enum class GapPolicy : uint8_t {
+  none,
+  /// Those that producers report as lost or pruned, and no two serve.
+  unconfirmed,
+  /// Those of find_unavailable_gap_end().
+  unavailable,
+};
+
 /// The producers' answers to one query. A producer is in at most one map.
 struct PageResults {
   /// Only those that advance the position.
@@ -49,6 +58,7 @@ struct Responses {
   std::mutex mutex;
   std::condition_variable has_changed;
   PageResults results;
+  GapPolicy gap_policy = GapPolicy::none;
   /// The producers that are not asked again: their query is pending, has a page, or has failed for a lasting cause.
   std::set<uint32_t> asked_indexes;
   /// The producers for which a query has ended, also by a timeout.
@@ -79,7 +89,8 @@ struct Responses {
       return;
     }
     last_error = error.message;
-    const std::optional<MissingRange> range = parse_first_missing_range(error);
+    std::optional<MissingRange> range = parse_first_missing_range(error);
+    if (!range && gap_policy == GapPolicy::unavailable) range = parse_unreadable_block(error);
     if (range && range->first_height <= query.last_height && range->last_height >= query.first_position.height)
       results.missing_ranges.insert_or_assign(producer_index, *range);
     if (error.code == "forbidden") {
@@ -119,6 +130,27 @@ MissingRange choose_gap(const PageResults& results, const OutcomesQuery& query) 
   return gap;
 }
 
+/// Returns the last height of the shortest of results.missing_ranges, which must all contain the start of `query`.
+/// Fails if a page ends within that range, or if a producer has not answered and fewer than two have lost the range.
+Result<Height> find_unavailable_gap_end(const PageResults& results, const OutcomesQuery& query,
+                                        uint32_t producer_count) {
+  const auto ranges = std::views::values(results.missing_ranges);
+  const MissingRange gap = std::ranges::min(ranges, {}, &MissingRange::last_height);
+  const Height last_height = std::min(gap.last_height, query.last_height.value());
+  const bool has_partial_page = std::ranges::any_of(std::views::values(results.pages), [&](const OutcomesAnswer& page) {
+    return page.next_position.height <= last_height;
+  });
+  if (has_partial_page) return tl::unexpected(make_unconfirmed_error(query, gap.error.message));
+  const auto loss_count = std::ranges::count_if(ranges, [](const MissingRange& range) {
+    return range.error.code == "unavailable" && parse_missing_range(range.error);
+  });
+  const size_t answer_count = results.pages.size() + results.missing_ranges.size();
+  if (loss_count >= 2 || answer_count == producer_count) return last_height;
+  return tl::unexpected(make_unconfirmed_error(
+      query, fmt::format("{}; only {} of {} producers and archives answered, so the block does not count as lost",
+                         gap.error.message, answer_count, producer_count)));
+}
+
 /// Returns the ends of `pages` in descending order. Two producers have covered the range up to the second.
 std::vector<OutcomePosition> list_page_ends(const Pages& pages) {
   std::vector<OutcomePosition> ends;
@@ -127,14 +159,15 @@ std::vector<OutcomePosition> list_page_ends(const Pages& pages) {
   return ends;
 }
 
-/// Returns at least two pages or, with `accepts_gaps`, a missing range. Asks the producers of `previous_pages` first.
+/// Returns at least two pages or, with a `gap_policy`, a missing range. Asks the producers of `previous_pages` first.
 /// A gap does not wait again for `silent_indexes`.
 Result<PageResults> fetch_pages(Client& client, const OutcomesQuery& query, const Pages& previous_pages,
-                                Duration timeout, bool accepts_gaps, const std::set<uint32_t>& silent_indexes) {
+                                Duration timeout, GapPolicy gap_policy, const std::set<uint32_t>& silent_indexes) {
   const uint32_t producer_count = client.get_epochs().get_chain()->get_member_count(NodeRole::producer);
   const Clock::time_point start_time = Clock::now();
   const auto responses = std::make_shared<Responses>();
   std::unique_lock lock(responses->mutex);
+  responses->gap_policy = gap_policy;
   const PageResults& results = responses->results;
   while (true) {
     const auto age = Clock::now() - start_time;
@@ -150,7 +183,7 @@ Result<PageResults> fetch_pages(Client& client, const OutcomesQuery& query, cons
       return responses->completed_indexes.contains(index) || silent_indexes.contains(index);
     });
     // A silent producer may take a quarter of `timeout`, so that the rest remains for the heights above the gap.
-    if (accepts_gaps && ends.size() < 2 && results.missing_ranges.size() >= (is_complete ? 1 : 2) &&
+    if (gap_policy != GapPolicy::none && ends.size() < 2 && results.missing_ranges.size() >= (is_complete ? 1 : 2) &&
         (awaits_only_silent || age >= timeout / 4 ||
          (age >= agreement_timeout && results.list_prefix_ends(query).size() >= 2))) {
       return results;
@@ -172,11 +205,9 @@ Result<PageResults> fetch_pages(Client& client, const OutcomesQuery& query, cons
   }
 }
 
-}  // namespace
-
-Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height,
-                               Duration timeout, const OutcomeVisitor& visit, std::optional<Clock::time_point> deadline,
-                               const GapVisitor& visit_gap) {
+Status scan_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height, Duration timeout,
+                     const OutcomeVisitor& visit, std::optional<Clock::time_point> deadline, GapPolicy gap_policy,
+                     const GapVisitor& visit_gap) {
   OutcomesQuery query{.first_position = {std::max<Height>(first_height, 1), 0},
                       .last_height = last_height,
                       .account_id = account_id,
@@ -189,34 +220,54 @@ Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height firs
       return make_error("timeout", "the timeout ended at height {} of {}", query.first_position.height, last_height);
     }
     if (query.first_position.height > query.last_height) query.last_height = last_height;
-    Result<PageResults> results =
-        fetch_pages(client, query, previous_pages, timeout, visit_gap != nullptr, silent_indexes);
+    Result<PageResults> results = fetch_pages(client, query, previous_pages, timeout, gap_policy, silent_indexes);
     PROOFLEDGER_RETURN_IF_ERROR(results);
     std::erase_if(silent_indexes, [&](uint32_t index) { return results->has_answer(index); });
     for (const auto& [producer_index, page] : results->pages) {
       for (const OutcomeEntry& entry : page.entries) visit(producer_index, entry);
       query.entry_count_max = choose_next_page_size(query.entry_count_max, page.entries.size());
     }
+    const auto skip_gap = [&](Height last_gap_height) {
+      for (uint32_t index = 0; index < producer_count; ++index) {
+        if (!results->has_answer(index)) silent_indexes.insert(index);
+      }
+      query.first_position = {last_gap_height + 1, 0};
+    };
     const std::vector<Height> prefix_ends = results->list_prefix_ends(query);
     if (results->pages.size() >= 2) {
       query.first_position = std::min(list_page_ends(results->pages).at(1), {query.last_height.value() + 1, 0});
     } else if (prefix_ends.size() >= 2 ||
-               (!prefix_ends.empty() && results->pages.empty() && results->missing_ranges.size() <= 2)) {
-      // One producer's prefix does not count against two reports of a gap, or it could make each query cover one block.
+               (!prefix_ends.empty() && results->pages.empty() &&
+                (results->missing_ranges.size() <= 2 || gap_policy == GapPolicy::unavailable))) {
+      // With GapPolicy::unconfirmed, one producer's prefix does not count against two reports of a gap, or it could
+      // make each query cover one block.
       query.last_height = prefix_ends[std::min<size_t>(1, prefix_ends.size() - 1)];
+    } else if (gap_policy == GapPolicy::unavailable) {
+      PROOFLEDGER_RETURN_IF_ERROR(find_unavailable_gap_end(*results, query, producer_count).map(skip_gap));
     } else {
       const MissingRange gap = choose_gap(*results, query);
       const bool is_retryable = gap.error.code != "unavailable" &&
                                 results->missing_ranges.size() + results->unknown_count + 2 <= producer_count;
       visit_gap({query.first_position.height, gap.last_height, gap.error, is_retryable});
-      for (uint32_t index = 0; index < producer_count; ++index) {
-        if (!results->has_answer(index)) silent_indexes.insert(index);
-      }
-      query.first_position = {gap.last_height + 1, 0};
+      skip_gap(gap.last_height);
     }
     previous_pages = results->pages.size() >= 2 ? std::move(results->pages) : Pages();
   }
   return {};
+}
+
+}  // namespace
+
+Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height,
+                               Duration timeout, const OutcomeVisitor& visit, std::optional<Clock::time_point> deadline,
+                               const GapVisitor& visit_gap) {
+  return scan_outcomes(client, account_id, first_height, last_height, timeout, visit, deadline,
+                       visit_gap ? GapPolicy::unconfirmed : GapPolicy::none, visit_gap);
+}
+
+Status scan_available_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height,
+                               Duration timeout, const OutcomeVisitor& visit) {
+  return scan_outcomes(client, account_id, first_height, last_height, timeout, visit, {}, GapPolicy::unavailable, {});
 }
 
 }  // namespace proofledger

@@ -28,4 +28,9 @@ Status scan_confirmed_outcomes(Client& client, AccountId account_id, Height firs
                                std::optional<std::chrono::steady_clock::time_point> deadline = {},
                                const GapVisitor& visit_gap = {});
 
+/// Like scan_confirmed_outcomes(), but omits a range that no producer offers, if two report it as lost or all have
+/// answered. Fails with "answer_unconfirmed" instead of omitting any other outcome.
+Status scan_available_outcomes(Client& client, AccountId account_id, Height first_height, Height last_height,
+                               Duration timeout, const OutcomeVisitor& visit);
+
 }  // namespace proofledger

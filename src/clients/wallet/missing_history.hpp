@@ -34,6 +34,14 @@ inline std::optional<MissingRange> parse_first_missing_range(const Error& error)
   return MissingRange{std::stoull(match[1]), std::stoull(match[2]), error};
 }
 
+/// Returns the height of an indexed block that a producer cannot read. Another producer may still have it.
+inline std::optional<MissingRange> parse_unreadable_block(const Error& error) {
+  static const std::regex pattern(R"(data at height (\d{1,18}) is unavailable here)");
+  std::smatch match;
+  if (error.code != "unavailable" || !std::regex_search(error.message, match, pattern)) return std::nullopt;
+  return MissingRange{std::stoull(match[1]), std::stoull(match[1]), error};
+}
+
 inline std::optional<Height> parse_last_missing_height(const Error& error) {
   const std::optional<MissingRange> range = parse_missing_range(error);
   return range ? std::optional(range->last_height) : std::nullopt;
