@@ -328,7 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version are paid again
 - [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
 - [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
-- [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Open: some split amounts are still paid in part
+- [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Punctuation hid a split amount
 - [payout-split-amount-before-remark](payout-split-amount-before-remark.md): Further text hid a split amount with decimals or a unit
 - [payout-split-cleared-by-unrelated-row](payout-split-cleared-by-unrelated-row.md): An unrelated note cleared a split amount
 - [payout-stem-regressions](payout-stem-regressions.md): Comparing stems paid revisions that had been refused

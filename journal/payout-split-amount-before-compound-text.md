@@ -1,4 +1,4 @@
-# Open: some split amounts are still paid in part
+# Punctuation hid a split amount
 
 **Found by** a model tester of the lock proofs, on real processes, in two of two runs.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The [check for a split amount](payout-split-amount-before-remark.md) takes the second field of these forms for an ordinary note.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A currency before a hyphen or an underscore, and a symbol that adjoins the number, are units. After a thousands group and a space, any punctuation starts a remark,
+except a percent sign and the separator of a range such as `100 - 200`.
 
-**Test.** None yet.
+**Test.** `PunctuationDoesNotHideASplitAmount` fails without the fix, and covers ordinary notes too.
+
+**Cost.** `800,10 Euro-Paletten` needs decimals in its amount, and `800,250 #4` needs them or `--integer-amounts`.
+
+**Open.** `1,250 2027-01` has the form of an amount and a telephone number. `RefusesAMalformedRowThatEqualsAnOrdinaryOne` has the expected failure.

@@ -60,11 +60,23 @@ bool starts_with_unit(std::u32string_view suffix) {
   return false;
 }
 
-/// Returns true for " + 19% VAT", " (2 invoices)" and " INV-5".
+/// Returns true for " EUR-Miete", "EUR_2027" and "€2027", but not for "-PHP-1", "cad-4f0" or " $50 vouchers".
+bool starts_with_compound_unit(std::u32string_view suffix) {
+  if (u_charType(static_cast<UChar32>(suffix.front())) == U_CURRENCY_SYMBOL) return true;
+  const std::u32string_view word = suffix.substr(0, suffix.find_first_of(U"_-\u2010\u2011\u2013\u2014"));
+  if (word.empty() || word == suffix || word.find_first_of(U"0123456789") != std::u32string_view::npos) return false;
+  return (is_space(word.front()) || std::ranges::all_of(word, is_upper_case)) &&
+         is_unit_name(boost::locale::conv::utf_to_utf<char>(std::u32string(word)));
+}
+
+/// Returns true for " + 19% VAT", " (2 invoices)", " INV-5" and " #1002", but not for " %", " - 200" or " / 2027".
 bool starts_with_remark(std::u32string_view suffix) {
   const size_t offset = suffix.find_first_not_of(spaces);
-  return offset != std::u32string_view::npos &&
-         (suffix[offset] == U'+' || suffix[offset] == U'(' || (offset > 0 && is_letter(suffix[offset])));
+  if (offset == std::u32string_view::npos) return false;
+  if (suffix[offset] == U'+' || suffix[offset] == U'(') return true;
+  if (offset == 0 || suffix.find_first_of(U"0123456789%") == offset) return false;
+  return terminator_characters.find(suffix[offset]) == std::u32string_view::npos ||
+         std::ranges::any_of(suffix, is_letter);
 }
 
 }  // namespace
@@ -84,7 +96,8 @@ SuffixKind classify_suffix(std::string_view suffix, bool follows_group) {
     return suffix.find_first_not_of(".*") == std::string_view::npos ? SuffixKind::ordinal : SuffixKind::unit;
   std::erase_if(marks, is_space);
   const bool has_terminator = marks.size() >= 2 && (marks[0] == U'.' || marks[0] == U'/');
-  if ((follows_group && has_terminator) || starts_with_unit(text)) return SuffixKind::unit;
+  if ((follows_group && has_terminator) || starts_with_unit(text) || starts_with_compound_unit(text))
+    return SuffixKind::unit;
   // A further number before any word is part of the value, as in "1.-15. Jan" or "5 000".
   const bool continues_number =
       text.find_first_of(U"0123456789") < static_cast<size_t>(std::ranges::find_if(text, is_letter) - text.begin());
