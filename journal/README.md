@@ -325,7 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
-- [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version are paid again
+- [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version were paid again
 - [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
 - [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time
 - [payout-split-amount-before-compound-text](payout-split-amount-before-compound-text.md): Punctuation hid a split amount
@@ -525,7 +525,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
 - [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): Open: a disconnection can fail a payout under a small query quota
 - [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
-- [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Open: some full-width separators still hide a revision marker
+- [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Further full-width separators hid a revision marker
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost

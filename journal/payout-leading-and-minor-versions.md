@@ -1,4 +1,4 @@
-# Revisions with a leading or minor version are paid again
+# Revisions with a leading or minor version were paid again
 
 **Found by** a model, during the work on [reference stems](payout-stem-regressions.md).
 
@@ -6,4 +6,6 @@
 
 **Cause.** `v2` is a marker only at the end. `Rev 1-b` does not look up the stem `1`. The ledger has only the hash of a long reference, and a row does not enumerate lower minor versions.
 
-**Open.** No fix has been tried. `--amend` avoids the second payment. `FindsTheOriginalOfALeadingOrMinorVersion` has the expected failures.
+**Fix.** A row looks up all three. A leading version stays in the stem, and counts only for the same recipient, because `V02-2027` and `V2 Rent 2027` may start with a serial number.
+
+**Test.** `FindsTheOriginalOfALeadingOrMinorVersion` fails without the fix. `LeadingSerialNumberOrWeekIsNoVersion` covers ordinary references.

@@ -1,4 +1,4 @@
-# Open: some full-width separators still hide a revision marker
+# Further full-width separators hid a revision marker
 
 **Found by** a model tester of the lock proofs, on real processes.
 
@@ -7,6 +7,8 @@
 **Cause.** The [earlier fix](payout-full-width-punctuation.md) added only U+3000 to U+3002, U+3008 to U+3011 and U+FF01 to U+FF0F to `get_separator_size`.
 Other full-width punctuation counts as letters of the stem.
 
-**Not fixed.** No fix was attempted. Give `--amend`.
+**Fix.** ICU's categories replace the list: all punctuation, spaces and full-width symbols are separators. The checksum of the cached fingerprints covers the Unicode version.
 
-**Test.** `test_revision_marker_after_any_full_width_separator_is_refused` is expected to fail for each of five separators.
+**Test.** `AnyUnicodePunctuationSeparatesAMarker` fails without the fix. `test_revision_marker_after_any_full_width_separator_is_refused` was an expected failure.
+
+**Cost.** The fingerprints are fetched again after a change of the Unicode version.

@@ -464,6 +464,8 @@ MUTATIONS = [
     Mutation("split-with-compound-unit", "src/clients/csv/amount_suffix.cpp", "starts_with_compound_unit(text)",
              "(starts_with_compound_unit(text) && false)",
              [Test("payout_tests", "PayoutFile.PunctuationDoesNotHideASplitAmount")]),
+    Mutation("revision-ignores-unicode-punctuation", "src/clients/payout/reference_revision.cpp", "U_GC_P_MASK | ", "",
+             [Test("payout_tests", "ReferenceRevision.AnyUnicodePunctuationSeparatesAMarker")]),
     Mutation("name-ignores-numerals-of-words", "src/clients/payout/payout_name.cpp", "return has_words ?",
              "return has_words && false ?",
              [Test("payout_tests", "PayoutNameTest.IgnoresASeparatorBesideAWordWithANumeralCharacter")]),

@@ -1,5 +1,7 @@
 #include "payout/fingerprint_cache.hpp"
 
+#include <unicode/uchar.h>
+
 #include "base/hex.hpp"
 #include "files/text_file.hpp"
 #include "payout/anchored_file.hpp"
@@ -10,7 +12,8 @@
 namespace proofledger {
 namespace {
 
-constexpr HashDomain segment_domain("proofledger fingerprints 4");
+/// The stem of a reference depends on the Unicode categories of its characters.
+constexpr HashDomain segment_domain("proofledger fingerprints 5 " U_UNICODE_VERSION);
 constexpr size_t segment_fingerprint_count = size_t{1} << 16;
 constexpr size_t small_segment_size_max = segment_fingerprint_count * sizeof(Fingerprint) / 4;
 constexpr size_t small_segment_count_max = 16;

@@ -1,7 +1,10 @@
 #include "payout/reference_revision.hpp"
 
+#include <unicode/uchar.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/container/small_vector.hpp>
+#include <boost/locale/utf.hpp>
 #include <functional>
 #include <set>
 
@@ -44,18 +47,20 @@ bool equals_word(std::string_view token, std::string_view word) {
   return std::ranges::equal(token, word, {}, convert_to_lower_case);
 }
 
-/// Returns the size of the punctuation or space that the non-empty `text` starts with, or 0. It uses no Unicode table,
-/// whose version would change the stems.
+/// Returns the size of the punctuation or space that the non-empty `text` starts with, or 0, also within a character.
 size_t get_separator_size(std::string_view text) {
-  if (text.starts_with("\u00A0")) return 2;
-  // U+2000 to U+203F: spaces, dashes and quotation marks.
-  if (text.starts_with("\xE2\x80")) return 3;
-  // The ideographic space, comma and full stop, CJK brackets, and full-width punctuation. UTF-8 sorts by code point.
-  for (const auto& [first, last] : {std::pair("\u3000", "\u3002"), {"\u3008", "\u3011"}, {"\uFF01", "\uFF0F"}}) {
-    if (text.substr(0, 3) >= first && text.substr(0, 3) <= last) return 3;
-  }
   const auto byte = static_cast<uint8_t>(convert_to_lower_case(text.front()));
-  return is_number(text) || (byte >= 'a' && byte <= 'z') || byte >= 0x80 ? 0 : 1;
+  if (byte < 0x80) return is_number(text) || (byte >= 'a' && byte <= 'z') ? 0 : 1;
+  // U+2000 to U+203F also has zero-width and directional marks.
+  if (text.starts_with("\xE2\x80")) return 3;
+  const char* cursor = text.begin();
+  const auto code_point = boost::locale::utf::utf_traits<char>::decode(cursor, text.end());
+  if (!boost::locale::utf::is_valid_codepoint(code_point)) return 0;
+  const auto character = static_cast<UChar32>(code_point);
+  // A full-width symbol is a separator, like the ASCII one.
+  const bool is_full_width = u_getIntPropertyValue(character, UCHAR_DECOMPOSITION_TYPE) == U_DT_WIDE;
+  const uint32_t category_mask = U_GC_P_MASK | U_GC_Z_MASK | (is_full_width ? U_GC_S_MASK : 0);
+  return (U_GET_GC_MASK(character) & category_mask) != 0 ? static_cast<size_t>(cursor - text.begin()) : 0;
 }
 
 /// Returns true if `offset` > 0 is between an ASCII character and another one, except for the "r" of "Mär 27".
@@ -124,6 +129,14 @@ bool has_leading_marker(Tokens tokens) {
   return tokens.size() > 1 && is_revision_word(tokens[0]);
 }
 
+/// Returns the number of tokens in a leading "v2", "v2.1" or "Rev 2", which is never all of them.
+size_t get_leading_version_size(Tokens tokens) {
+  if (tokens.size() < 3 || !(equals_word(tokens[0], "v") || is_counter_word(tokens[0])) || !is_number(tokens[1]) ||
+      !is_counter(tokens[1]))
+    return 0;
+  return tokens.size() > 3 && has_minor_version(tokens.first(3)) ? 3 : 2;
+}
+
 /// Returns `tokens` without markers. Calls `visit` for each range that lacks any of them or none.
 template <typename Visitor>
 Tokens remove_markers(Tokens tokens, const Visitor& visit) {
@@ -170,11 +183,52 @@ std::vector<std::string> list_lower_counters(std::string_view counter) {
   return counters;
 }
 
+/// Returns the versions before that of `marker`, which has a word, a counter and possibly a minor version.
+std::vector<std::string> list_lower_versions(Tokens marker) {
+  const std::string major(marker[1]);
+  const std::string minor_suffix(marker[1].end(), marker.back().end());
+  std::vector<std::string> versions;
+  for (const std::string& counter : list_lower_counters(major)) {
+    versions.push_back(counter + minor_suffix);
+    if (!minor_suffix.empty()) versions.push_back(counter);
+  }
+  const auto add_minor_versions = [&](const std::string& counter, int minor_count) {
+    for (int minor = 0; minor < minor_count; ++minor) versions.push_back(fmt::format("{}.{}", counter, minor));
+  };
+  if (!minor_suffix.empty()) {
+    versions.push_back(major);
+    add_minor_versions(major, marker.back().front() - '0');
+  }
+  const bool may_have_minor = !minor_suffix.empty() || equals_word(marker[0], "v") || equals_word(marker[0], "version");
+  if (may_have_minor && is_number(major) && std::stoi(major) > 0)
+    add_minor_versions(std::to_string(std::stoi(major) - 1), 10);
+  return versions;
+}
+
 /// Returns `word` as it is, in lower case, in upper case and capitalized.
 std::set<std::string> list_case_variants(const std::string& word) {
   const std::string lower_case = boost::to_lower_copy(word, std::locale::classic());
   const std::string upper_case = boost::to_upper_copy(word, std::locale::classic());
   return {word, lower_case, upper_case, upper_case.front() + lower_case.substr(1)};
+}
+
+/// Returns the text before and after a stem for each common marker.
+std::vector<std::pair<std::string, std::string>> list_common_markers() {
+  std::vector<std::pair<std::string, std::string>> markers;
+  const auto add_trailing_marker = [&](const std::string& marker) {
+    for (const char* separator : {" ", "-", "_"}) markers.emplace_back("", separator + marker);
+    markers.emplace_back("", fmt::format(" ({})", marker));
+  };
+  for (const char* word : {"v", "V", "rev", "rev ", "Rev ", "Rev. "}) {
+    for (int counter = 1; counter <= 3; ++counter) add_trailing_marker(word + std::to_string(counter));
+  }
+  for (const char* word : {"amended", "corrected", "revised", "updated"}) {
+    for (const std::string& variant : list_case_variants(word)) {
+      add_trailing_marker(variant);
+      for (const char* separator : {" ", ": "}) markers.emplace_back(variant + separator, "");
+    }
+  }
+  return markers;
 }
 
 /// Returns true if `word`, which follows `stem`, may start a serial number, as in "Room R12" and "Villa V12".
@@ -206,6 +260,8 @@ void visit_originals(Tokens tokens, const std::function<void(Tokens)>& visit) {
     const Tokens stem = remove_markers(tokens, visit);
     if (!has_letter_suffix(stem)) return;
     tokens = {tokens.data(), &stem.back()};
+    // "Rev" is a marker of "Rev 1-b", but not of "Rev 1".
+    if (stem.size() == 2 && find_stem(tokens).size() > 1) visit(stem.first(1));
   }
 }
 
@@ -286,22 +342,47 @@ struct ReferenceCollector {
       if (marker.size() < 2) continue;
       const RevisionScope marked_scope =
           is_serial_prefix(marker[0], tokens) ? std::min(scope, RevisionScope::same_recipient) : scope;
-      const std::vector<std::string> counters = list_lower_counters(marker[1]);
+      const std::vector<std::string> counters = list_lower_versions(marker);
       std::string earlier_text;
       for (const std::string& word : list_case_variants(std::string(marker[0]))) {
         for (const std::string& counter : counters) {
           earlier_text.assign(spelling.begin(), marker[0].begin())
               .append(word)
               .append(marker[0].end(), marker[1].begin());
-          add_spelling(earlier_text.append(counter).append(marker[1].end(), spelling.end()), marked_scope);
+          add_spelling(earlier_text.append(counter).append(marker.back().end(), spelling.end()), marked_scope);
         }
       }
     }
   }
 
+  /// A leading version stays in the stem, because "V2 Rent" and "V02-2027" may start with a serial number.
+  void add_leading_versions(Tokens tokens) {
+    const Tokens marker = tokens.first(get_leading_version_size(tokens));
+    if (marker.empty()) return;
+    const Tokens rest = tokens.subspan(marker.size());
+    const bool has_identifier = is_identifier(find_stem(rest));
+    if (has_identifier || *marker.back().end() == ' ') add_revisions(rest, RevisionScope::same_recipient);
+    if (!has_identifier) return;
+    const std::string_view prefix(text.begin(), marker[1].begin());
+    const std::string_view suffix(marker.back().end(), text.end());
+    for (const std::string& version : list_lower_versions(marker))
+      add_spelling(fmt::format("{}{}{}", prefix, version, suffix), RevisionScope::same_recipient_if_unique);
+  }
+
+  /// Adds `stem` with each common marker, unless the result is short enough to have a stem.
+  void add_common_markers(Tokens stem) {
+    static const auto markers = list_common_markers();
+    std::string spelling;
+    for (const auto& [prefix, suffix] : markers) {
+      spelling.assign(prefix).append(stem.front().begin(), stem.back().end()).append(suffix);
+      if (spelling.size() > text_size_max && spelling != text) add_spelling(spelling, RevisionScope::same_recipient);
+    }
+  }
+
   void add_spelling(std::string_view spelling, RevisionScope scope) {
-    add_stem(compute_reference_stem(encode_reference(spelling).value()),
-             std::min(scope, RevisionScope::any_recipient_if_markers_equal));
+    // A longer marker can exceed the size limit of a reference.
+    if (const Result<ClientReference> reference = encode_reference(spelling))
+      add_stem(compute_reference_stem(*reference), std::min(scope, RevisionScope::any_recipient_if_markers_equal));
   }
 
   void add_stem(const ReferenceStem& stem, RevisionScope scope) {
@@ -342,6 +423,8 @@ std::vector<EarlierReference> list_earlier_references(std::string_view reference
   collector.all_tokens = tokens;
   collector.add_revisions(tokens, choose_scope(tokens));
   const Tokens stem = find_stem(tokens);
+  collector.add_leading_versions(tokens);
+  if (stem.size() < tokens.size() && std::ranges::any_of(stem, is_number)) collector.add_common_markers(stem);
   // Words around an identifier may be a marker in any language. The next period replaces a token instead.
   const auto count_words = [](const auto& begin, const auto& end) {
     return std::min<size_t>(std::find_if(begin, end, is_number) - begin, added_word_count_max);
