@@ -10,5 +10,5 @@
 
 **Test.** `IgnoresASeparatorBesideAWordWithANumeralCharacter` fails without the fix.
 
-**Open.** `工资 十/一` has the form of `张三/一月`, so it is one name with `工资 十一`, as in 0.2.0. An omitted payment can be made later, and a second one cannot be undone.
-`DifferentlyGroupedNumeralsBesideACjkWordAreDistinct` has the expected failure.
+**After the fix.** `工资 十/一` has the form of `张三/一月`, so it was one name with `工资 十一`, and an equal file was reported as paid. The entry now records such a grouping with a flag.
+Another grouping still creates no payout, but fails with `payout_ambiguous`: `DifferentlyGroupedNumeralsBesideACjkWordAreDistinct` and `test_name_with_differently_grouped_cjk_numerals_is_refused`.

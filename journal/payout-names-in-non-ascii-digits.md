@@ -14,5 +14,7 @@ digest gets a key of its own. Version 0.2.0 takes that name for the first, as it
 
 **Test.** `test_names_with_differently_grouped_non_ascii_digits_are_two_payouts` fails without the fix. `EntriesKeepEachGroupingDistinctInEverySpelling` covers the encoding.
 
-**Open.** Version 0.2.0 wrote the same entry for both names, so nothing can separate its payouts. `FindsTheKeyOfVersion020ForNonAsciiDigits` has the expected failure,
-and `NormalizationIsFixed` holds the key of version 0.2.0.
+**Payouts of 0.2.0.** That version wrote the same entry for both names, so nothing can separate its payouts. A `--name` with consecutive non-ASCII numerals that matches one now fails
+with `payout_ambiguous`: `FindsTheKeyOfVersion020ForNonAsciiDigits`. `NormalizationIsFixed` holds the key of version 0.2.0.
+
+**Cost.** Repeating such a payout of 0.2.0 needs `--payout-nonce`, even with its exact name. `--after` still takes the name.

@@ -189,6 +189,19 @@ class PayoutIdentityTest(PayoutTestCase):
             self.assertTrue(self.run_payout(file, **options)["is_already_paid"])
         self.assert_paid_exactly(2 * SALARIES)
 
+    def test_name_with_differently_grouped_cjk_numerals_is_refused(self):
+        file = self.write_rows(SALARIES)
+        first, second = "工资 十/一", "工资 十一"
+        self.register_file(file, name=first)
+        self.assert_error(self.run_payout(file, 1, name=second), "payout_ambiguous",
+                          f"--payout-nonce {LOG_FIRST_NONCE}")
+        self.assert_paid_exactly([])
+        self.run_payout(file, payout_nonce=LOG_FIRST_NONCE)
+        self.assertTrue(self.run_payout(file, name=first)["is_already_paid"])
+        self.assert_error(self.run_payout(file, 1, name=second), "payout_ambiguous")
+        self.run_payout(file, name=f"{second} 月", after=first)
+        self.assert_paid_exactly(2 * SALARIES)
+
     def test_amendment_never_selects_a_payout_without_evidence(self):
         rows = [(1, 100, ""), (2, 200, "")]
         self.run_payout(self.write_rows(rows))

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_failure.hpp"
-
 namespace proofledger {
 namespace {
 
@@ -89,8 +87,13 @@ TEST(PayoutNameTest, IgnoresASeparatorBesideAWordWithANumeralCharacter) {
 
 TEST(PayoutNameTest, DifferentlyGroupedNumeralsBesideACjkWordAreDistinct) {
   EXPECT_FALSE(finds_recorded_name("工资 １/１１", "工资 １１/１"));
-  const bool is_same_payout = finds_recorded_name("工资 十/一", "工资 十一");
-  expect_known_failure("a CJK numeral may be part of a word", [&] { EXPECT_FALSE(is_same_payout); });
+  for (const char* recorded_name : {"工资 二/十一", "工资 二十/一", "工资 二十一"}) {
+    for (const std::string name : {"工资 二/十一", "工资 二十/一", "工资 二十一"})
+      EXPECT_EQ(is_name_ambiguous(make_log({recorded_name}), name), name != recorded_name) << recorded_name << name;
+  }
+  EXPECT_TRUE(is_name_ambiguous(make_log({"工资 十/一"}), "工资 十一"));
+  for (const char* name : {"工资-十-一", "工资十 一", "工资 十/二"})
+    EXPECT_FALSE(is_name_ambiguous(make_log({"工资 十/一"}), name)) << name;
 }
 
 TEST(PayoutNameTest, EntriesKeepEachGroupingDistinctInEverySpelling) {
@@ -122,9 +125,17 @@ TEST(PayoutNameTest, FindsTheKeyOfVersion020ForNonAsciiDigits) {
   const PayoutLog log{.batches = {{.file = {recorded_key}, .records_skips = false}}};
   EXPECT_EQ(resolve_name_key(log, "Rent ۱/۱۱"), recorded_key);
   EXPECT_EQ(resolve_name_key(log, "Rent: ۱–۱۱"), recorded_key);
-  const PayoutKey other_key = resolve_name_key(log, "Rent ۱۱/۱");
-  expect_known_failure("a key of version 0.2.0 does not show how non-ASCII digits were grouped",
-                       [&] { EXPECT_NE(other_key, recorded_key); });
+  for (const char* name : {"Rent ۱۱/۱", "Rent ۱/۱۱", "rent۱۱۱"}) EXPECT_TRUE(is_name_ambiguous(log, name)) << name;
+  EXPECT_FALSE(is_name_ambiguous(log, "Rent ۱۱/۲"));
+}
+
+TEST(PayoutNameTest, EarlierKeyThatShowsTheGroupingIsUnambiguous) {
+  for (const auto& [hashed_name, name] :
+       {std::pair("rent1-11", "Rent 1/11"), {"张三2027-01", "张三 2027-01"}, {"Rent ۱/۱۱", "Rent ۱/۱۱"}}) {
+    const PayoutLog log{.batches = {{.file = {compute_name_key(hashed_name)}, .records_skips = false}}};
+    EXPECT_EQ(resolve_name_key(log, name), log.batches[0].file.key) << name;
+    EXPECT_FALSE(is_name_ambiguous(log, name)) << name;
+  }
 }
 
 TEST(PayoutNameTest, SpellingsThatWereRecordedSeparatelyStayDistinct) {

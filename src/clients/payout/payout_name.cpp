@@ -17,6 +17,10 @@ namespace {
 constexpr HashDomain name_domain("proofledger payout name");
 /// Bounds the spellings for each separator and normalization form. Further ones count as new names.
 constexpr size_t spelling_count_max = 1024;
+/// Set in a numeral grouping if one of its separators may end a word instead of a number.
+constexpr unsigned uncertain_grouping_flag = 2048;
+/// The largest prime below the flag.
+constexpr unsigned grouping_modulus = 2039;
 /// The separators that normalize_payout_name() keeps, each with the one that then ends the name.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 14> kept_separators{{{":", ""},
                                                                                          {",", ""},
@@ -93,6 +97,42 @@ bool has_caseless_word(const icu::UnicodeString& text) {
   return false;
 }
 
+/// Describes the pairs of consecutive numerals that are not both ASCII, and are both decimal digits or both not.
+struct NumeralSeparators {
+  /// One bit for each numeral, which is set if it ends a separated pair. Modulo grouping_modulus.
+  unsigned residue = 0;
+  bool has_pair = false;
+  bool has_separator = false;
+  bool separates_non_digits = false;
+};
+
+NumeralSeparators find_numeral_separators(const std::string& name) {
+  NumeralSeparators separators;
+  UChar32 previous = 0;
+  for (const icu::UnicodeString& word : split_name(name)) {
+    for (int32_t offset = 0; offset < word.length(); offset = word.moveIndex32(offset, 1)) {
+      const UChar32 character = word.char32At(offset);
+      if (has_numeric_value(character)) {
+        const bool ends_pair = has_numeric_value(previous) && u_isdigit(previous) == u_isdigit(character) &&
+                               std::max(previous, character) >= 0x80;
+        const bool follows_separator = ends_pair && offset == 0;
+        separators.has_pair |= ends_pair;
+        separators.has_separator |= follows_separator;
+        separators.separates_non_digits |= follows_separator && u_isdigit(character) == 0;
+        separators.residue = (2 * separators.residue + (follows_separator ? 1 : 0)) % grouping_modulus;
+      }
+      previous = character;
+    }
+  }
+  return separators;
+}
+
+/// Returns true if the name of `batch`, the first with its key, may be one with `grouping`.
+bool may_have_grouping(const PayoutBatch& batch, uint16_t grouping) {
+  return !batch.records_skips || batch.numeral_grouping == grouping ||
+         std::max(batch.numeral_grouping, grouping) >= uncertain_grouping_flag;
+}
+
 /// Normalization removes the space, so no other name has this key.
 PayoutKey compute_grouped_key(const std::string& normalized_name, uint16_t grouping) {
   return compute_name_key(fmt::format("{} \n{}", normalized_name, grouping));
@@ -141,30 +181,11 @@ std::string normalize_payout_name(const std::string& name) {
 }
 
 uint16_t compute_numeral_grouping(const std::string& name) {
-  constexpr unsigned modulus = 4093;
+  const NumeralSeparators separators = find_numeral_separators(name);
+  if (!separators.has_separator) return 0;
   // In a name with CJK words, a numeral such as the 三 of 张三 may be part of one.
-  const bool has_words = has_caseless_word(icu::UnicodeString::fromUTF8(name));
-  const auto is_numeral = [&](UChar32 character) {
-    return has_words ? u_isdigit(character) != 0 : has_numeric_value(character);
-  };
-  // One bit for each numeral, which is set if such a separator precedes it.
-  unsigned residue = 0;
-  bool has_separator = false;
-  UChar32 previous = 0;
-  for (const icu::UnicodeString& word : split_name(name)) {
-    for (int32_t offset = 0; offset < word.length(); offset = word.moveIndex32(offset, 1)) {
-      const UChar32 character = word.char32At(offset);
-      if (is_numeral(character)) {
-        const bool follows_separator = offset == 0 && is_numeral(previous) &&
-                                       u_isdigit(previous) == u_isdigit(character) &&
-                                       std::max(previous, character) >= 0x80;
-        has_separator |= follows_separator;
-        residue = (2 * residue + (follows_separator ? 1 : 0)) % modulus;
-      }
-      previous = character;
-    }
-  }
-  return static_cast<uint16_t>(has_separator ? residue + 1 : 0);
+  const bool is_uncertain = separators.separates_non_digits && has_caseless_word(icu::UnicodeString::fromUTF8(name));
+  return static_cast<uint16_t>(separators.residue + 1 + (is_uncertain ? uncertain_grouping_flag : 0));
 }
 
 PayoutKey compute_name_key(const std::string& name) {
@@ -176,7 +197,7 @@ PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name) {
   // By key: whether its first batch may have `grouping`.
   std::map<PayoutKey, bool> is_compatible;
   for (const PayoutBatch& batch : log.batches)
-    is_compatible.try_emplace(batch.file.key, !batch.records_skips || batch.numeral_grouping == grouping);
+    is_compatible.try_emplace(batch.file.key, may_have_grouping(batch, grouping));
   const auto is_recorded = [&](const PayoutKey& key) { return is_compatible.contains(key) && is_compatible.at(key); };
   const std::string normalized_name = normalize_payout_name(name);
   const PayoutKey normalized_key = compute_name_key(normalized_name);
@@ -189,6 +210,16 @@ PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name) {
   std::ranges::copy_if(compute_spelling_keys(name, grouping), std::back_inserter(recorded_keys), is_recorded);
   if (recorded_keys.size() == 1) return recorded_keys.front();
   return is_compatible.contains(normalized_key) ? grouped_key : normalized_key;
+}
+
+bool is_name_ambiguous(const PayoutLog& log, const std::string& name) {
+  if (!find_numeral_separators(name).has_pair) return false;
+  const PayoutKey key = resolve_name_key(log, name);
+  // Version 0.1.0 hashed the separators too.
+  if (key == compute_name_key(name) && name != normalize_payout_name(name)) return false;
+  const auto batch = std::ranges::find(log.batches, key, [](const PayoutBatch& entry) { return entry.file.key; });
+  return batch != log.batches.end() &&
+         (!batch->records_skips || batch->numeral_grouping != compute_numeral_grouping(name));
 }
 
 }  // namespace proofledger

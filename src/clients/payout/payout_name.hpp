@@ -8,8 +8,8 @@ namespace proofledger {
 std::string normalize_payout_name(const std::string& name);
 
 /// Returns a 12-bit digest of the separators between numerals that are not both ASCII, or 0 if `name` has none. The
-/// normalized name omits them. Both numerals are decimal digits, or neither is and `name` has no CJK or other caseless
-/// word. The payout log depends on the result.
+/// normalized name omits them. Both numerals are decimal digits, or neither is. The highest bit is set for the
+/// latter if `name` has a CJK or other caseless word. The payout log depends on the result.
 uint16_t compute_numeral_grouping(const std::string& name);
 
 /// Hashes `name` verbatim.
@@ -19,5 +19,8 @@ PayoutKey compute_name_key(const std::string& name);
 /// or else that of exactly one name that differs only in Unicode case, normalization form or separators. If a name with
 /// another numeral grouping has the normalized key, the result covers the grouping too.
 PayoutKey resolve_name_key(const PayoutLog& log, const std::string& name);
+
+/// Returns true if resolve_name_key() selects a payout whose name may have grouped the numerals differently.
+bool is_name_ambiguous(const PayoutLog& log, const std::string& name);
 
 }  // namespace proofledger

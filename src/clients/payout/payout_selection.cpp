@@ -128,6 +128,13 @@ Result<PayoutSelection> select_payout(const PayoutFile& file, const PayoutOption
   const PayoutKey key = options.name.empty() ? compute_content_key(file.content_hash, file.extra_columns.digest)
                                              : resolve_name_key(log, options.name);
   const Payout keyed_payout = log.find_payout(key);
+  if (!keyed_payout.empty() && is_name_ambiguous(log, options.name)) {
+    return make_error("payout_ambiguous",
+                      "--name: \"{}\" may not be the name of the payout whose rows start at nonce {}, because their "
+                      "non-ASCII numerals may be grouped differently, as in 1/11 and 11/1; nothing was sent. For that "
+                      "payout, replace --name by --payout-nonce {}. For a new one, add a word to the name",
+                      options.name, keyed_payout.front().first_row_nonce, keyed_payout.front().payout_nonce);
+  }
   Result<Payout> payout = keyed_payout;
   if (options.payout_nonce) {
     payout = find_payout_by_nonce(log, "--payout-nonce", *options.payout_nonce);
