@@ -523,7 +523,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
-- [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): Open: a disconnection can fail a payout under a small query quota
+- [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): A disconnection failed a payout under a small query quota
 - [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
 - [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Further full-width separators hid a revision marker
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference

@@ -76,6 +76,20 @@ TEST(ClientQueries, WaitsForTheDebtOfItsOwnBulkQuery) {
   EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "quota_exceeded");
 }
 
+TEST(ClientQueries, WaitsForTheDebtOfItsOwnHeadersQuery) {
+  SimulatedClient client;
+  ASSERT_EQ(client.submit_and_wait(client.make_transfer({})).status, SubmissionStatus::finalized);
+  size_t refusal_count = 0;
+  for (uint32_t index = 0; index < SimulatedClient::producer_count; ++index) {
+    client.behaviors[index].modify_response = make_answer_modifier<AccountProofAnswer>([&](Answer& answer) {
+      // At one attempt in 50 ms, they outlast the submission_timeout of 60 s, and not the debt of 100 s.
+      if (refusal_count++ < 1400) answer = QueryError{"quota_exceeded", "in debt", true};
+    });
+  }
+  EXPECT_EQ(get_error_code(client.run_query(HeadersQuery{1})), "ok");
+  EXPECT_EQ(get_error_code(client.run_query(AccountProofQuery{5})), "ok");
+}
+
 TEST(ClientQueries, RejectsAForgedBalance) {
   SimulatedClient client;
   client.behaviors[2].modify_response = make_answer_modifier<AccountProofAnswer>(

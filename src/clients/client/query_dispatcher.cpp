@@ -42,6 +42,7 @@ Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& ve
 Duration compute_debt_duration_max(const Query& query) {
   if (const auto* accounts = std::get_if<AccountsQuery>(&query)) return std::ssize(accounts->account_ids) * 1s;
   if (const auto* lookup = std::get_if<BulkLookupQuery>(&query)) return std::ssize(lookup->keys) * 1s;
+  if (std::holds_alternative<HeadersQuery>(query)) return 100s;
   return {};
 }
 
@@ -228,7 +229,10 @@ void QueryDispatcher::handle_negative_answer(QueryMap::iterator entry, uint32_t 
 
 void QueryDispatcher::handle_disconnection(uint32_t producer_index) {
   for (auto& [request_id, pending] : queries_) {
-    if (pending.asked_producers.erase(producer_index) != 0) pending.next_attempt_time = scheduler_.get_time();
+    if (pending.asked_producers.erase(producer_index) == 0) continue;
+    pending.next_attempt_time = scheduler_.get_time();
+    // The producer may have charged for the lost answer.
+    debt_end_time_ = std::max(debt_end_time_, scheduler_.get_time() + compute_debt_duration_max(pending.query));
   }
 }
 

@@ -1,9 +1,28 @@
 #include "payout/chain_monitor.hpp"
 
+#include <future>
+
 namespace proofledger {
 namespace {
 
 constexpr Duration connection_poll_interval = 50ms;
+
+/// Like fetch_block_hash(), but reuses `fetched_headers` if they contain `height`, and replaces them after a query.
+Result<Hash> find_or_fetch_block_hash(Client& client, Height height, const std::optional<TransactionKey>& key,
+                                      std::vector<BlockHeader>& fetched_headers) {
+  if (key) {
+    const Result<LookupAnswer> answer = client.look_up_transaction(*key);
+    if (answer && answer->receipt && answer->receipt->proof.finality.headers.front().height == height)
+      return hash_header(answer->receipt->proof.finality.headers.front());
+  }
+  // The anchor is of another history, the receipt is lost, or the producers lag.
+  const auto header = std::ranges::find(fetched_headers, height, &BlockHeader::height);
+  if (header != fetched_headers.end()) return hash_header(*header);
+  return client.fetch_headers(height).map([&](FinalityProof proof) {
+    fetched_headers = std::move(proof.headers);
+    return hash_header(fetched_headers.front());
+  });
+}
 
 }  // namespace
 
@@ -92,8 +111,10 @@ Result<bool> ChainMonitor::verify_chain() {
     expected.height = std::max(expected.height, anchor.height);
   }
   if (Result<bool> has_nonces = verify_used_nonces(expected); !has_nonces.value_or(false)) return has_nonces;
+  // The anchors ascend, so one answer usually has the headers of all.
+  std::vector<BlockHeader> fetched_headers;
   for (const auto& [block, anchor] : unverified_anchors) {
-    if (Result<bool> has_block = verify_anchor(anchor); !has_block.value_or(false)) return has_block;
+    if (Result<bool> has_block = verify_anchor(anchor, fetched_headers); !has_block.value_or(false)) return has_block;
   }
   // All are on one chain, so the highest commits to the others.
   for (AnchorMap* anchors : {&anchors_, &header_anchors_}) {
@@ -105,13 +126,29 @@ Result<bool> ChainMonitor::verify_chain() {
 }
 
 bool ChainMonitor::has_uninterrupted_connection() {
-  const std::map<uint64_t, uint32_t> connections = client_.list_connections();
-  if (connections.empty()) return false;
-  const auto [connection_id, producer_index] = *connections.begin();
-  for (const auto& [block, anchor] : header_anchors_) {
-    if (connection_id > std::max(anchor.connection_id, verified_connection_count_)) return false;
+  std::map<uint64_t, uint32_t> connections = client_.list_connections();
+  for (const auto& [block, anchor] : header_anchors_)
+    connections.erase(connections.upper_bound(std::max(anchor.connection_id, verified_connection_count_)),
+                      connections.end());
+  // Each interval adds a connection, because a producer may be silent, or the token may be in debt there.
+  std::map<uint64_t, std::future<bool>> proofs;
+  while (!connections.empty() || !proofs.empty()) {
+    if (!connections.empty()) {
+      const auto connection = connections.extract(connections.begin());
+      const auto promise = std::make_shared<std::promise<bool>>();
+      proofs.emplace(connection.key(), promise->get_future());
+      client_.start_query(AccountProofQuery{wallet_.get_id()}, connection.mapped(),
+                          [promise](const Result<Answer>& answer) { promise->set_value(answer.has_value()); });
+    }
+    proofs.rbegin()->second.wait_for(connection_poll_interval);
+    for (auto& [connection_id, has_proof] : proofs) {
+      if (has_proof.wait_for(0s) == std::future_status::ready && has_proof.get() &&
+          client_.list_connections().contains(connection_id))
+        return true;
+    }
+    std::erase_if(proofs, [](const auto& entry) { return !entry.second.valid(); });
   }
-  return client_.prove_nonces({wallet_.get_id()}, producer_index) && client_.list_connections().contains(connection_id);
+  return false;
 }
 
 Result<bool> ChainMonitor::verify_used_nonces(const UsedNonces& expected) {
@@ -130,7 +167,7 @@ Result<bool> ChainMonitor::verify_used_nonces(const UsedNonces& expected) {
   return true;
 }
 
-Result<bool> ChainMonitor::verify_anchor(const ChainAnchor& anchor) {
+Result<bool> ChainMonitor::verify_anchor(const ChainAnchor& anchor, std::vector<BlockHeader>& fetched_headers) {
   const auto has_anchor = [&](const FinalityProof& proof) {
     return hash_header(proof.headers.front()) == anchor.header_hash;
   };
@@ -146,20 +183,13 @@ Result<bool> ChainMonitor::verify_anchor(const ChainAnchor& anchor) {
     }
     if (has_receipt) return true;
   }
-  return fetch_block_hash(anchor_client_, anchor.height, anchor.key).map([&](const Hash& hash) {
-    return hash == anchor.header_hash;
-  });
+  return find_or_fetch_block_hash(anchor_client_, anchor.height, anchor.key, fetched_headers)
+      .map([&](const Hash& hash) { return hash == anchor.header_hash; });
 }
 
 Result<Hash> fetch_block_hash(Client& client, Height height, const std::optional<TransactionKey>& key) {
-  if (key) {
-    const Result<LookupAnswer> answer = client.look_up_transaction(*key);
-    if (answer && answer->receipt && answer->receipt->proof.finality.headers.front().height == height)
-      return hash_header(answer->receipt->proof.finality.headers.front());
-  }
-  // The anchor is of another history, the receipt is lost, or the producers lag.
-  return client.fetch_headers(height).map(
-      [](const FinalityProof& proof) { return hash_header(proof.headers.front()); });
+  std::vector<BlockHeader> fetched_headers;
+  return find_or_fetch_block_hash(client, height, key, fetched_headers);
 }
 
 }  // namespace proofledger

@@ -46,7 +46,7 @@ class ChainMonitor {
   /// No restore has then followed those anchors.
   bool has_uninterrupted_connection();
   Result<bool> verify_used_nonces(const UsedNonces& expected);
-  Result<bool> verify_anchor(const ChainAnchor& anchor);
+  Result<bool> verify_anchor(const ChainAnchor& anchor, std::vector<BlockHeader>& fetched_headers);
 
   Client& client_;
   Client& anchor_client_;
