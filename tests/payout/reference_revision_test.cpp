@@ -120,6 +120,8 @@ TEST(ReferenceRevision, AnyUnicodePunctuationSeparatesAMarker) {
       EXPECT_TRUE(is_revision(original, original + marker)) << original << marker;
     EXPECT_TRUE(is_revision(original, "Corrected：" + original)) << original;
   }
+  for (const std::string original : {"（）", "・・・", "§"})
+    EXPECT_TRUE(is_revision(original, original + "v2")) << original;
   for (const auto& [paid, row] : {std::pair("給与：１月", "給与：２月"),
                                   {"1・11", "11・1"},
                                   {"給与＿Ａ", "給与＿Ｂ"},

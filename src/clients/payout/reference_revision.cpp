@@ -275,13 +275,16 @@ TokenList split_adjoining_markers(std::string_view text) {
   visit_originals({padded_tokens.data(), padded_tokens.size()},
                   [&](Tokens original) { has_only_markers |= original.size() == 1; });
   if (!has_only_markers) return tokens;
-  for (size_t offset = 0; offset < text.size(); ++offset) {
-    const std::string_view symbol = text.substr(offset, get_separator_size(text.substr(offset)));
-    if (symbol.find_first_not_of(" -_./,:;([") == std::string_view::npos || symbol.size() > 1) continue;
-    tokens.insert(
-        std::ranges::upper_bound(tokens, symbol.begin(), {}, [](std::string_view token) { return token.begin(); }),
-        symbol);
-    break;
+  // A non-ASCII symbol beside an ASCII one is probably a dash or a quotation mark of the marker.
+  for (const size_t symbol_size_max : {size_t{1}, text.size()}) {
+    for (size_t offset = 0; offset < text.size(); ++offset) {
+      const std::string_view symbol = text.substr(offset, get_separator_size(text.substr(offset)));
+      if (symbol.find_first_not_of(" -_./,:;([") == std::string_view::npos || symbol.size() > symbol_size_max) continue;
+      tokens.insert(
+          std::ranges::upper_bound(tokens, symbol.begin(), {}, [](std::string_view token) { return token.begin(); }),
+          symbol);
+      return tokens;
+    }
   }
   return tokens;
 }
