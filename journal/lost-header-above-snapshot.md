@@ -13,8 +13,12 @@ replayed or indexed them, and `diagnose` counts the claims.
 **Fix.** A holder whose repair is stalled sends each request to one of its subscribed validators too, and verifies the proof like any other.
 The holders without subscribers then get the header from it. A validator sends each holder at most two proofs a second, since its votes share the uplink.
 
-**Still open.** A header of a closed segment that no node has is not computed again from its block, and `diagnose` is unchanged then.
-`HeaderThatNoNodeHasIsComputedFromItsBlock` is expected to fail.
+**Fix, if no node has the header.** After 10 s, the holder follows the ordering ids from the next intact proof down to its last final block. The
+pipeline executes those blocks, and their headers are stored only if they hash to that proof. `diagnose` says that no holder *offers* the blocks,
+and warns against erasing a disk. `HeaderThatNoNodeHasIsComputedFromItsBlock` failed without the fix; `HeaderGapTest` covers the refusals.
+
+**Still open.** The blocks stay in memory until the hash confirms them, so the range is bounded: `LongRangeOfLostHeadersIsComputedFromItsBlocks` is expected to fail.
+The last header of an epoch, and that of a snapshot whose earlier blocks are pruned, are not computed either.
 
 **Tests.** `CorruptHeaderAboveTheNewestSnapshotDoesNotHaltARestoredCluster` and `ValidatorsRepairTheHeaderOfAHolderWithAnIntactIndex`.
 `OnlyHolderOfABlockWithACorruptHeaderIsNotRemoved` now has validators that prune, since they would repair its header.

@@ -104,6 +104,9 @@ MUTATIONS = [
              "[&]() -> Result<StoredIds> { try { return read_value_file<StoredIds>(file_system, path, "
              "{start_id_format, options.chain_id}); } catch (const IoError&) { return StoredIds{}; } }();",
              [Test("consensus_tests", "FallbackStartIdTest.TransientReadErrorFailsTheStartAndKeepsTheRecord")]),
+    disable_condition("unproven_computed_header", "src/full_node/producer/header_gap.cpp",
+                      "!verify_finality_linkage(proof)",
+                      [Test("producer_tests", "HeaderGapTest.ProofCoversOnlyTheParentOfItsFirstHeader")]),
     disable_condition("absent_mirror_is_read", "src/light_node/storage/mirrored_file_system.cpp",
                       "base_->read_at(mirror_offset_ + offset, output) != output.size()",
                       [Test("consensus_tests", "FallbackStartIdTest.FileWithoutAMirrorLoadsOnlyIfItIsReadable")]),

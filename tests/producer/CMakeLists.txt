@@ -1,1 +1,1 @@
-add_module_tests(producer proofledger_producer)
+add_module_tests(producer proofledger_producer simulator test_support)

@@ -33,8 +33,9 @@ std::vector<Finding> list_history_findings(const NodeReport& producer) {
   if (unavailable_count != 0) {
     findings.push_back(
         {"blocks_unavailable",
-         fmt::format("No running holder has {} of the final blocks {} to {}. Start a holder that has them, or restore "
-                     "a backup of one.",
+         fmt::format("No running holder offers {} of the final blocks {} to {}. Start a holder that has them, or "
+                     "restore a backup of one. Erase no disk: a holder with a damaged header can store blocks that it "
+                     "does not offer.",
                      unavailable_count, get_number(producer, "first_unavailable_height"),
                      get_number(producer, "last_unavailable_height"))});
   }

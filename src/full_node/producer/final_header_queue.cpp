@@ -5,15 +5,21 @@ namespace {
 
 constexpr size_t window_size_target = 256;
 constexpr Duration retry_delay = 100ms;
+/// A repair from a peer also restores the certificates, so it has this long to succeed.
+constexpr Duration peer_repair_timeout = 10s;
 
 }  // namespace
 
-FinalHeaderQueue::FinalHeaderQueue(const HolderContext& context, const HeaderStore& store, BlockTree& tree)
+FinalHeaderQueue::FinalHeaderQueue(const HolderContext& context, HeaderStore& store, const BlockStore& block_store,
+                                   const Pipeline& pipeline, BlockTree& tree)
     : context_(context),
       store_(store),
+      block_store_(block_store),
+      pipeline_(pipeline),
       tree_(tree),
       queue_(context.runtime.scheduler.create_job_queue("header-read", 1)),
-      final_height_(store.get_last_header().height) {}
+      final_height_(store.get_last_header().height),
+      next_height_(tree.get_final_height() + 1) {}
 
 void FinalHeaderQueue::handle_finalized(const FinalityProof& proof) {
   final_height_ = proof.headers.back().height;
@@ -21,17 +27,56 @@ void FinalHeaderQueue::handle_finalized(const FinalityProof& proof) {
 }
 
 void FinalHeaderQueue::update() {
-  if (is_reading_ || window_.size() >= window_size_target || tree_.get_final_height() >= final_height_) return;
+  if (gap_) repair_gap();
+  if (is_reading_ || window_.size() >= window_size_target || next_height_ > final_height_) return;
   is_reading_ = true;
   run_job(
-      queue_,
-      [this, height = tree_.get_final_height() + 1] { return store_.read_finality_proof(height, window_size_target); },
+      queue_, [this, height = next_height_] { return store_.read_finality_proof(height, window_size_target); },
       [this](const Result<FinalityProof>& proof) {
         // The failed read has started the repair of the damaged record.
-        if (!proof) return context_.runtime.scheduler.schedule(retry_delay, [this] { is_reading_ = false; });
+        if (!proof) return handle_failed_read();
         is_reading_ = false;
         append_headers(proof->headers);
       });
+}
+
+void FinalHeaderQueue::handle_failed_read() {
+  if (!failure_time_) failure_time_ = context_.get_time();
+  if (gap_ || context_.get_time() < *failure_time_ + peer_repair_timeout) {
+    return context_.runtime.scheduler.schedule(retry_delay, [this] { is_reading_ = false; });
+  }
+  run_job(
+      queue_,
+      [this, parent = tree_.get_key(next_height_ - 1)] { return find_header_gap(store_, block_store_, parent); },
+      [this](std::optional<HeaderGap> gap) {
+        is_reading_ = false;
+        failure_time_.reset();
+        if (gap) append_gap(std::move(*gap));
+      });
+}
+
+void FinalHeaderQueue::append_gap(HeaderGap gap) {
+  if (gap.keys.front().height != next_height_ || gap.keys.back().height >= final_height_) return;
+  for (const BlockKey& key : gap.keys) {
+    if (key.height > tree_.get_final_height()) tree_.append_final(key);
+  }
+  gap_ = std::move(gap);
+  context_.request_update();
+}
+
+void FinalHeaderQueue::repair_gap() {
+  if (pipeline_.get_committed_height() < gap_->keys.back().height) return;
+  const HeaderGap gap = *std::exchange(gap_, std::nullopt);
+  std::vector<BlockHeader> headers;
+  headers.reserve(gap.keys.size());
+  for (const BlockKey& key : gap.keys) headers.push_back(*pipeline_.find_header(key.height));
+  const auto proof = prove_header_gap(gap, std::move(headers));
+  if (!proof) {
+    return context_.runtime.logger.warn("no stored certificate proves the computed headers from height {}",
+                                        next_height_);
+  }
+  context_.runtime.logger.warn("computed {} headers from height {} again", gap.keys.size(), next_height_);
+  queue_.submit([this, proof] { store_.repair_headers(*proof); }, [this, proof] { append_headers(proof->headers); });
 }
 
 const BlockHeader* FinalHeaderQueue::find_header(Height height) const {
@@ -42,9 +87,12 @@ const BlockHeader* FinalHeaderQueue::find_header(Height height) const {
 void FinalHeaderQueue::append_headers(std::span<const BlockHeader> headers) {
   for (const BlockHeader& header : headers) {
     // The store can be ahead of what consensus has reported.
-    if (header.height != tree_.get_final_height() + 1 || header.height > final_height_) continue;
-    tree_.append_final({header.height, header.ordering_id});
+    if (header.height != next_height_ || header.height > final_height_) continue;
+    if (header.height > tree_.get_final_height()) tree_.append_final({header.height, header.ordering_id});
     window_.push_back(header);
+    ++next_height_;
+    gap_.reset();
+    failure_time_.reset();
   }
   context_.request_update();
 }

@@ -47,7 +47,7 @@ ProducerNode::ProducerNode(const Runtime& runtime, const ChainContext& chain, Pr
                  .epochs = *epochs_,
                  .recovery_path = options_.data_directory / "consensus" / "recovery",
                  .may_hold_submissions = [this] { return catch_up_height_.has_value(); }}),
-      final_headers_(holder_, *header_store_, ordering_.get_tree()),
+      final_headers_(holder_, *header_store_, *block_store_, pipeline_, ordering_.get_tree()),
       proving_({.context = holder_,
                 .costs = costs_,
                 .verifier = verifier_,

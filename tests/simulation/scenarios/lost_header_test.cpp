@@ -292,18 +292,44 @@ TEST_F(HeaderAboveSnapshotTest, ValidatorsRepairTheHeaderOfAHolderWithAnIntactIn
 class LostHeaderAboveSnapshotTest : public ValidatorOnlyHeaderTest {
  protected:
   LostHeaderAboveSnapshotTest() : ValidatorOnlyHeaderTest(1'000'000, 32) {}
+
+  void expect_repaired_cluster() {
+    cluster.wait_until_ready(60s);
+    wait_for_progress();
+    cluster.run_for(30s);
+    for (ClusterMember* holder : holders) {
+      expect_complete_history(cluster, *holder);
+      EXPECT_EQ(holder->get_number("unavailable_blocks"), 0);
+    }
+  }
 };
 
 TEST_F(LostHeaderAboveSnapshotTest, HeaderThatNoNodeHasIsComputedFromItsBlock) {
   start_holders();
   cluster.run_for(60s);
-  const bool is_ready = first_holder.get_status().is_ready;
-  expect_known_failure("replay stops at a header that no node has", [&] { EXPECT_TRUE(is_ready); });
+  ASSERT_TRUE(first_holder.get_status().is_ready);
+  expect_repaired_cluster();
+}
 
-  restore_header();
+TEST_F(LostHeaderAboveSnapshotTest, SeveralGapsAndACertificateAreRepairedAcrossARestart) {
+  corrupt_headers(first_holder, 100, 116);
+  corrupt_headers(first_holder, segment_height_count - 1, segment_height_count);
+  first_holder.host.get_file_system().flip_bit("/data/headers/00000000000000000001/00000000000000000001.certificates",
+                                               uint64_t{8} * 10'000);
   start_holders();
-  cluster.wait_until_ready(60s);
-  wait_for_progress();
+  cluster.run_for(15s);
+  first_holder.restore_disk(first_holder.back_up_disk());
+  start_holders();
+  expect_repaired_cluster();
+}
+
+TEST_F(LostHeaderAboveSnapshotTest, LongRangeOfLostHeadersIsComputedFromItsBlocks) {
+  corrupt_headers(first_holder, corrupt_height + 1, segment_height_count);
+  first_holder.host.get_file_system().remove_file("/data/headers/00000000000000000001/00000000000000000257.headers");
+  start_holders();
+  cluster.run_for(60s);
+  const bool is_ready = first_holder.get_status().is_ready;
+  expect_known_failure("replay stops at over 256 consecutive headers that no node has", [&] { EXPECT_TRUE(is_ready); });
 }
 
 }  // namespace
