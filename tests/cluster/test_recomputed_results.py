@@ -7,7 +7,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_client import call_operation
-from harness import ClusterTestCase, wait_until
+from harness import TIMEOUT_SECONDS, ClusterTestCase, wait_until
 from known_failure import expect_known_failure
 from test_retention import SETTINGS
 
@@ -30,7 +30,9 @@ class RecomputedResultsTest(ClusterTestCase):
         return min(self.cluster.fetch_node_status(node["name"])[name] for node in nodes)
 
     def run_load_until_snapshot(self, nodes, height, rate):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while self.fetch_minimum(nodes, "snapshot_height") <= height:
+            self.assertLess(time.monotonic(), deadline, f"no snapshot above height {height}")
             self.cluster.run_command("bench", rate=rate, seconds=1)
 
     def start_backfill_from_old_snapshot(self):
