@@ -4,6 +4,7 @@ import { LedgerError } from "../errors.js";
 import { hashBytes } from "../format/hash.js";
 import type { Transaction } from "../format/ledger.js";
 import type { Session } from "../session.js";
+import { isOwnDeal } from "./deal-search.js";
 import { getOperationKey } from "./external-index.js";
 import type { Intent } from "./intent.js";
 import { insertRecords } from "./store-records.js";
@@ -20,7 +21,7 @@ export async function lockDeal(
   { idempotencyKey, operation, allowDuplicate, cosigners = [] }: Intent,
   { sender, nonce }: Transaction,
 ): Promise<LedgerError | undefined> {
-  if (cosigners.length === 0 || allowDuplicate === true) return undefined;
+  if (!isOwnDeal(operation, cosigners.length) || allowDuplicate === true) return undefined;
   const operationKey = getOperationKey(operation);
   const keyPrefix = `deal/${hashBytes("deal", Buffer.from(operationKey, "hex"))}`;
   for (let attempt = 0; ; attempt++) {

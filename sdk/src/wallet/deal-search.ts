@@ -28,9 +28,11 @@ const initialRowCount = 99;
 const rowCountMax = 10_000;
 
 /**
- * A deal is a cosigned operation with the caller's reference. Another wallet can send it too, with a nonce that no import
- * reads, and so can another key of this store, so this searches a party's statement. The entries have no proof: a false
- * one can only cause a refusal, and an omitted one is listed by the second producer.
+ * A deal is a redemption or a cosigned atomic transfer with the caller's reference.
+ *
+ * Another wallet can send a deal too, with a nonce that no import reads, and so can another key of this store, so this
+ * searches a party's statement. The entries have no proof: a false one can only cause a refusal, and an omitted one is
+ * listed by the second producer.
  */
 export class DealSearch {
   /** By account id. A new view may be of another chain. */
@@ -153,8 +155,9 @@ export class DealSearch {
         fetchStreamPage(this.session, producer, start, { ...query, limit: Math.min(limit, rowCount) }),
       );
       for (const { sender, nonce, operation, outcome, height } of page.outcomes) {
-        // An operation that this wallet sends twice without a cosigner is no deal.
-        const isDeal = "cosignatures" in operation && (sender !== this.accountId || operation.cosignatures.length > 0);
+        const isDeal =
+          "cosignatures" in operation &&
+          (sender !== this.accountId || isOwnDeal(operation, operation.cosignatures.length));
         if (!isDeal || outcome !== "applied") continue;
         const key = getOperationKey(operation);
         if (height < (index.deals.get(key)?.height ?? Infinity)) index.deals.set(key, { sender, nonce, height });
@@ -166,6 +169,11 @@ export class DealSearch {
       rowCount = Math.max(4 * page.outcomes.length, initialRowCount);
     }
   }
+}
+
+/** An atomic transfer that debits only its sender is no deal, but a redemption from the issuer's own account is. */
+export function isOwnDeal({ kind }: Operation, cosignerCount: number): boolean {
+  return kind === "redeem" || cosignerCount > 0;
 }
 
 /** `cosigners` is empty if only this wallet is debited. It may have cosigned the same deal for another sender. */

@@ -50,12 +50,13 @@ export async function indexOutcomes(
   if (entries.length > 0) await view.reserveNonces(`${view.walletId}/external`, entries, 0n);
 }
 
-/** Finds for each intent the transaction with the hash of its key or, if it is tagged, one with an equal operation. */
+/** Finds for each intent the transaction with the hash of its key or, if it is tagged, one with an equal operation or leg. */
 export async function findTransactions(
   view: StoreView,
+  accountId: number,
   intents: readonly Intent[],
 ): Promise<(ExternalTransaction | undefined)[]> {
-  const keyLists = intents.map(listIntentKeys);
+  const keyLists = intents.map((intent) => listIntentKeys(intent, accountId));
   const entries = await readEntries(view, keyLists.flat());
   let offset = 0;
   return keyLists.map(({ length }) => entries.slice(offset, (offset += length)).find((entry) => entry !== undefined));
@@ -75,16 +76,32 @@ function listOutcomeKeys({ transaction, outcome }: FinalOutcome, isLegacy: boole
   if (isLegacy && operation.kind !== "rotate_key") {
     return [...references, encodeTaggedOperation(operation, getKeyTag(transaction))];
   }
-  return [...references, outcome === "applied" ? getOperationKey(operation) : getFailureKey(operation)];
+  if (outcome !== "applied") return [...references, getFailureKey(operation)];
+  return [...references, getOperationKey(operation), ...listLegKeys(operation, transaction.sender)];
+}
+
+/** Returns the key of the equal plain transfer for each leg that debits `accountId`. */
+function listLegKeys(operation: Operation, accountId: number): string[] {
+  if (operation.kind !== "atomic_transfer") return [];
+  const { legs, reference } = operation;
+  return legs
+    .filter(({ sender }) => sender === accountId)
+    .map(({ recipient, amount }) => getOperationKey({ kind: "transfer", recipient, amount, reference }));
 }
 
 /** In order of precedence. */
-function listIntentKeys({ idempotencyKey, operation, keyTag, allowDuplicate }: Intent): string[] {
+function listIntentKeys({ idempotencyKey, operation, keyTag, allowDuplicate }: Intent, accountId: number): string[] {
   const keyHash = deriveReference(idempotencyKey);
   if (keyTag === undefined) return [keyHash];
   // `allowDuplicate` permits an equal request of another key, never a second use of this one.
   if (allowDuplicate === true) return hasAmbiguousHash(idempotencyKey) ? [] : [keyHash];
-  return [keyHash, getOperationKey(operation), encodeTaggedOperation(operation, keyTag), getFailureKey(operation)];
+  return [
+    keyHash,
+    getOperationKey(operation),
+    encodeTaggedOperation(operation, keyTag),
+    getFailureKey(operation),
+    ...listLegKeys(operation, accountId),
+  ];
 }
 
 /** Atomic transfers with one reference and the same legs in any order are one deal. */

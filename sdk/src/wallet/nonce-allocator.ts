@@ -131,7 +131,7 @@ export class NonceAllocator {
     const keys = intents.map(({ idempotencyKey }) => idempotencyKey);
     const [reservations, matches] = await Promise.all([
       view.findReservations(view.walletId, keys),
-      findTransactions(view, intents),
+      findTransactions(view, this.dependencies.accountId, intents),
     ]);
     const nonces = reservations.flatMap((reservation) => reservation?.nonce ?? []);
     const assignments = await findAssignments(view, nonces);

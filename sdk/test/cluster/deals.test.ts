@@ -144,6 +144,51 @@ void describe("an applied deal", { concurrency: true }, () => {
     await assertPaidTotal(wallet, 2n);
   });
 
+  test("includes a redemption from the issuer's own wallet, whose keys run in sequence or at once", async () => {
+    await cluster.runCommand("registry", "apply", "--add-issuer", "USD:200");
+    const wallet = await cluster.createWallet(200);
+    const sendRedemption = (idempotencyKey: string, reference: string, allowDuplicate = false) =>
+      getOutcomeOrErrorCode(wallet.redeem({ idempotencyKey, account: 200, minorUnits: 1n, reference, allowDuplicate }));
+    assert.equal(await sendRedemption("first", "wire-1"), "applied");
+    assert.equal(await sendRedemption("second", "wire-1"), "possible_duplicate");
+    assert.equal(await sendRedemption("first", "wire-1"), "applied");
+    assert.equal(await sendRedemption("second", "wire-1", true), "applied");
+    const results = await Promise.all(["third", "fourth"].map((key) => sendRedemption(key, "wire-2")));
+    assert.deepEqual(results.sort(), ["applied", "possible_duplicate"]);
+    await assertPaidTotal(wallet, 3n);
+  });
+
+  test("has a leg that its sender pays again only with allowDuplicate", async () => {
+    const { reference } = await applyDeal(210);
+    const wallet = await cluster.createWallet(210);
+    const payment = { idempotencyKey: "invoice", recipient: 1, minorUnits: 1n, reference };
+    await assert.rejects(wallet.pay(payment), { code: "possible_duplicate" });
+    await wallet.pay({ ...payment, idempotencyKey: "other amount", minorUnits: 10n });
+    await wallet.pay({ ...payment, allowDuplicate: true });
+    await assertPaidTotal(wallet, 12n);
+  });
+
+  test("has a leg that its cosigner does not pay again", async () => {
+    const { reference } = await applyDeal(220);
+    const wallet = await cluster.createWallet(221);
+    const payment = { idempotencyKey: "invoice", recipient: 1, minorUnits: 1n, reference };
+    const result = await getOutcomeOrErrorCode(wallet.pay(payment));
+    assert.match(result, /^(applied|possible_duplicate)$/);
+    expectKnownFailure("a cosigned leg has another wallet's nonce, which no import reads", () => {
+      assert.equal(result, "possible_duplicate");
+    });
+  });
+
+  test("has no leg that its sender has paid as a transfer of another program", async () => {
+    await cluster.runCommand("transfer", "--from", "230", "--to", "1", "--amount", "0.01", "--reference", "quote-7");
+    await cluster.waitForProducers();
+    const wallet = await cluster.createWallet(230);
+    await assert.rejects(wallet.payAtomically(await createDeal([230, 231])), { code: "possible_duplicate" });
+    const brokeredDeal = { ...(await createDeal([231])), idempotencyKey: "brokered" };
+    assert.equal((await wallet.payAtomically(brokeredDeal)).outcome, "applied");
+    await assertPaidTotal(wallet, 1n);
+  });
+
   test("is refused if another wallet applies it between the search and the signature", async () => {
     const request = await createDeal([110, 111]);
     const [wallet, otherWallet] = await Promise.all([cluster.createWallet(110), cluster.createWallet(111)]);
