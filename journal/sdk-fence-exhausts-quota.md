@@ -7,7 +7,7 @@
 **Cause.** The import queried a full page of the fence's nonces, although one receipt covers them all, and a quota counts rows.
 
 **Fix.** If the nonces to import reach the end of a window, its last nonce is queried first and alone. A fence that a large nonce tree has
-split into parts still takes a full page.
+split into parts needed [another fix](sdk-split-fence-exhausts-quota.md).
 
 **Test.** `sdk/test/cluster/other-senders.test.ts`: "in six successive processes".
 

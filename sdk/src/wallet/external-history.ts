@@ -52,6 +52,12 @@ export interface SynchronizationOptions {
 }
 
 /**
+ * A query quota counts rows, and one cancellation can cover any number of nonces that the store has not assigned. So a
+ * page has at most this many of them for each receipt that those of the previous page had.
+ */
+const rowCountPerReceipt = 4;
+
+/**
  * Imports what the wallet has sent through other stores and tools, from verified receipts, so that a new, misplaced or
  * restored store does not pay a key again. It compares the account's used nonces with the store's `ImportProgress`, so
  * it does not depend on the order in which nonces are used.
@@ -110,8 +116,10 @@ export class ExternalHistory {
 
   async #importRanges(view: StoreView, ranges: UsedRange[], legacyNonceEnd: bigint): Promise<void> {
     try {
+      let unassignedCountMax = 1;
       while ((ranges = view.progress.listMissingRanges(ranges)).length > 0) {
-        await this.#importPage(view, selectPage(ranges), legacyNonceEnd);
+        const receiptCount = await this.#importPage(view, selectPage(ranges), legacyNonceEnd, unassignedCountMax);
+        unassignedCountMax = Math.max(1, rowCountPerReceipt * receiptCount);
       }
     } catch (error) {
       if (!isHistoryUnavailable(error)) throw error;
@@ -150,7 +158,13 @@ export class ExternalHistory {
     return waitForExecutedBlocks(session, accountId, state);
   }
 
-  async #importPage(view: StoreView, nonces: bigint[], legacyNonceEnd: bigint): Promise<void> {
+  /** Queries at most `unassignedCountMax` of the `nonces` that have no assignment, and returns their count of receipts. */
+  async #importPage(
+    view: StoreView,
+    nonces: bigint[],
+    legacyNonceEnd: bigint,
+    unassignedCountMax: number,
+  ): Promise<number> {
     const { session, accountId } = this.dependencies;
     const candidates = listEnclosingRanges(nonces);
     const records = await findDependentValues(view, [...candidates.keys()]);
@@ -161,14 +175,17 @@ export class ExternalHistory {
     const missingNonces = listNonces(missing, nonces.length);
     // The store's own payments in flight are read here too, and do not make it outdated.
     const assignments = await findAssignments(view, missingNonces);
-    this.#unassignedNonce = missingNonces.find((nonce) => !assignments.has(nonce));
-    const outcomes = await session.fetchOutcomes(accountId, missingNonces);
+    const unassignedNonces = missingNonces.filter((nonce) => !assignments.has(nonce));
+    this.#unassignedNonce = unassignedNonces[0];
+    const deferredNonces = new Set(unassignedNonces.slice(unassignedCountMax));
+    const queriedNonces = missingNonces.filter((nonce) => !deferredNonces.has(nonce));
+    const outcomes = await session.fetchOutcomes(accountId, queriedNonces);
     // A cancellation is the outcome of each nonce that it covers.
     const distinctOutcomes = [...new Map(outcomes.map((outcome) => [outcome.transaction.nonce, outcome])).values()];
-    const legacyOperations = await findLegacyOperations(view, missingNonces, legacyNonceEnd);
+    const legacyOperations = await findLegacyOperations(view, queriedNonces, legacyNonceEnd);
     await indexOutcomes(view, await selectExternalOutcomes(view, distinctOutcomes), legacyOperations);
 
-    for (const range of missing) view.progress.addRange(range);
+    for (const nonce of queriedNonces) view.progress.addRange({ first: nonce, last: nonce });
     for (const { transaction } of distinctOutcomes) {
       view.progress.addRange({ first: BigInt(transaction.nonce), last: BigInt(getLastNonce(transaction)) });
     }
@@ -177,6 +194,7 @@ export class ExternalHistory {
       view,
       keys.map((key): StoreRecord => [key]),
     );
+    return distinctOutcomes.filter(({ transaction }) => !assignments.has(BigInt(transaction.nonce))).length;
   }
 }
 

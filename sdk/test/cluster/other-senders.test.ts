@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
 import { readDevelopmentKey } from "../../src/index.js";
-import { firstClaimNonce } from "../../src/wallet/window-owner.js";
+import { splitWideRange } from "../../src/wallet/nonce-gaps.js";
+import { firstClaimNonce, windowSize } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
-import { startIncompleteProducer } from "../support/mock-producer.js";
+import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import {
   assertPaidTotal,
   createHookedSigner,
@@ -150,6 +151,29 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
       assert.equal((await wallet.pay(payment)).outcome, "applied");
     }
   });
+
+  for (const [description, account, ranges] of [
+    ["is split into parts", 56, splitWideRange({ first: 1n, last: windowSize - 1n })],
+    ["follows an unused nonce", 57, [{ first: 2n, last: windowSize - 1n }]],
+  ] as const) {
+    test(`with few queried rows for a fence that ${description}`, async (context) => {
+      const cancellations = ranges.map(({ first, last }) => ({
+        nonce: first,
+        operation: { kind: "cancel_nonces" as const, last_nonce: String(last) },
+      }));
+      await cluster.sendTransactions(account, [{ nonce: 0n, operation }, ...cancellations]);
+      await cluster.waitForProducers();
+      let rowCount = 0;
+      const url = await startMockProducer(context, async ({ transactions, forward }) => {
+        const response = await forward<{ results?: unknown[] }>(cluster.listUrls()[0]);
+        if (transactions.length === 0) rowCount += response.results?.length ?? 0;
+        return response;
+      });
+      const wallet = await cluster.createWallet(account, cluster.createClient({ urls: [url] }));
+      await assert.rejects(wallet.pay({ ...request, reference: "other" }), { code: "possible_duplicate" });
+      assert.ok(rowCount > ranges.length && rowCount < 100, `${rowCount} rows were queried`);
+    });
+  }
 
   test("at producers that have pruned its history: after a restart, and with a new store and firstNonce", async (context) => {
     const store = new MemoryStore();
