@@ -151,11 +151,9 @@ export class Wallet {
 
   async pay(payment: PaymentRequest): Promise<FinalOutcome> {
     const request = copyPaymentRequest(payment);
-    // An earlier call with this key may have paid.
-    const currency = await this.#getCurrency().catch((error: unknown) => {
-      throw new UnresolvedError(request.idempotencyKey, toError(error));
-    });
-    return this.#executeIntent(createTransfer(request, currency));
+    const retryState = this.#createRetryState();
+    const currency = await this.#limitLookup(this.#getCurrency(), request.idempotencyKey, retryState);
+    return this.#executeIntent(createTransfer(request, currency), retryState);
   }
 
   /**
@@ -177,7 +175,7 @@ export class Wallet {
       for (const [index, intent] of rows) {
         try {
           if (failure !== undefined) throw new UnresolvedError(intent.idempotencyKey, failure);
-          results[index] = await this.#executeIntent(intent, progress);
+          results[index] = await this.#executeIntent(intent, this.#createRetryState(progress));
           progress.lastOutcomeTimeMs = performance.now();
         } catch (error) {
           failure ??= new LedgerError("not_attempted", `the batch stopped because request ${index} failed`);
@@ -207,9 +205,9 @@ export class Wallet {
 
   /** Applies all legs or none. A cosigner may be asked again, for a later expiry height or after a lost nonce. */
   async payAtomically(request: AtomicTransferRequest): Promise<FinalOutcome> {
-    return this.#executeIntent(
-      await createAtomicTransfer(request, this.accountId, this.#createCurrencyFinder(request)),
-    );
+    const retryState = this.#createRetryState();
+    const currencyFinder = this.#createCurrencyFinder(request, retryState);
+    return this.#executeIntent(await createAtomicTransfer(request, this.accountId, currencyFinder), retryState);
   }
 
   /** Needs the wallet of an issuer of the account's currency. */
@@ -313,17 +311,32 @@ export class Wallet {
   }
 
   async #changeSupply(kind: "issue" | "redeem", request: SupplyRequest): Promise<FinalOutcome> {
-    return this.#executeIntent(
-      await createSupplyChange(kind, request, this.accountId, this.#createCurrencyFinder(request)),
-    );
+    const retryState = this.#createRetryState();
+    const currencyFinder = this.#createCurrencyFinder(request, retryState);
+    return this.#executeIntent(await createSupplyChange(kind, request, this.accountId, currencyFinder), retryState);
   }
 
-  /** Its failures are unresolved, because an earlier call with the key may have executed. */
-  #createCurrencyFinder(request: IdempotentRequest): CurrencyFinder {
+  #createRetryState(progress?: BatchProgress): RetryState {
+    return this.#session.pool.createRetryState(this.#session.timeouts.timeoutMs, progress);
+  }
+
+  /**
+   * A failure of `lookup` is unresolved, because an earlier call with the key may have executed. After the deadline, its
+   * last attempt has `attemptTimeoutMs` to end, because only its own error names the cause.
+   */
+  #limitLookup<Value>(lookup: Promise<Value>, idempotencyKey: string, retryState: RetryState): Promise<Value> {
+    const createError = () => retryState.createTimeoutError();
+    return retryState.deadline
+      .limitPromise(lookup, createError)
+      .catch(() => limitTime(lookup, this.#session.timeouts.attemptTimeoutMs, createError))
+      .catch((error: unknown) => {
+        throw new UnresolvedError(idempotencyKey, toError(error));
+      });
+  }
+
+  #createCurrencyFinder(request: IdempotentRequest, retryState: RetryState): CurrencyFinder {
     const { idempotencyKey } = { ...request };
-    const throwUnresolvedError = (error: unknown): never => {
-      throw new UnresolvedError(idempotencyKey, toError(error));
-    };
+    const limitLookup = <Value>(lookup: Promise<Value>) => this.#limitLookup(lookup, idempotencyKey, retryState);
     const listNewKeyCodes = async (listCodes: () => Promise<string[] | undefined>) => {
       const { store, walletId } = this.#dependencies;
       // A reserved key can execute only its stored operation, so a later registry must not refuse its repetition.
@@ -331,11 +344,11 @@ export class Wallet {
       return reservation === undefined ? listCodes() : undefined;
     };
     return {
-      findCurrency: (accountIds, code) => this.#currencies.findCurrency(accountIds, code).catch(throwUnresolvedError),
+      findCurrency: (accountIds, code) => limitLookup(this.#currencies.findCurrency(accountIds, code)),
       listIssuableCodes: (issuerId, accountId) =>
-        listNewKeyCodes(() => this.#currencies.listIssuableCodes(issuerId, accountId)).catch(throwUnresolvedError),
+        limitLookup(listNewKeyCodes(() => this.#currencies.listIssuableCodes(issuerId, accountId))),
       listLegCodes: (senderId, accountIds) =>
-        listNewKeyCodes(() => this.#currencies.listLegCodes(senderId, accountIds)).catch(throwUnresolvedError),
+        limitLookup(listNewKeyCodes(() => this.#currencies.listLegCodes(senderId, accountIds))),
     };
   }
 
@@ -360,8 +373,7 @@ export class Wallet {
     return intents;
   }
 
-  async #executeIntent(intent: Intent, progress?: BatchProgress): Promise<FinalOutcome> {
-    const retryState = this.#session.pool.createRetryState(this.#session.timeouts.timeoutMs, progress);
+  async #executeIntent(intent: Intent, retryState = this.#createRetryState()): Promise<FinalOutcome> {
     const execution = retryState.deadline.limitPromise(
       this.#findOutcome(intent, retryState),
       () =>
