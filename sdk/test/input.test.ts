@@ -3,6 +3,8 @@ import { chmodSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519";
+
 import {
   Client,
   type ClientOptions,
@@ -17,6 +19,7 @@ import { createTransfer } from "../src/wallet/requests.js";
 import { createTemporaryDirectory } from "./support/cluster.js";
 import { startMockProducer } from "./support/mock-producer.js";
 import { vectors } from "./support/vectors.js";
+import { MemoryStore } from "./support/wallets.js";
 
 const { genesis } = vectors;
 
@@ -90,6 +93,29 @@ test("a reference is displayed in a form that encodes to the same bytes", () => 
   for (const reference of [digits, "a\tb", "é".repeat(9), Uint8Array.of(0xff), Uint8Array.of(0, 65)]) {
     const encoded = encodeReference(reference);
     assert.deepEqual([formatReference(encoded), encodeReference(encoded)], [encoded, encoded]);
+  }
+});
+
+test("an ownerKey or newKey that is not a point of prime order is refused before any connection", async (context) => {
+  const url = await startMockProducer(context, () => assert.fail("unexpected request"));
+  const client = new Client({ genesis, urls: [url], timeoutMs: 1000 });
+  const signer = createSigner(Buffer.alloc(32, 1));
+  const wallet = client.createWallet({ account: 0, signer, store: new MemoryStore() });
+  const { BASE: basePoint, ZERO: identityPoint } = ed25519.Point;
+  const torsionPoints = ED25519_TORSION_SUBGROUP.map((encoding) => ed25519.Point.fromHex(encoding));
+  const mixedPoints = torsionPoints
+    .filter((point) => !point.equals(identityPoint))
+    .map((point) => point.add(basePoint));
+  const offCurveKey = Buffer.from("02".padEnd(64, "0"), "hex");
+  const nonCanonicalKey = Buffer.alloc(32, 0xff);
+  const expectedError = { name: "LedgerError", code: "key_invalid" };
+  for (const key of [
+    ...[...torsionPoints, ...mixedPoints].map((point) => point.toBytes()),
+    offCurveKey,
+    nonCanonicalKey,
+  ]) {
+    await assert.rejects(wallet.openAccount({ idempotencyKey: "a", ownerKey: key, currency: "USD" }), expectedError);
+    await assert.rejects(wallet.rotateKey({ idempotencyKey: "b", newKey: key }), expectedError);
   }
 });
 

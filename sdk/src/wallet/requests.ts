@@ -1,5 +1,7 @@
 // What callers ask of a wallet, and its validation.
 
+import { ed25519 } from "@noble/curves/ed25519";
+
 import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { hashBytes } from "../format/hash.js";
@@ -122,14 +124,14 @@ export function createOpening(request: OpenAccountRequest): Intent {
   }
   return createTaggedIntent(request, {
     kind: "open_account",
-    owner_key: encodePublicKey("ownerKey", ownerKey),
+    owner_key: encodeAccountKey("ownerKey", ownerKey),
     currency,
   });
 }
 
 export function createRotation(request: RotateKeyRequest): Intent {
   validateFields("request_invalid", "request", request, rotationFields);
-  return createTaggedIntent(request, { kind: "rotate_key", new_key: encodePublicKey("newKey", request.newKey) });
+  return createTaggedIntent(request, { kind: "rotate_key", new_key: encodeAccountKey("newKey", request.newKey) });
 }
 
 function createTaggedIntent({ idempotencyKey, allowDuplicate }: RepeatableRequest, operation: Operation): Intent {
@@ -155,4 +157,21 @@ export function encodePublicKey(name: string, key: Uint8Array): string {
     throw new LedgerError("key_invalid", `${name} is not a Uint8Array of 32 bytes`);
   }
   return Buffer.from(key).toString("hex");
+}
+
+/** Producers refuse a key without prime order, but a refusal has no proof, so it would leave the request unresolved. */
+function encodeAccountKey(name: string, key: Uint8Array): string {
+  const encodedKey = encodePublicKey(name, key);
+  if (hasPrimeOrder(key)) return encodedKey;
+  throw new LedgerError("key_invalid", `${name} is not an Ed25519 public key: it encodes no point of prime order`);
+}
+
+function hasPrimeOrder(key: Uint8Array): boolean {
+  try {
+    const point = ed25519.Point.fromBytes(key);
+    return !point.isSmallOrder() && point.isTorsionFree();
+  } catch {
+    // `key` is not the canonical encoding of a point.
+    return false;
+  }
 }
