@@ -589,8 +589,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-header-proof-ignores-abort](sdk-header-proof-ignores-abort.md): A stream ignored its abort while it proved a header
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
+- [sdk-invalid-key-unresolved](sdk-invalid-key-unresolved.md): An invalid public key was unresolved on every call
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
+- [sdk-leg-paid-again](sdk-leg-paid-again.md): The SDK paid again what a leg had paid
 - [sdk-long-statement-under-quota](sdk-long-statement-under-quota.md): A deal with a long statement times out under a query quota
+- [sdk-lookup-exceeds-timeout](sdk-lookup-exceeds-timeout.md): A payment outlasted its `timeoutMs`
 - [sdk-lost-chain-wins-dispute](sdk-lost-chain-wins-dispute.md): A lost chain won a dispute about a header
 - [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
@@ -604,6 +607,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-opening-store-discards-commit](sdk-opening-store-discards-commit.md): Opening a `FileStore` discarded a commit of another process
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
 - [sdk-own-missing-receipt-blocks-wallet](sdk-own-missing-receipt-blocks-wallet.md): A pruned or lost receipt of the store's last payment blocked the wallet
+- [sdk-own-redemption-repeated](sdk-own-redemption-repeated.md): An issuer's redemption from its own wallet executed twice
 - [sdk-payment-in-flight-during-restore](sdk-payment-in-flight-during-restore.md): A payment in flight during a restore of the cluster was paid twice
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pending-deal-repeated](sdk-pending-deal-repeated.md): The SDK repeated a deal that was pending
@@ -636,6 +640,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-slow-signature-blocks-payments](sdk-slow-signature-blocks-payments.md): One slow signature failed unrelated payments
+- [sdk-split-fence-exhausts-quota](sdk-split-fence-exhausts-quota.md): A split fence exhausted the query quota after a restart
 - [sdk-stale-issuer-roles](sdk-stale-issuer-roles.md): A stale registry let 100 KWD be issued as 100,000 JPY
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances
 - [sdk-store-after-cluster-restore](sdk-store-after-cluster-restore.md): After a restore of the cluster, an SDK store paid twice or reported another payment
