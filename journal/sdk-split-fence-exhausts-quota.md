@@ -2,7 +2,7 @@
 
 **Found by.** A model tester of the clients.
 
-**Symptom.** After nine deals, at 10 queries a second, a restarted wallet paid once, and then nothing for about 205 s.
+**Symptom.** After nine deals, at 10 queries a second, each restart stopped payments for about 104 s.
 
 **Cause.** A large nonce tree splits a fence into six cancellations. [The earlier fix](sdk-fence-exhausts-quota.md) probed only the last, and each other took a page of 1,024 rows.
 So did a whole fence after an unused nonce, as a killed worker leaves.
