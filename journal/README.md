@@ -514,6 +514,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
+- [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
+- [payout-old-key-without-extra-columns](payout-old-key-without-extra-columns.md): A cancelled or replaced unnamed payout of 0.1.0 was paid if its file had an extra column
+- [payout-old-skip-counted-twice](payout-old-skip-counted-twice.md): A transfer that 0.2.0 had counted for January counted for February too
+- [payout-old-skip-without-entry](payout-old-skip-without-entry.md): A repeated `--retry-failed --skip-paid` paid the row that 0.2.0 had skipped
+- [payout-skipped-transfer-matches-other-row](payout-skipped-transfer-matches-other-row.md): `--skip-paid` was refused with the advice to add `--skip-paid`
 - [payout-ordinary-rows-refused](payout-ordinary-rows-refused.md): The stricter checks of rows and references refuse ordinary files
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "payout/field_layout.hpp"
 #include "payout/row_matching.hpp"
 #include "support/known_failure.hpp"
 #include "support/temporary_directory.hpp"
@@ -782,6 +783,19 @@ TEST(PayoutFile, ListsAndDigestsExtraColumns) {
   EXPECT_THAT(january.names, ElementsAre("Name", "Period"));
   EXPECT_EQ(read_text("Month,recipient,amount,Name\nJan,2,1.00,x").value().extra_columns.digest, january.digest);
   EXPECT_NE(read_text("Name,recipient,amount,Period\nx,2,1.00,Feb").value().extra_columns.digest, january.digest);
+}
+
+TEST(PayoutFile, LayoutDigestCoversTheRowAndColumnOfEachExtraField) {
+  const auto compute_digest = [](const std::string& text) { return compute_layout_digest(read_text(text).value()); };
+  const PayoutSelection selection{
+      .payout = {{.numeral_grouping = compute_digest("recipient,amount,month,week\n2,1.00,1,2\n3,5.00,1,3")}}};
+  const auto is_accepted = [&](const std::string& text) {
+    return check_layout_digest(selection, compute_digest(text)).has_value();
+  };
+  EXPECT_TRUE(is_accepted("Week;amount;recipient;MONTH;note\n3;5;3;1;\n2;1,00;2;1;"));
+  EXPECT_FALSE(is_accepted("recipient,amount,month,week\n2,1.00,2,1\n3,5.00,3,1"));
+  EXPECT_FALSE(is_accepted("recipient,amount,month,week\n2,1.00,1,3\n3,5.00,1,2"));
+  EXPECT_EQ(compute_digest("recipient,amount,note\n2,1.00,"), 0);
 }
 
 TEST(RowMatching, EachTransferPaysOneEqualRowAcrossChunks) {

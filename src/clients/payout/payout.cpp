@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "ledger/amount.hpp"
+#include "payout/field_layout.hpp"
 #include "payout/log_cache.hpp"
 #include "payout/payout_name.hpp"
 #include "payout/repeat_check.hpp"
@@ -38,6 +39,7 @@ class PayoutRun {
       : wallet_(wallet),
         file_(file),
         options_(options),
+        layout_digest_(options.name.empty() ? compute_layout_digest(file) : 0),
         anchor_client_(options.anchor_client != nullptr ? *options.anchor_client : wallet.get_client()),
         monitor_(wallet, anchor_client_),
         anchors_(wallet, anchor_client_, monitor_),
@@ -86,6 +88,7 @@ class PayoutRun {
     Result<PayoutSelection> selection = select_payout(file_, options_, log_, open_nonces_, history_);
     PROOFLEDGER_RETURN_IF_ERROR(selection);
     selection_ = std::move(*selection);
+    if (!options_.payout_nonce) PROOFLEDGER_RETURN_IF_ERROR(check_layout_digest(selection_, layout_digest_));
     const Payout& payout = selection_.payout;
     if (payout.empty()) return start_batch({.has_new_rows = true});
 
@@ -140,7 +143,7 @@ class PayoutRun {
     const Result<PaymentSet> skipped_payments = repeat_check_.find_skipped_payments(*set);
     PROOFLEDGER_RETURN_IF_ERROR(skipped_payments);
     if (!skipped_payments->is_empty()) return start_batch({.may_retry = may_retry_failures_});
-    if (!is_open(batch)) return Progress::done;
+    if (!is_open(batch)) return repeat_check_.check_unrecorded_skips(*set, {}).map([] { return Progress::done; });
     PROOFLEDGER_RETURN_IF_ERROR(repeat_check_.check_rows(*set, {}));
     if (options_.is_dry_run) return Progress::done;
     PROOFLEDGER_RETURN_IF_ERROR(check_payout_funds(wallet_.get_id(), state_, results->open_amount));
@@ -262,7 +265,7 @@ class PayoutRun {
                       *first_row_nonce,
                       match_.unpaid_row_count,
                       repeat_check_.get_checked_height()};
-    batch.numeral_grouping = compute_numeral_grouping(options_.name);
+    batch.numeral_grouping = options_.name.empty() ? layout_digest_ : compute_numeral_grouping(options_.name);
     return send_batch(batch, NonceSet(make_nonce_interval(batch.get_row_nonces())),
                       [&] { return record_batch(batch); });
   }
@@ -406,6 +409,8 @@ class PayoutRun {
   Wallet& wallet_;
   PayoutFile& file_;
   const PayoutOptions& options_;
+  /// 0 for a named payout.
+  const uint16_t layout_digest_;
   Client& anchor_client_;
   ChainMonitor monitor_;
   AnchorSource anchors_;

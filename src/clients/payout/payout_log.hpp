@@ -63,7 +63,8 @@ struct PayoutBatch {
   std::vector<SkippedRange> skipped_ranges;
   /// False for an entry of an earlier version, whose --skip-paid may have counted payments without a skip entry.
   bool records_skips = true;
-  /// compute_numeral_grouping() of the payout's name. It is unknown unless records_skips is true.
+  /// compute_numeral_grouping() of the payout's name or, without a name, compute_layout_digest() of its file. It is
+  /// unknown unless records_skips is true.
   uint16_t numeral_grouping = 0;
 
   /// Is empty, with `last` below `first`, if row_count is 0.

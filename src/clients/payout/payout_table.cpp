@@ -22,14 +22,6 @@ namespace {
 constexpr uint64_t listed_error_count_max = 20;
 constexpr std::string_view digits = "0123456789";
 
-/// The payout log depends on the result.
-uint64_t hash_field(std::string_view field) {
-  constexpr std::array<uint8_t, crypto_shorthash_siphash24_KEYBYTES> key{};
-  std::array<uint8_t, crypto_shorthash_siphash24_BYTES> hash{};
-  crypto_shorthash_siphash24(hash.data(), as_byte_span(field).data(), field.size(), key.data());
-  return std::bit_cast<uint64_t>(hash);
-}
-
 /// The payout log depends on the result. In a column such as "Recurrence", the digest omits the fields that a currency
 /// column may have, because recorded payouts took it for one.
 bool resembles_currency_column(const std::string& name) {
@@ -73,7 +65,11 @@ class PayoutTable : public CsvTableHandler {
       std::ranges::copy(columns_.extras, std::back_inserter(text_column_indexes_));
       const std::string_view code = get_currency_code(currency_);
       for (const size_t index : columns_.currencies) currency_checks_.try_emplace(index, fields[index], code, true);
+      std::map<std::string, size_t> name_counts;
+      name_hashes_.resize(fields.size());
       for (const size_t index : columns_.extras) {
+        const std::string name = normalize_column_name(fields[index]);
+        name_hashes_[index] = compute_short_hash(as_byte_span(fmt::format("{} {}", name_counts[name]++, name))) | 1;
         // A column such as "Payee" holds names, which may be BOB or RON.
         if (!is_party_column(fields[index])) currency_checks_.try_emplace(index, fields[index], code, false);
         if (resembles_currency_column(fields[index])) partly_digested_columns_.insert(index);
@@ -128,13 +124,18 @@ class PayoutTable : public CsvTableHandler {
     RowText text = text_reader_.read_text(fields, text_column_indexes_);
     RawRow row{line_number, std::move(fields[columns_.recipient]), std::move(fields[columns_.amount]),
                columns_.reference ? std::move(fields[*columns_.reference]) : "", std::move(text)};
+    uint64_t row_digest = 0;
     for (const size_t index : columns_.extras) {
       const std::string& field = fields[index];
       if (!field.empty()) has_values_[index] = true;
       const bool is_omitted =
           partly_digested_columns_.contains(index) && refers_to_currency(field, get_currency_code(currency_));
-      if (!field.empty() && !is_omitted) extra_digest_ += hash_field(field);
+      if (field.empty() || is_omitted) continue;
+      const uint64_t field_hash = compute_short_hash(as_byte_span(field));
+      extra_digest_ += field_hash;
+      row_digest += field_hash * name_hashes_[index];
     }
+    if (!columns_.extras.empty()) row_digests_.push_back(static_cast<uint32_t>(row_digest >> 32));
     return on_row_(std::move(row));
   }
 
@@ -146,7 +147,7 @@ class PayoutTable : public CsvTableHandler {
     return {};
   }
 
-  ExtraColumns finish_table() const {
+  ExtraColumns finish_table() {
     split_amount_check_.finish_file();
     for (const auto& [index, check] : currency_checks_) {
       if (auto mismatch = check.find_mismatch()) {
@@ -154,7 +155,7 @@ class PayoutTable : public CsvTableHandler {
         errors_.add_error(mismatch->first, mismatch->second);
       }
     }
-    ExtraColumns extras{.digest = extra_digest_};
+    ExtraColumns extras{.digest = extra_digest_, .row_digests = std::move(row_digests_)};
     for (const size_t index : columns_.extras) {
       if (!header_[index].empty()) extras.names.push_back(header_[index]);
     }
@@ -261,9 +262,19 @@ class PayoutTable : public CsvTableHandler {
   std::map<size_t, CurrencyColumnCheck> currency_checks_;
   std::set<size_t> partly_digested_columns_;
   uint64_t extra_digest_ = 0;
+  /// By the column index of an extra. Each is odd, so that a product keeps all bits of a field's hash.
+  std::vector<uint64_t> name_hashes_;
+  std::vector<uint32_t> row_digests_;
 };
 
 }  // namespace
+
+uint64_t compute_short_hash(std::span<const uint8_t> bytes) {
+  constexpr std::array<uint8_t, crypto_shorthash_siphash24_KEYBYTES> key{};
+  std::array<uint8_t, crypto_shorthash_siphash24_BYTES> hash{};
+  crypto_shorthash_siphash24(hash.data(), bytes.data(), bytes.size(), key.data());
+  return std::bit_cast<uint64_t>(hash);
+}
 
 void RowErrors::add_error(uint64_t line_number, const Error& error) {
   if (error_count_ == 0) combined_error_.code = error.code;

@@ -34,7 +34,12 @@ struct ExtraColumns {
   std::vector<std::string> names;
   /// Covers their non-empty fields in any order, and is 0 if there is none.
   uint64_t digest = 0;
+  /// By row index: covers the same fields of that row, each with its column's name. Empty without extra columns.
+  std::vector<uint32_t> row_digests;
 };
+
+/// The payout log depends on the result.
+uint64_t compute_short_hash(std::span<const uint8_t> bytes);
 
 /// Collects the invalid rows of a file, so that one run reports many.
 class RowErrors {

@@ -1,7 +1,5 @@
 #include "payout/repeat_check.hpp"
 
-#include <set>
-
 #include <ranges>
 #include <set>
 
@@ -47,6 +45,8 @@ Result<ComparisonSet> RepeatCheck::prove_comparison_set(bool has_new_rows,
     PROOFLEDGER_RETURN_IF_ERROR(
         detect_unrecorded_skips().map([&](bool has_skips) { set.has_unrecorded_skips = has_skips; }));
   }
+  // Version 0.2.0 appended no entry if --skip-paid left no row to pay.
+  if (!has_new_rows && options_.skips_paid_rows) set.has_unrecorded_skips = !selection_.payout.back().records_skips;
   if (options_.allows_repeats && !options_.skips_paid_rows) return set;
   const Height first_required_height =
       std::max(set.first_height, std::min(options_.first_cosigned_height, checked_height_ + 1));
@@ -83,19 +83,99 @@ Result<std::optional<RowHashes>> RepeatCheck::fetch_row_hashes(const PayoutBatch
 
 // Version 0.2.0 recorded a random digest if it skipped a row. So only a digest that known rows reproduce excludes
 // skips.
+Result<bool> RepeatCheck::detect_batch_skips(const PayoutBatch& batch) const {
+  const auto has_digest = [&](const Hash& sequence_hash) {
+    return compute_sequence_digest(sequence_hash, {}) == batch.file.sequence_digest;
+  };
+  if (batch.records_skips || !batch.skipped_ranges.empty() || has_digest(file_.sequence_hash)) return false;
+  // A retry has the digest of the batch that it retries.
+  const auto is_retried = [&](const PayoutBatch& other) {
+    return other.payout_nonce == batch.payout_nonce && other.entry_nonce < batch.entry_nonce &&
+           other.file == batch.file;
+  };
+  if (std::ranges::any_of(log_.batches, is_retried)) return false;
+  return fetch_row_hashes(batch).map(
+      [&](const std::optional<RowHashes>& hashes) { return !hashes || !has_digest(hashes->sequence_hash); });
+}
+
 Result<bool> RepeatCheck::detect_unrecorded_skips() const {
   for (const PayoutBatch& batch : selection_.payout) {
-    const auto has_digest = [&](const Hash& sequence_hash) {
-      return compute_sequence_digest(sequence_hash, {}) == batch.file.sequence_digest;
-    };
-    if (batch.records_skips || !batch.skipped_ranges.empty() || has_digest(file_.sequence_hash)) continue;
-    // A retry has the digest of the batch that it retries.
-    if (&batch != &selection_.payout.front() && (&batch)[-1].file == batch.file) continue;
-    const Result<std::optional<RowHashes>> hashes = fetch_row_hashes(batch);
-    PROOFLEDGER_RETURN_IF_ERROR(hashes);
-    if (!*hashes || !has_digest((*hashes)->sequence_hash)) return true;
+    if (Result<bool> has_skips = detect_batch_skips(batch); !has_skips || *has_skips) return has_skips;
   }
   return false;
+}
+
+Result<Height> RepeatCheck::find_last_skip_height(std::span<const PayoutBatch> batches, Height first_height) const {
+  for (const PayoutBatch& batch : std::views::reverse(batches)) {
+    if (batch.records_skips) continue;
+    const Result<std::vector<FinalTransaction>> entries = wallet_.fetch_transactions({&batch.entry_nonce, 1});
+    PROOFLEDGER_RETURN_IF_ERROR(entries);
+    if (entries->at(0).height < first_height) break;
+    const Result<bool> has_skips = detect_batch_skips(batch);
+    PROOFLEDGER_RETURN_IF_ERROR(has_skips);
+    if (*has_skips) return entries->at(0).height;
+  }
+  return 0;
+}
+
+Result<PaymentSet> RepeatCheck::match_unpaid_rows(std::span<const PayoutBatch> batches,
+                                                  std::span<const PaidTransfer> transfers) const {
+  std::map<Nonce, const PayoutBatch*> last_batches;
+  for (const PayoutBatch& batch : batches) last_batches[batch.payout_nonce] = &batch;
+  NonceSet row_nonces;
+  for (const PayoutBatch* batch : std::views::values(last_batches)) {
+    if (!batch->records_skips) row_nonces += make_nonce_interval(batch->get_row_nonces());
+  }
+  const Result<NonceSet> unpaid_nonces = history_.find_unpaid_nonces(row_nonces - open_nonces_);
+  PROOFLEDGER_RETURN_IF_ERROR(unpaid_nonces);
+  std::set<Bytes> failed_rows;
+  bool has_unknown_row = false;
+  PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(*unpaid_nonces, [&](const FinalTransaction& consumer) {
+    if (const auto* transfer = std::get_if<Transfer>(&consumer.transaction.operation)) {
+      failed_rows.insert(encode(*transfer));
+    } else {
+      has_unknown_row = true;
+    }
+  }));
+  PaymentSet payments;
+  for (const PaidTransfer& paid : transfers) {
+    if (has_unknown_row || failed_rows.contains(encode(paid.transfer))) payments.add_payment(paid);
+  }
+  return payments;
+}
+
+Result<PaymentSet> RepeatCheck::find_ambiguous_payments(const PaymentSet& payments) const {
+  const auto last_old_batch =
+      std::ranges::find(log_.batches.rbegin(), log_.batches.rend(), false, &PayoutBatch::records_skips);
+  if (payments.is_empty() || last_old_batch == log_.batches.rend()) return PaymentSet();
+  Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, payments);
+  PROOFLEDGER_RETURN_IF_ERROR(transfers);
+  // The next entry shows that the wallet's client was upgraded.
+  if (last_old_batch != log_.batches.rbegin())
+    std::erase_if(*transfers,
+                  [&](const PaidTransfer& paid) { return paid.height > last_old_batch.base()->checked_height; });
+  if (transfers->empty()) return PaymentSet();
+  const Height first_height = std::ranges::min(*transfers, {}, &PaidTransfer::height).height;
+  if (!options_.is_amendment) {
+    // The unchanged file keeps the payments that its own entries have counted.
+    const Result<Height> own_height = find_last_skip_height(selection_.payout, first_height);
+    PROOFLEDGER_RETURN_IF_ERROR(own_height);
+    std::erase_if(*transfers, [&](const PaidTransfer& paid) { return paid.height <= *own_height; });
+    if (transfers->empty()) return PaymentSet();
+  }
+
+  std::vector<PayoutBatch> other_batches;
+  std::ranges::copy_if(log_.batches, std::back_inserter(other_batches), [&](const PayoutBatch& batch) {
+    return selection_.payout.empty() || batch.payout_nonce != selection_.payout.front().payout_nonce;
+  });
+  const Result<Height> skip_height = find_last_skip_height(other_batches, first_height);
+  PROOFLEDGER_RETURN_IF_ERROR(skip_height);
+  return match_unpaid_rows(other_batches, *transfers).map([&](PaymentSet ambiguous_payments) {
+    for (const PaidTransfer& paid : *transfers) {
+      if (paid.height <= *skip_height) ambiguous_payments.add_payment(paid);
+    }
+    return ambiguous_payments;
+  });
 }
 
 Status RepeatCheck::check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const {
@@ -145,6 +225,13 @@ Result<PaymentSet> RepeatCheck::find_skipped_payments(const ComparisonSet& set) 
            format_removal_advice() + " without --skip-paid"}};
   for (AdvisedSearch& refusal : refusals) refusal.search.selects_row = selects_remaining_row;
   PROOFLEDGER_RETURN_IF_ERROR(check_omitted_predecessor(set, skipped_payments));
+  const Result<PaymentSet> ambiguous_payments = find_ambiguous_payments(skipped_payments);
+  PROOFLEDGER_RETURN_IF_ERROR(ambiguous_payments);
+  refusals.push_back(
+      {{*ambiguous_payments, 0, MatchRule::equal, set.selects_row},
+       "Version 0.2.0 may have counted these payments for another payout, since its --skip-paid recorded none. For "
+       "each row that a transfer has paid for this payout, and not for another period, " +
+           format_removal_advice() + " without --skip-paid"});
   return refuse_matches("payout_similar", refusals).map([&] { return skipped_payments; });
 }
 
@@ -180,26 +267,64 @@ Status RepeatCheck::check_new_name(const ComparisonSet& set) const {
                     options_.name, selection_.predecessor ? " after the given predecessor" : "")}});
 }
 
+Status RepeatCheck::check_unrecorded_skips(const ComparisonSet& set, const PaymentSet& counted_payments) const {
+  if (!set.has_unrecorded_skips) return {};
+  // Version 0.2.0 counted payments of the whole history, so the predecessor excludes none.
+  const PaymentSet payments = collect_payments(log_.batches, open_nonces_) - collect_payments(selection_.payout) +
+                              set.separate_payments - counted_payments;
+  return refuse_matches("payout_similar",
+                        {{{payments, 0, MatchRule::equal, set.selects_row},
+                          "Version 0.2.0 may have counted these payments for this payout, since its --skip-paid "
+                          "recorded none. Move each row that is still due to a new payout. For each listed row, " +
+                              format_removal_advice()}});
+}
+
+Status RepeatCheck::check_key_without_extra_columns() const {
+  if (!selection_.payout.empty() || !options_.name.empty()) return {};
+  const PayoutKey key = compute_content_key(file_.content_hash, 0);
+  for (const PayoutBatch& batch : std::views::reverse(log_.batches)) {
+    if (batch.records_skips || batch.file.key != key) continue;
+    if (selection_.predecessor && batch.payout_nonce <= selection_.predecessor->payout_nonce) continue;
+    return make_error("payout_similar",
+                      "{0} has the rows of a payout of an earlier version, and version 0.1.0 did not record extra "
+                      "columns; nothing was sent. If it is that payout's file, give --payout-nonce {1}. Only if it is "
+                      "for a later period, give --after-nonce {1}",
+                      file_.path.string(), batch.payout_nonce);
+  }
+  return {};
+}
+
+Result<RepeatCheck::AdvisedSearch> RepeatCheck::make_separate_search(const ComparisonSet& set,
+                                                                     const PaymentSet& skipped_payments) const {
+  HistorySearch search{set.separate_payments, set.first_height, MatchRule::similar, set.selects_row};
+  if (!skipped_payments.is_empty()) {
+    // A skipped payment matches no further row, but still shows that several transactions have its reference.
+    std::set<uint64_t> lines;
+    PROOFLEDGER_RETURN_IF_ERROR(history_.search_rows(
+        file_.rows, search, [&](uint64_t line_number, const PaidTransfer&) { lines.insert(line_number); }));
+    search.payments = search.payments - skipped_payments;
+    search.selects_row = [lines = std::move(lines)](const PayoutRow& row) { return lines.contains(row.line_number); };
+  }
+  return AdvisedSearch{
+      std::move(search),
+      fmt::format("No payout counts these payments. {} each row that is paid, {}",
+                  options_.skips_paid_rows
+                      ? "For"
+                      : "If each has paid its row and equals it in all fields, add --skip-paid. Otherwise, for",
+                  format_removal_advice())};
+}
+
 Status RepeatCheck::check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const {
   PROOFLEDGER_RETURN_IF_ERROR(check_new_name(set));
-  if (set.has_unrecorded_skips) {
-    // Version 0.2.0 counted payments of the whole history, so the predecessor excludes none.
-    const PaymentSet payments = collect_payments(log_.batches, open_nonces_) + set.separate_payments - counted_payments;
-    PROOFLEDGER_RETURN_IF_ERROR(refuse_matches(
-        "payout_similar", {{{.payments = payments, .rule = MatchRule::equal},
-                            "Version 0.2.0 may have counted these payments for this payout, since its --skip-paid "
-                            "recorded none. Move each row that is still due to a new payout. For each listed row, " +
-                                format_removal_advice()}}));
-  }
+  PROOFLEDGER_RETURN_IF_ERROR(check_unrecorded_skips(set, counted_payments));
   if (options_.allows_repeats) return {};
+  PROOFLEDGER_RETURN_IF_ERROR(check_key_without_extra_columns());
   const std::string removal_advice = format_removal_advice();
-  std::vector<AdvisedSearch> searches{
-      {{set.separate_payments, set.first_height, MatchRule::similar, set.selects_row},
-       "No payout counts these payments. If each has paid its row and equals it in all fields, add --skip-paid. "
-       "Otherwise, for each row that is paid, " +
-           removal_advice},
-      make_cosigned_search(set, MatchRule::similar),
-      make_late_search(set, MatchRule::similar)};
+  const Result<AdvisedSearch> separate_search =
+      make_separate_search(set, counted_payments - collect_payments(selection_.payout));
+  PROOFLEDGER_RETURN_IF_ERROR(separate_search);
+  std::vector<AdvisedSearch> searches{*separate_search, make_cosigned_search(set, MatchRule::similar),
+                                      make_late_search(set, MatchRule::similar)};
   // check_new_name() has searched these for a new name.
   if (!selection_.payout.empty() || options_.name.empty()) {
     searches.push_back(

@@ -53,6 +53,8 @@ class RepeatCheck {
   /// Fails with "payout_repeated" if a new name repeats rows of another payout. Otherwise fails with one
   /// "payout_similar" for all the rows that --allow-repeats would admit. `counted_payments` are those of the payout.
   Status check_rows(const ComparisonSet& set, const PaymentSet& counted_payments) const;
+  /// The part of check_rows() that no option overrides: see ComparisonSet::has_unrecorded_skips.
+  Status check_unrecorded_skips(const ComparisonSet& set, const PaymentSet& counted_payments) const;
   /// Fails with "payout_row_changed" if `match` has a surplus transfer, since any unpaid row may be its edited version.
   Status check_changed_rows(const RowMatch& match) const;
 
@@ -73,6 +75,20 @@ class RepeatCheck {
   Result<std::optional<RowHashes>> fetch_row_hashes(const PayoutBatch& batch) const;
   /// See ComparisonSet::has_unrecorded_skips. The file must have new rows.
   Result<bool> detect_unrecorded_skips() const;
+  /// Returns true if version 0.2.0 may have skipped a row when it appended `batch`.
+  Result<bool> detect_batch_skips(const PayoutBatch& batch) const;
+  /// Returns the height of the last such entry among `batches` from `first_height` on, or 0.
+  Result<Height> find_last_skip_height(std::span<const PayoutBatch> batches, Height first_height) const;
+  /// Returns the `transfers` that may equal a row which an earlier version left unpaid in a payout of `batches`. The
+  /// receipt of a cancelled nonce does not show its row, so that may equal any.
+  Result<PaymentSet> match_unpaid_rows(std::span<const PayoutBatch> batches,
+                                       std::span<const PaidTransfer> transfers) const;
+  /// Returns those of `payments` that version 0.2.0 may have counted for another payout.
+  Result<PaymentSet> find_ambiguous_payments(const PaymentSet& payments) const;
+  /// Fails if version 0.1.0, whose keys omit the extra columns, may have recorded the file of a new, unnamed payout.
+  Status check_key_without_extra_columns() const;
+  /// Finds the rows that may repeat one of set.separate_payments other than `skipped_payments`.
+  Result<AdvisedSearch> make_separate_search(const ComparisonSet& set, const PaymentSet& skipped_payments) const;
   /// Fails if a row equals one of `payments` that the payout's first run may have excluded with --after.
   Status check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const;
   AdvisedSearch make_late_search(const ComparisonSet& set, MatchRule rule) const;
