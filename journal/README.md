@@ -440,6 +440,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [transient-read-erased-handovers](transient-read-erased-handovers.md): Two transient read errors erased an intact `handovers` file
 - [transient-start-id-read](transient-start-id-read.md): One failed read of a start id file discarded an intact voting record
 - [truncated-headers-backup-complete](truncated-headers-backup-complete.md): A backup with a truncated header file was complete
+- [twin-inherits-skipped-headers](twin-inherits-skipped-headers.md): The simulator's checker blamed a twin for headers that its original had skipped
 - [two-candidate-columns](two-candidate-columns.md): The wrong of two columns was paid
 - [uncertified-blocks-replaced](uncertified-blocks-replaced.md): Open: a recovery can replace a final block whose data a holder has
 - [unconfirmed-negative-answer](unconfirmed-negative-answer.md): One producer's negative answer was accepted
@@ -498,6 +499,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): `--cosigned-from-height` failed on a lost block that was still indexed
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
+- [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
@@ -512,13 +514,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
 - [payout-next-period-adopts-interrupted](payout-next-period-adopts-interrupted.md): The next period's file finished an interrupted payout
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
-- [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
-- [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
-- [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
 - [payout-old-key-without-extra-columns](payout-old-key-without-extra-columns.md): A cancelled or replaced unnamed payout of 0.1.0 was paid if its file had an extra column
 - [payout-old-skip-counted-twice](payout-old-skip-counted-twice.md): A transfer that 0.2.0 had counted for January counted for February too
+- [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
 - [payout-old-skip-without-entry](payout-old-skip-without-entry.md): A repeated `--retry-failed --skip-paid` paid the row that 0.2.0 had skipped
-- [payout-skipped-transfer-matches-other-row](payout-skipped-transfer-matches-other-row.md): `--skip-paid` was refused with the advice to add `--skip-paid`
+- [payout-old-skipped-rows](payout-old-skipped-rows.md): An amendment paid the row that 0.2.0 had skipped
 - [payout-ordinary-rows-refused](payout-ordinary-rows-refused.md): The stricter checks of rows and references refuse ordinary files
 - [payout-other-name-pays-again](payout-other-name-pays-again.md): Another spelling of a name paid the file again
 - [payout-outage-discards-receipts](payout-outage-discards-receipts.md): An outage discarded the receipts of a payout
@@ -543,6 +543,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
 - [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
+- [payout-skipped-transfer-matches-other-row](payout-skipped-transfer-matches-other-row.md): `--skip-paid` was refused with the advice to add `--skip-paid`
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
 - [payout-split-amount-with-dash](payout-split-amount-with-dash.md): The unquoted amount `1,250.-` paid 1
 - [payout-split-amount-with-unit](payout-split-amount-with-unit.md): `1,12,50 €` paid 12 dollars

@@ -28,6 +28,10 @@ class ClusterChecker {
   const VoteChecker& get_votes(Epoch epoch = 0) const { return votes_.at(epoch); }
   /// Starts checking the epochs that the plan has added.
   void add_planned_epochs();
+  /// The disk of `twin` is a copy of that of `original`, so it lacks the headers which that one has rightly skipped.
+  void copy_skippable_height(const SimulatedHost& original, const SimulatedHost& twin) {
+    skippable_heights_[twin.get_index()] = skippable_heights_[original.get_index()];
+  }
 
  private:
   /// The final headers of one process that were compared with the ledger.

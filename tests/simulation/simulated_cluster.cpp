@@ -118,6 +118,7 @@ ClusterMember& SimulatedCluster::add_twin(ClusterMember& original) {
       members_.emplace_back(simulator_.add_host(original.get_id()), deployment_, original.get_identity_key());
   twin.restore_disk(original.back_up_disk());
   twin.data_loss_count = original.data_loss_count;
+  checker_.copy_skippable_height(original.host, twin.host);
   twin.is_byzantine = original.is_byzantine = true;
   twin.restart();
   return twin;
