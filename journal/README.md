@@ -381,6 +381,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [restore-of-unreadable-files](restore-of-unreadable-files.md): `restore` reported an incomplete backup as complete
 - [restore-refused-store-volumes](restore-refused-store-volumes.md): `restore` refused an empty store on its own volume
 - [restore-staging-ended-start](restore-staging-ended-start.md): A node did not start after an interrupted restore into volumes
+- [retired-keys-forge-recoveries](retired-keys-forge-recoveries.md): Open: a holder with retired governance keys can restart other holders repeatedly
 - [retry-after-upgrade-refused](retry-after-upgrade-refused.md): A transfer of 0.2.0 cannot be repeated with only its nonce (partly open)
 - [retry-shared-by-equal-transfers](retry-shared-by-equal-transfers.md): The retries of two equal transfers reported one payment twice
 - [retry-with-printed-nonce](retry-with-printed-nonce.md): A retry with the printed nonce paid twice

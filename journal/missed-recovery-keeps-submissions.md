@@ -23,4 +23,4 @@ A holder confirms one only if it was linked to a release quorum when they adopte
 **Test.** Every test of `test_missed_recovery.py` but `test_lane_from_before_the_recovery_is_dropped` fails with the first attempt. `RecoveryFenceTest` covers lying peers and the file.
 
 **Cost.** A running holder that lacks a quorum during a recovery restarts once. After a recovery, each batch message has 16 more bytes, and each new link carries the recovery.
-Holders verify a recovery of an ended epoch with that epoch's governance keys, so retired keys must be destroyed.
+Holders verify a recovery of an ended epoch with that epoch's governance keys, so [retired keys](retired-keys-forge-recoveries.md) must be destroyed.

@@ -6,6 +6,7 @@
 #include "chain/epoch_history.hpp"
 #include "simulator/simulator.hpp"
 #include "storage/record_log.hpp"
+#include "support/known_failure.hpp"
 #include "support/test_batches.hpp"
 
 namespace proofledger {
@@ -14,8 +15,8 @@ namespace {
 constexpr RecoveryId recovery_id{0, 1000};
 constexpr RecoveryStatus confirming_status{.latest_id = recovery_id, .acknowledged_id = recovery_id};
 
-SignedRecovery make_recovery(const TestChain& chain) {
-  const HaltRecovery recovery{.view_floor = recovery_id.view_floor,
+SignedRecovery make_recovery(const TestChain& chain, View view_floor = recovery_id.view_floor) {
+  const HaltRecovery recovery{.view_floor = view_floor,
                               .lock = make_genesis_certificate(chain.get_context()),
                               .locked_block = {.key = {chain.get_context().base_header.height}}};
   const Hash digest = hash_halt_recovery(chain.get_context().chain_id, recovery);
@@ -117,6 +118,27 @@ TEST_F(RecoveryFenceTest, AdoptsRecoveriesOfEarlierAndLaterEpochs) {
   fence->update_links();
   simulator.run_for(1s);
   EXPECT_EQ(fence->get_latest_id().epoch, 1);
+}
+
+TEST_F(RecoveryFenceTest, RetiredGovernanceKeysCauseAtMostOneRestart) {
+  const Handover rotation =
+      chain.make_handover(chain.get_context().base_header,
+                          {.governance = GovernanceUpdate{{make_test_governance_key(1).get_public_key()}, 1}});
+  ASSERT_TRUE(epochs.add_handovers(std::span(&rotation, 1)));
+  context.chain = epochs.get_chain();
+  int restart_count = 0;
+  for (View view_floor = 1000; view_floor < 1005; ++view_floor) {
+    const SignedRecovery forgery = make_recovery(chain, view_floor);
+    ASSERT_TRUE(verify_signed_recovery(chain.get_context(), forgery));
+    receive_recovery(1, forgery);
+    simulator.run_for(4s);
+    fence->update_links();
+    if (!fence->needs_restart()) continue;
+    ++restart_count;
+    restart_fence();
+  }
+  expect_known_failure("a holder with retired governance keys can forge any number of recoveries",
+                       [&] { EXPECT_LE(restart_count, 1); });
 }
 
 TEST_F(RecoveryFenceTest, RestartKeepsTheRecoveryUnlessItsFileIsCorrupt) {
