@@ -145,6 +145,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [archive-removed-before-first-pruning](archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
 - [archive-reported-running-provers](archive-reported-running-provers.md): An archive reported running provers as down
 - [atomic-batch-refused](atomic-batch-refused.md): A batch within the documented limits got 413
+- [audit-refuses-older-validators](audit-refuses-older-validators.md): `audit` refused a running cluster of 0.2.0
 - [backfill-snapshot-removed](backfill-snapshot-removed.md): A new snapshot made reproducible receipts unavailable
 - [backfilled-index-not-flushed](backfilled-index-not-flushed.md): A restart of all holders loses backfilled outcomes above a lost block
 - [backup-across-handover-fork](backup-across-handover-fork.md): A backup that spanned a hand-over hid its final blocks from a recovery
@@ -414,6 +415,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [softened-fault-tests-reviewed](softened-fault-tests-reviewed.md): Review of softened fault tests
 - [split-amounts-and-totals-rows](split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
 - [stake-low-after-membership-change](stake-low-after-membership-change.md): `diagnose` reported `stake_low` after each membership change
+- [stake-low-names-no-validator](stake-low-names-no-validator.md): `diagnose` reported `stake_low` and named no validator
 - [stale-certificate-copy](stale-certificate-copy.md): A stale certificate copy let a recovery lock less than a receipt
 - [stale-reads-with-few-liars](stale-reads-with-few-liars.md): Reads were stale with under a third of the holders lying
 - [stall-without-release-quorum](stall-without-release-quorum.md): A ledger without receipts was not reported as stalled

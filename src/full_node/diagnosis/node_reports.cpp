@@ -9,6 +9,27 @@ namespace {
 
 constexpr Duration request_timeout = 3s;
 constexpr unsigned query_thread_count = 64;
+constexpr unsigned report_attempt_count_max = 3;
+
+/// Returns true if stake_online and the stake of the absent members add up to stake_total.
+bool has_consistent_stake(const NodeReport& report) {
+  uint64_t stake = get_number(report, "stake_online");
+  for (const auto& member : report.absent_members)
+    stake += find_number_member(report.absent_members, member.key()).value_or(0);
+  return stake == get_number(report, "stake_total");
+}
+
+/// A producer's report takes two requests, which are repeated if its voters changed between them.
+NodeReport fetch_node_report(const std::string& url) {
+  NodeReport report;
+  for (unsigned attempt = 0; attempt < report_attempt_count_max; ++attempt) {
+    report = {.status = fetch_json_object(url + "/v1/status", request_timeout)};
+    if (get_string_member(report.status, "role") != "producer") break;
+    report.absent_members = fetch_json_object(url + "/v1/absent-members", request_timeout);
+    if (has_consistent_stake(report)) break;
+  }
+  return report;
+}
 
 /// Adds empty entries to header_hashes: for each node's last height, at that node and at one that is to be compared.
 void select_compared_heights(std::span<NodeReport> reports) {
@@ -47,12 +68,8 @@ void fetch_header_hashes(const std::string& url, std::map<uint64_t, std::string>
 
 std::vector<NodeReport> fetch_node_reports(std::span<const std::string> urls) {
   std::vector<NodeReport> reports(urls.size());
-  run_in_parallel(urls.size(), query_thread_count, [&](size_t index) {
-    NodeReport& report = reports[index];
-    report.status = fetch_json_object(urls[index] + "/v1/status", request_timeout);
-    if (get_string_member(report.status, "role") != "producer") return;
-    report.absent_members = fetch_json_object(urls[index] + "/v1/absent-members", request_timeout);
-  });
+  run_in_parallel(urls.size(), query_thread_count,
+                  [&](size_t index) { reports[index] = fetch_node_report(urls[index]); });
   select_compared_heights(reports);
   run_in_parallel(urls.size(), query_thread_count,
                   [&](size_t index) { fetch_header_hashes(urls[index], reports[index].header_hashes); });

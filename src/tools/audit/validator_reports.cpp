@@ -22,7 +22,9 @@ std::optional<HeaderReport> fetch_header_report(const std::string& url, Height h
 }
 
 std::multimap<Height, HeaderReport> fetch_header_reports(const std::string& url, const boost::json::object& status) {
-  const std::optional<Height> finalized_height = find_number_member(status, "last_header_height");
+  std::optional<Height> finalized_height = find_number_member(status, "last_header_height");
+  // The status of versions up to 0.2.0 has no last_header_height.
+  if (!finalized_height) finalized_height = find_number_member(status, "finalized_height");
   if (!finalized_height) return {};
   std::multimap<Height, HeaderReport> reports;
   const Height pruned_height = find_number_member(status, "pruned_height").value_or(0);
