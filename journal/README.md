@@ -504,6 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
+- [payout-invalid-sender-address](payout-invalid-sender-address.md): A payout ignored a mistyped address in a sender column
 - [payout-labels-of-supplier-names](payout-labels-of-supplier-names.md): A supplier's name hid a totals row, or was taken for one
 - [payout-later-revisions](payout-later-revisions.md): `v10` after `v9`, and combined markers, were paid again
 - [payout-legs-not-compared](payout-legs-not-compared.md): The repeat check did not see `transfer --legs`
@@ -529,6 +530,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-paying-to-column](payout-paying-to-column.md): A column `Paying to` was taken for the sender's
 - [payout-pending-leg-without-net-change](payout-pending-leg-without-net-change.md): A continued payout missed a pending leg that a credit offset
 - [payout-pending-transfer-not-seen](payout-pending-transfer-not-seen.md): A pending credit hid a pending transfer
+- [payout-percent-column](payout-percent-column.md): A payout read a column of percentages as money
 - [payout-producer-hides-payment](payout-producer-hides-payment.md): One producer could hide a payment from the repeat check
 - [payout-promises-of-0.2.0](payout-promises-of-0.2.0.md): Where the payout manual promises less than that of 0.2.0
 - [payout-reconnect-exceeds-quota](payout-reconnect-exceeds-quota.md): A disconnection failed a payout under a small query quota

@@ -700,6 +700,22 @@ TEST(PayoutFile, LocalAbbreviationIsTheUnitOfItsOwnCurrency) {
                          "recipient,amount,note\n2,12,50 km"});
 }
 
+TEST(PayoutFile, RefusesAnAmountColumnOfPercentages) {
+  expect_refusals("currency_mismatch", {"recipient,Amount (%)\n1,60", "recipient,amount %\n1,60",
+                                        "recipient,% Amount\n1,60", "recipient,Amount in %\n1,60"});
+  expect_refusals("currency_mismatch", {"recipient,Bonus (%)\n1,60"}, {.amount = "Bonus"});
+  expect_refusals("ok", {"recipient,Total with 19% VAT\n1,60"}, {.amount = "Total with 19% VAT"});
+  expect_refusals("ok", {"Bonus of 5%\nrecipient,amount,Tax %,Discount %\n1,60.00,19,"});
+}
+
+TEST(PayoutFile, RefusesAnInvalidAddressOfTheSender) {
+  expect_refusals("address_invalid",
+                  {"to,amount,from\n1,5,pl-0000000042-1136", "to,amount,from\n1,5,PL-0000000043-1135",
+                   "to,amount,payer\n1,5,pl-000000042-1135"},
+                  {.sender_id = 42});
+  expect_refusals("ok", {"to,amount,from\n1,5,pl-0000000042-1135\n2,6,PL-2027-001\n3,7,"}, {.sender_id = 42});
+}
+
 TEST(PayoutFile, RefusesAnotherWalletUnderEveryNameOfTheSender) {
   for (const char* name : {"from_account", "sender account", "payer", "source", "debit wallet", "Debtor ID",
                            "Wallet from", "Originator", "Ordering account"}) {

@@ -132,6 +132,18 @@ Status check_amount_unit(const std::string& name, const ColumnMapping& mapping, 
   return check_unit_text("the column name", name, make_payout_unit(mapping, currency_code), /*is_unit_label=*/true);
 }
 
+/// Fails if the amount column `name` may hold percentages, unless --column has selected it with its percent sign.
+Status check_percent_sign(const std::string& name, const ColumnMapping& mapping) {
+  for (const char* sign : {"%", "％", "‰"}) {
+    if (name.find(sign) == std::string::npos || mapping.amount.value_or("").find(sign) != std::string::npos) continue;
+    return make_error("currency_mismatch",
+                      "the column name {} has {}, but amounts are never read as percentages. Convert them or, if they "
+                      "are money, give the whole name with --column amount=NAME",
+                      quote_field(name), quote_field(sign));
+  }
+  return {};
+}
+
 void add_other_candidates(std::span<const std::string> header, const ColumnMapping& mapping,
                           std::string_view currency_code, PayoutColumns& columns) {
   const KnownNames& known_names = get_known_names();
@@ -189,6 +201,7 @@ Result<PayoutColumns> select_payout_columns(std::span<const std::string> header,
   const std::vector<size_t> amounts = unassigned.take_amount_columns(mapping.amount);
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("amount", amounts, header, mapping.amount));
   PROOFLEDGER_RETURN_IF_ERROR(check_amount_unit(header[amounts.at(0)], mapping, currency_code));
+  PROOFLEDGER_RETURN_IF_ERROR(check_percent_sign(header[amounts.at(0)], mapping));
   const std::vector<size_t> references = unassigned.take_columns(mapping.reference, known_names.reference);
   PROOFLEDGER_RETURN_IF_ERROR(check_selection("reference", references, header, mapping.reference));
 

@@ -177,6 +177,12 @@ class PayoutTable : public CsvTableHandler {
     return field.starts_with("pl-") || field.starts_with("PL-");
   }
 
+  /// Returns false for a name or a document number, such as "PL-2027-001".
+  static bool resembles_address(std::string_view field) {
+    static const std::regex pattern("pl-[0-9]{8,12}-[0-9]{0,6}", std::regex::icase);
+    return has_address_prefix(field) && std::regex_match(field.begin(), field.end(), pattern);
+  }
+
   bool resembles_payment(const CsvFields& fields) const {
     const auto is_account = [](const std::string& field) { return find_account(field).has_value(); };
     const auto is_amount = [&](const std::string& field) {
@@ -217,6 +223,12 @@ class PayoutTable : public CsvTableHandler {
     }
     for (const size_t index : columns_.senders) {
       const std::optional<AccountId> sender_id = find_account(fields[index]);
+      if (!sender_id && resembles_address(fields[index])) {
+        return make_error("address_invalid",
+                          "the column {} has the address {}, whose checksum or length is incorrect; if the column has "
+                          "another meaning, give --ignore-column",
+                          quote_field(header_[index]), quote_field(fields[index]));
+      }
       if (!sender_id || !mapping_.sender_id || sender_id == mapping_.sender_id) continue;
       return make_error("csv_invalid",
                         "the column {} has the wallet {}, but --from pays every row from wallet {}; if the column has "
