@@ -539,6 +539,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
+- [payout-scans-sdk-fence](payout-scans-sdk-fence.md): Each SDK restart added minutes to a payout under a query quota
 - [payout-sender-and-account-columns](payout-sender-and-account-columns.md): Columns of the payer and of the account were ignored
 - [payout-shifted-fields](payout-shifted-fields.md): `1,250/=` paid 1, and a short row paid its reference
 - [payout-signs-escaped-reference](payout-signs-escaped-reference.md): A reference that was copied from a results file was paid twice

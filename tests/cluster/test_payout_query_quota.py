@@ -24,6 +24,18 @@ class QueryQuotaTest(PayoutTestCase):
         report = self.run_payout(file, token_file=self.issue_token(self.sender, 50), timeout=10)
         self.assertTrue(report["is_already_paid"])
 
+    def test_wide_cancellations_do_not_exhaust_the_quota(self):
+        # Each restart of an SDK process cancels the rest of a window of 65,536 nonces.
+        for first_nonce in range(0, 3 * 2**16, 2**16):
+            self.cluster.run_command("wallet", "cancel-nonces", wallet=self.sender, first=first_nonce,
+                                     last=first_nonce + 2**16 - 1)
+        rows = make_rows(1)
+        command = self.start_payout(self.write_rows(rows), token_file=self.issue_token(self.sender, 10))
+        self.addCleanup(kill_command, command)
+        poll_until(lambda: command.process.poll() is not None, 60)
+        self.assertEqual(command.process.returncode, 0)
+        self.assert_paid_exactly(rows)
+
     def test_run_under_both_quotas_ends_after_its_last_row(self):
         token_file = self.get_path(f"{self.sender}.token")
         self.cluster.run_command("token", "issue", accounts=self.sender, submissions_per_second=10,

@@ -18,6 +18,22 @@ constexpr Duration expiry_refresh_interval = 30s;
 constexpr Duration retry_delay = 20ms;
 /// So few used ranges cannot take large_tree_leaf_count leaves.
 constexpr size_t small_tree_range_count_max = 8;
+constexpr size_t probe_size_min = 16;
+constexpr size_t probe_growth_factor = 4;
+
+/// Returns the lowest of `nonces` from `first_nonce` on. One cancellation may cover an interval that is longer than
+/// scan_window_size, and a query quota counts each nonce, so such an interval fills the window only to `probe_size`.
+std::vector<Nonce> list_scan_window(const NonceSet& nonces, Nonce first_nonce, size_t probe_size) {
+  std::vector<Nonce> window;
+  for (auto interval = nonces.lower_bound(NonceInterval(first_nonce)); interval != nonces.end(); ++interval) {
+    const size_t size_max = interval->upper() - interval->lower() > scan_window_size ? probe_size : scan_window_size;
+    for (Nonce nonce = std::max(first_nonce, interval->lower()); nonce < interval->upper(); ++nonce) {
+      if (window.size() >= size_max) return window;
+      window.push_back(nonce);
+    }
+  }
+  return window;
+}
 
 /// Returns the ranges that cancel `unused`. A large nonce tree accepts a wide one only at its lowest unused nonce.
 std::vector<NonceRange> plan_cancellations(const Account& account, const NonceSet& unused) {
@@ -194,23 +210,19 @@ Result<std::vector<FinalTransaction>> Wallet::fetch_transactions(std::span<const
 }
 
 Status Wallet::scan_transactions(const NonceSet& nonces, const std::function<void(const FinalTransaction&)>& visit) {
+  size_t probe_size = probe_size_min;
   for (Nonce next_nonce = 0; !nonces.empty() && next_nonce < upper(nonces);) {
-    std::vector<Nonce> window;
-    for (auto interval = nonces.lower_bound(NonceInterval(next_nonce));
-         interval != nonces.end() && window.size() < scan_window_size; ++interval) {
-      for (Nonce nonce = std::max(next_nonce, interval->lower());
-           nonce < interval->upper() && window.size() < scan_window_size; ++nonce) {
-        window.push_back(nonce);
-      }
-    }
-    const Result<std::vector<FinalTransaction>> transactions = fetch_transactions(window);
+    const auto transactions = fetch_transactions(list_scan_window(nonces, next_nonce, probe_size));
     PROOFLEDGER_RETURN_IF_ERROR(transactions);
+    size_t visited_count = 0;
     for (const FinalTransaction& consumer : *transactions) {
       const Nonce last_nonce = get_last_nonce(consumer.transaction);
       if (last_nonce < next_nonce) continue;
       visit(consumer);
+      ++visited_count;
       next_nonce = last_nonce + 1;
     }
+    probe_size = std::clamp(probe_growth_factor * visited_count, probe_size_min, scan_window_size);
   }
   return {};
 }
