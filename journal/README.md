@@ -121,6 +121,7 @@ present.
 - [independent-check](independent-check.md): The promises and the upgrade, checked against recorded histories
 - [curve-and-test-review](curve-and-test-review.md): A review of the curve code and of replaced tests
 - [changed-tests-review](changed-tests-review.md): A review of the tests that changed after version 0.2.0
+- [final-changed-tests-review](final-changed-tests-review.md): A review of the tests that changed after `b314fc2`
 
 ## Measurements
 

@@ -112,6 +112,17 @@ class EarlierDraftTest(MissedRecoveryTestCase):
         self.assertEqual(self.count_payments_after_resume(), 0)
 
 
+class PaymentAfterDraftTest(MissedRecoveryTestCase):
+    def create_backup(self, path):
+        self.cluster.run_command("recovery", "draft", self.get_path("draft.json"), survey_seconds=5,
+                                 key_file=self.cluster.directory / "governance.key")
+        self.cluster.transfer(3, 4, "0.01")
+        super().create_backup(path)
+
+    def test_lane_is_dropped_after_an_unsigned_draft_and_a_payment(self):
+        self.assertEqual(self.count_payments_after_resume(), 0)
+
+
 class StoredBlockTest(MissedRecoveryTestCase):
     """The transaction is in an unproven block on the survivor's disk."""
 

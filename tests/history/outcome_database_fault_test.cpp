@@ -210,8 +210,11 @@ class OutcomeDatabaseFaultTest : public testing::Test {
 
   /// Waits until the 20 tables are compacted or an access has failed, and returns true in the first case.
   bool wait_for_compaction(const OutcomeDatabase& database) const {
-    while ((database.count_uncompacted_tables() >= 20 && remaining_count >= 0) || database.is_compacting())
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(5);
+    while ((database.count_uncompacted_tables() >= 20 && remaining_count >= 0) || database.is_compacting()) {
+      if (std::chrono::steady_clock::now() > deadline) throw std::logic_error("the compaction took over 5 minutes");
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
     return database.count_uncompacted_tables() < 20;
   }
 

@@ -1,0 +1,37 @@
+# Review of the tests that changed after `b314fc2`
+
+**By** a model reviewer who wrote none of the changes. It read every changed and new test from `b314fc2` to `326a513`, and continues
+[an earlier review](changed-tests-review.md).
+
+## Corrected
+
+| Test | Finding | Now |
+|---|---|---|
+| `test_lane_is_dropped_after_an_unsigned_draft` | It was deleted, and returned with a survey of 1 s instead of 5 s, and without the payment after the draft | `PaymentAfterDraftTest` has both again. It passed 5 of 5 runs, and was not run without the fix. |
+| `wait_for_compaction` | The wait that had hung still had no timeout | It fails after 5 minutes |
+
+## As strict or stricter
+
+| Test | Why |
+|---|---|
+| `CompactionLosesNoRow` | It waits for live tables instead of files. The faults and the checks of rows are equal. |
+| `DropsALaneBatchThatIsNotAccepted`, deleted | `OnlyBatchesOfTheLatestRecoveryEnterThePool` has both cases and the mutation |
+| `TransientReadErrorFailsTheStartAndKeepsTheRecord` | It fails both pages. The former fault must now be survived, and still fails the start for a file without a mirror. |
+| `ReadCoversABlockThatOnlyValidatorsAndALyingLeaderKnowToBeFinal` | Its timing and workload changed, but the liar and the assertion are equal, and it still fails. It gained a control. |
+| "cancels the unclaimed windows once for each recovery" | The nonces now depend on the time. Their distance and the end of the fence stay exact. |
+| The broker's repeated deal in `deals.test.ts` | The refusal must name the first payment, which corrects a finding of the earlier review |
+| "a scoped token needs the minor units of a leg that it cannot read" | A call that applied must now be refused, as [a fix's cost](sdk-scoped-token-wrong-currency.md). Its replacement must apply. |
+| Two expected failures of `PayoutNameTest` | They required distinct payouts, and now require `payout_ambiguous`. Both exclude a false `is_already_paid`, but the second name is refused, not paid. |
+| `FindsTheEarlierRevisionsOfOnlyTheSameOriginal` | It requires more refusals, and still checks both directions |
+| Other former expected failures | They keep their triggers and assertions |
+| The harnesses, mutations and other files | Added cases, extracted helpers, reserved ports and the current protocol version |
+
+## New tests that depend on timing
+
+None asserts nothing. The runs were at load averages of 80 to 110.
+
+| Test | Risk |
+|---|---|
+| `test_payout_reconnection.py` | It steps the payout with signals, and asserts under 90 s. Three whole runs took 15 to 18 s. |
+| `test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout` | It asserts under 30 s, and took 2.9 s in one run |
+| `RestartedPeerTest`, `LateRecoveryTest`, both tests of an unsigned draft | By reading, they can miss the bug on a slow machine |
