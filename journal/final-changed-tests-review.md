@@ -1,6 +1,6 @@
 # Review of the tests that changed after `b314fc2`
 
-**By** a model reviewer who wrote none of the changes. It read every changed and new test from `b314fc2` to `326a513`, and continues
+**By** a model reviewer who wrote none of the changes. It read every changed and new test from `b314fc2` to `69d713c`, and continues
 [an earlier review](changed-tests-review.md).
 
 ## Corrected
@@ -8,6 +8,7 @@
 | Test | Finding | Now |
 |---|---|---|
 | `test_lane_is_dropped_after_an_unsigned_draft` | It was deleted, and returned with a survey of 1 s instead of 5 s, and without the payment after the draft | `PaymentAfterDraftTest` has both again. It passed 5 of 5 runs, and was not run without the fix. |
+| `HeaderThatNoNodeHasIsComputedFromItsBlock` | It passes now, but lost the check that restored headers end the halt | `LongRangeOfLostHeadersIsComputedFromItsBlocks` has that check |
 | `wait_for_compaction` | The wait that had hung still had no timeout | It fails after 5 minutes |
 
 ## As strict or stricter
@@ -35,3 +36,4 @@ None asserts nothing. The runs were at load averages of 80 to 110.
 | `test_payout_reconnection.py` | It steps the payout with signals, and asserts under 90 s. Three whole runs took 15 to 18 s. |
 | `test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout` | It asserts under 30 s, and took 2.9 s in one run |
 | `RestartedPeerTest`, `LateRecoveryTest`, both tests of an unsigned draft | By reading, they can miss the bug on a slow machine |
+| `call-timeout.test.ts` | Its lookup is delayed until 5 s before the timeout, and it asserts under 35 s. Three runs took 20 s each. |

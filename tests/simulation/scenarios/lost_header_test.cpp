@@ -324,12 +324,24 @@ TEST_F(LostHeaderAboveSnapshotTest, SeveralGapsAndACertificateAreRepairedAcrossA
 }
 
 TEST_F(LostHeaderAboveSnapshotTest, LongRangeOfLostHeadersIsComputedFromItsBlocks) {
+  const DiskBackup backup = first_holder.back_up_disk();
   corrupt_headers(first_holder, corrupt_height + 1, segment_height_count);
   first_holder.host.get_file_system().remove_file("/data/headers/00000000000000000001/00000000000000000257.headers");
   start_holders();
   cluster.run_for(60s);
   const bool is_ready = first_holder.get_status().is_ready;
   expect_known_failure("replay stops at over 256 consecutive headers that no node has", [&] { EXPECT_TRUE(is_ready); });
+
+  DiskBackup disk = first_holder.back_up_disk();
+  for (const std::string name : {"00000000000000000001.headers", "00000000000000000257.headers"}) {
+    const std::string path = "/data/headers/00000000000000000001/" + name;
+    disk.image.files[path] = backup.image.files.at(path);
+  }
+  first_holder.restore_disk(disk);
+  restore_header();
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
 }
 
 }  // namespace
