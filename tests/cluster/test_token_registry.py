@@ -35,6 +35,15 @@ class TokenRegistryTest(MembershipTestCase, AccessTestCase):
                    lambda: self.count_log_records("accounts at height") > 1 or not is_process_running(pid))
         self.assertTrue(is_process_running(pid))
 
+    def test_issue_does_not_follow_a_symbolic_link_at_the_temporary_path(self):
+        target_file = self.get_path("unrelated.txt")
+        target_file.write_text("unrelated")
+        Path(f"{self.registry_file}.tmp").symlink_to(target_file)
+        _, token_id = self.issue_token("second", accounts=8)
+        self.assertEqual(target_file.read_text(), "unrelated")
+        self.assertFalse(self.registry_file.is_symlink())
+        self.assertIn(token_id, self.registry_file.read_text())
+
     def test_failed_load_is_retried_without_a_change_of_the_file_status(self):
         revoked_registry_file = self.get_path("revoked.json")
         revoked_registry_file.write_bytes(self.registry_file.read_bytes())

@@ -10,6 +10,9 @@ void replace_file(const std::filesystem::path& path, std::string_view text, Dura
   FileSystem& file_system = get_native_file_system();
   if (!file_system.exists(path.parent_path())) file_system.create_directories(path.parent_path());
   const std::filesystem::path temporary_path = std::filesystem::path(path) += ".tmp";
+  // Opening a symbolic link would overwrite its target, and the rename would make `path` that link.
+  if (std::error_code error; std::filesystem::is_symlink(temporary_path, error))
+    file_system.remove_file(temporary_path);
   const auto file = file_system.open_file(temporary_path, OpenMode::read_write_create);
   if (mode) std::filesystem::permissions(temporary_path, *mode);
   file->truncate(0);
