@@ -437,6 +437,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [survey-blocked-by-fast-clock](survey-blocked-by-fast-clock.md): One draft from a fast clock blocked all later drafts
 - [surviving-prover-recovery-fork](surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
 - [surviving-relays-recovery-fork](surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
+- [snapshot-deleted-after-read-error](snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
+- [snapshot-read-not-retried](snapshot-read-not-retried.md): A transient read error in the only snapshot halted the chain
+- [temporary-path-symbolic-link](temporary-path-symbolic-link.md): `token issue` wrote through a symbolic link at the registry's temporary path
 - [token-registry-not-retried](token-registry-not-retried.md): A revoked token stayed valid after a transient read error
 - [totals-row-without-a-known-label](totals-row-without-a-known-label.md): A totals row was paid although its amount was the sum of its group
 - [transfer-writes-payout-log](transfer-writes-payout-log.md): `transfer` could write an entry of the payout log
@@ -456,6 +459,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [unreadable-identity-sector](unreadable-identity-sector.md): An unreadable sector in `identity` or `final-certificate` ended every start
 - [unreadable-sector-crash-loop](unreadable-sector-crash-loop.md): Open: an unreadable sector outside the blocks ends the producer after every start
 - [unreadable-small-files](unreadable-small-files.md): An unreadable sector in a start id file or `final-certificate` ended every start
+- [unreadable-snapshot-not-replaced](unreadable-snapshot-not-replaced.md): A running holder never replaced its unreadable snapshot
 - [unreadable-timestamp-files](unreadable-timestamp-files.md): An unreadable timestamp file ended the producer
 - [unreadable-voting-files](unreadable-voting-files.md): An unreadable sector in a voting record ended the node at every start
 - [unrecorded-node-process](unrecorded-node-process.md): An interrupted `cluster up` left a node that `cluster down` missed

@@ -7,7 +7,7 @@
 **Cause.** A start cannot check a snapshot above its last header, and skipped it. Retention then kept the two highest names.
 
 **Fix.** Retention ignores snapshots above the one just written. A snapshot that the start could not check is neither served nor relied
-on for pruning unless it loads, and is deleted once the finalized height reaches it. A chain id in the file would have changed the
+on for pruning unless it loads, and is deleted once the finalized height reaches it, [unless it matches its header](snapshot-deleted-after-read-error.md). A chain id in the file would have changed the
 format.
 
 **Test.** `SnapshotsOfAnotherChainNeitherDisplaceOwnOnesNorAreServed`. The tester's script passes.

@@ -32,7 +32,7 @@ RecoveryService::RecoveryService(Dependencies dependencies)
     : context_(std::move(dependencies.context)),
       fetcher_(dependencies.fetcher),
       restorer_(context_, inventory_, dependencies.fetcher),
-      snapshot_server_(context_),
+      snapshot_server_(context_, [this](Height height) { sync_.mark_unreadable(height); }),
       results_server_(context_),
       sync_(context_, dependencies.snapshot_sync_transactions_min),
       history_(context_, inventory_, restorer_, dependencies.scrub_interval,

@@ -27,6 +27,20 @@ Duration compute_chunk_timeout(const SnapshotDownloader::Request& request) {
 
 }  // namespace
 
+Status check_snapshot_info(const SnapshotInfo& info, const BlockHeader& header, const Genesis& genesis) {
+  const bool matches_state =
+      header.height == 0 ? info.account_count == genesis.account_count && !info.registry
+                         : verify_registry_proof({info.get_registry(genesis), info.account_count, info.tree_root},
+                                                 genesis, header.state_root)
+                               .has_value();
+  if (info.height != header.height || !matches_state) {
+    return make_error("snapshot_invalid",
+                      "height {}, account count {} or the registry does not match the final header of height {}",
+                      info.height, info.account_count, header.height);
+  }
+  return {};
+}
+
 uint64_t SnapshotDownloader::Request::get_size_max(uint32_t account_count) const {
   return (account_fields_size_max * account_count) +
          (initial_nonce_allowance << (3 * std::min(oversized_download_count, allowance_increase_count_max)));
@@ -85,19 +99,8 @@ void SnapshotDownloader::handle_unavailable(uint32_t sender_index, const Snapsho
 }
 
 Status SnapshotDownloader::check_chunk(const SnapshotChunk& chunk) const {
-  const BlockHeader& header = download_->request.header;
   const SnapshotInfo& info = chunk.info;
-  const Genesis& genesis = context_.holder.chain->genesis;
-  const bool matches_state =
-      header.height == 0 ? info.account_count == genesis.account_count && !info.registry
-                         : verify_registry_proof({info.get_registry(genesis), info.account_count, info.tree_root},
-                                                 genesis, header.state_root)
-                               .has_value();
-  if (info.height != header.height || !matches_state) {
-    return make_error("snapshot_invalid",
-                      "height {}, account count {} or the registry does not match the final header of height {}",
-                      info.height, info.account_count, header.height);
-  }
+  PROOFLEDGER_RETURN_IF_ERROR(check_snapshot_info(info, download_->request.header, context_.holder.chain->genesis));
   if (chunk.chunk_index != download_->received_chunk_count) {
     return make_error("chunk_lost", "chunk has index {}, expected {}", chunk.chunk_index,
                       download_->received_chunk_count);

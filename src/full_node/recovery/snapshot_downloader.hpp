@@ -5,6 +5,9 @@
 
 namespace proofledger {
 
+/// Fails with "snapshot_invalid" unless `info` describes the state of the final `header`.
+Status check_snapshot_info(const SnapshotInfo& info, const BlockHeader& header, const Genesis& genesis);
+
 /// Downloads one snapshot at a time from one holder into the snapshot directory. It bounds the file's size and the
 /// transfer's duration, and leaves the check of the state root to the loader unless the size limit was raised.
 class SnapshotDownloader {

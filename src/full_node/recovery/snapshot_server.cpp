@@ -11,8 +11,9 @@ constexpr Duration idle_timeout = 10s;
 
 }  // namespace
 
-SnapshotServer::SnapshotServer(const RecoveryContext& context)
+SnapshotServer::SnapshotServer(const RecoveryContext& context, std::function<void(Height)> on_read_error)
     : context_(context),
+      on_read_error_(std::move(on_read_error)),
       queue_(context.holder.runtime.scheduler.create_job_queue("snapshot-serve", 1)),
       transfers_(producer_count_max) {}
 
@@ -66,6 +67,7 @@ void SnapshotServer::send_chunk(uint32_t peer_index, const TransferPtr& transfer
         finish_transfer(transfer);
         if (message) return;
         context_.holder.runtime.logger.warn("cannot serve a snapshot: {}", message.error().message);
+        if (message.error().code == "io_error") on_read_error_(transfer->request.height);
         context_.send(peer_index, SnapshotUnavailable{transfer->request.transfer_id});
       });
 }

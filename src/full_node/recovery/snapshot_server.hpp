@@ -8,7 +8,8 @@ namespace proofledger {
 /// pruning does not interrupt it. A corrupt snapshot is removed instead of served.
 class SnapshotServer {
  public:
-  explicit SnapshotServer(const RecoveryContext& context);
+  /// Calls `on_read_error` with the height of a snapshot whose read fails with "io_error".
+  SnapshotServer(const RecoveryContext& context, std::function<void(Height)> on_read_error);
 
   void handle_request(uint32_t sender_index, const SnapshotRequest& request);
 
@@ -32,6 +33,7 @@ class SnapshotServer {
   void finish_transfer(const TransferPtr& transfer);
 
   const RecoveryContext& context_;
+  std::function<void(Height)> on_read_error_;
   JobQueue& queue_;
   /// The last transfer of each holder, or null.
   std::vector<TransferPtr> transfers_;

@@ -45,18 +45,58 @@ void SnapshotSync::refresh_local_heights() {
       });
 }
 
-void SnapshotSync::remove_unverified_snapshot(Height height) {
+void SnapshotSync::mark_unreadable(Height height) {
+  if (std::ranges::count(local_heights_, height) == 0) return;
+  unreadable_heights_[height] = context_.holder.get_time() + disk_retry_delay;
+}
+
+std::optional<Height> SnapshotSync::find_height_to_check() const {
+  for (const Height height : unverified_heights_) {
+    if (height <= context_.pipeline.get_finalized_height() && !unreadable_heights_.contains(height)) return height;
+  }
+  for (const auto& [height, retry_time] : unreadable_heights_) {
+    if (height > get_served_height() && context_.holder.get_time() >= retry_time) return height;
+  }
+  return std::nullopt;
+}
+
+void SnapshotSync::start_snapshot_check(Height height) {
   is_active_ = true;
-  queue_.submit(
-      [this, path = get_snapshot_path(context_.snapshot_directory, height)] {
-        FileSystem& file_system = context_.holder.runtime.file_system;
-        if (file_system.exists(path)) file_system.remove_file(path);
+  const bool is_verifying = unverified_heights_.contains(height) && height <= context_.pipeline.get_finalized_height();
+  run_job(
+      queue_,
+      [this, height, is_verifying, chain = context_.holder.chain] {
+        Status status = check_snapshot(height, chain->genesis);
+        if (is_verifying && !status && status.error().code != "io_error") {
+          FileSystem& file_system = context_.holder.runtime.file_system;
+          const auto path = get_snapshot_path(context_.snapshot_directory, height);
+          if (file_system.exists(path)) file_system.remove_file(path);
+        }
+        return status;
       },
-      [this, height] {
-        std::erase(local_heights_, height);
-        unverified_heights_.erase(height);
+      [this, height, is_verifying](const Status& status) {
+        unreadable_heights_.erase(height);
+        if (!status && status.error().code == "io_error") {
+          context_.holder.runtime.logger.warn("the snapshot of height {} is unreadable: {}", height,
+                                              status.error().message);
+          unreadable_heights_[height] = context_.holder.get_time() + disk_retry_delay;
+        } else if (is_verifying) {
+          if (!status) std::erase(local_heights_, height);
+          unverified_heights_.erase(height);
+        }
         finish_attempt(0s);
       });
+}
+
+Status SnapshotSync::check_snapshot(Height height, const Genesis& genesis) const try {
+  const auto info = read_snapshot(context_.holder.runtime.file_system,
+                                  get_snapshot_path(context_.snapshot_directory, height), [](auto /*accounts*/) {});
+  PROOFLEDGER_RETURN_IF_ERROR(info);
+  const auto header = context_.header_store.read_header(height);
+  PROOFLEDGER_RETURN_IF_ERROR(header);
+  return check_snapshot_info(*info, *header, genesis);
+} catch (const IoError& error) {
+  return make_error("io_error", "{}", error.what());
 }
 
 std::vector<Height> SnapshotSync::list_local_heights() const {
@@ -88,6 +128,12 @@ void SnapshotSync::request_required_snapshot() {
   if (served_height < required_height_ && required_height_ <= finalized_height) context_.host.request_snapshot();
 }
 
+Height SnapshotSync::get_served_height() const {
+  Height height = find_local_height(context_.pipeline.get_finalized_height());
+  while (height != 0 && unreadable_heights_.contains(height)) height = find_local_height(height - 1);
+  return height;
+}
+
 Height SnapshotSync::find_local_height(Height height_max) const {
   const auto height = std::ranges::find_if(local_heights_, [&](Height candidate) {
     return candidate <= height_max && !unverified_heights_.contains(candidate);
@@ -101,9 +147,7 @@ void SnapshotSync::update() {
   if (!is_active_ && context_.pipeline.has_state()) request_required_snapshot();
   if (is_active_ || context_.holder.get_time() < next_attempt_time_ || context_.host.is_writing_snapshot()) return;
   if (!context_.pipeline.has_state()) return download_genesis_accounts();
-  if (!unverified_heights_.empty() && *unverified_heights_.begin() <= context_.pipeline.get_finalized_height()) {
-    return remove_unverified_snapshot(*unverified_heights_.begin());
-  }
+  if (const auto height = find_height_to_check()) return start_snapshot_check(*height);
   const auto final_height = context_.host.find_final_height();
   const Height executed_height = context_.pipeline.get_executed_height();
   const bool is_replaying = final_height && *final_height > executed_height;
@@ -138,6 +182,7 @@ bool SnapshotSync::can_skip_to(Height height, Height final_height) const {
 
 std::optional<SnapshotSync::Candidate> SnapshotSync::find_candidate(Height final_height) const {
   for (const Height height : local_heights_) {
+    if (unreadable_heights_.contains(height)) continue;
     if (!rejected_heights_.contains(height) && can_skip_to(height, final_height)) return Candidate{height};
   }
   std::optional<Candidate> best;
@@ -234,8 +279,14 @@ void SnapshotSync::load_snapshot(const Candidate& candidate, const BlockHeader& 
       local_heights_.insert(std::ranges::lower_bound(local_heights_, candidate.height, std::greater()),
                             candidate.height);
     }
-    if (status) unverified_heights_.erase(candidate.height);
-    if (!status) rejected_heights_.insert(candidate.height);
+    if (status) {
+      unverified_heights_.erase(candidate.height);
+      unreadable_heights_.erase(candidate.height);
+    } else if (status.error().code == "io_error") {
+      mark_unreadable(candidate.height);
+    } else {
+      rejected_heights_.insert(candidate.height);
+    }
     if (!status && candidate.peer_index && status.error().code == "state_root_mismatch") {
       context_.ban_peer(*candidate.peer_index, status.error().message);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "recovery/snapshot_downloader.hpp"
@@ -20,10 +21,12 @@ class SnapshotSync {
   bool is_active() const { return is_active_; }
   /// Returns true during a download after another one has timed out, so that replay should leave it the link.
   bool needs_bandwidth() const { return is_active_ && (link_halving_count_ != 0 || !slow_indexes_.empty()); }
-  /// Returns the height of the newest local snapshot that is not above the finalized height, or 0.
-  Height get_served_height() const { return find_local_height(context_.pipeline.get_finalized_height()); }
+  /// Returns the height of the newest readable local snapshot that is not above the finalized height, or 0.
+  Height get_served_height() const;
   /// Returns the height of the newest local snapshot that is not above `height_max`, or 0.
   Height find_local_height(Height height_max) const;
+  /// Records a failed read of the local snapshot of `height`, if there is one.
+  void mark_unreadable(Height height);
   SnapshotDownloader& get_downloader() { return downloader_; }
   void add_status(NodeStatus& status) const;
 
@@ -35,7 +38,11 @@ class SnapshotSync {
   };
 
   void refresh_local_heights();
-  void remove_unverified_snapshot(Height height);
+  std::optional<Height> find_height_to_check() const;
+  /// Updates unverified_heights_ and unreadable_heights_ with the result of check_snapshot().
+  void start_snapshot_check(Height height);
+  /// Reads the whole local snapshot of `height`, and compares its SnapshotInfo with the final header. Blocking.
+  Status check_snapshot(Height height, const Genesis& genesis) const;
   /// Creates the snapshot directory again if it was deleted. Blocking.
   std::vector<Height> list_local_heights() const;
   /// Replaces a lost snapshot, and writes one for a holder that has pruned the blocks after all its usable ones.
@@ -61,10 +68,13 @@ class SnapshotSync {
   /// Newest first.
   std::vector<Height> local_heights_;
   /// The local snapshots above the state of the start, unless they were loaded since. They may belong to another chain,
-  /// so they are never served, and are removed once the finalized height reaches them.
+  /// so they are not served. Once the finalized height reaches one, it is removed unless it matches its header.
   std::set<Height> unverified_heights_;
+  /// The local snapshots whose last read failed, and when to read each again unless a newer one is served. Until that
+  /// succeeds, this object neither loads, serves nor removes them.
+  std::map<Height, TimePoint> unreadable_heights_;
   bool is_listing_ = false;
-  /// The local snapshots that failed to load.
+  /// The local snapshots that failed to load for a reason other than "io_error".
   std::set<Height> rejected_heights_;
   /// No snapshot up to this height is worth a download.
   Height replayed_height_ = 0;
