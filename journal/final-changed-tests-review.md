@@ -1,6 +1,6 @@
 # Review of the tests that changed after `b314fc2`
 
-**By** a model reviewer who wrote none of the changes. It read every changed and new test from `b314fc2` to `69d713c`, and continues
+**By** a model reviewer who wrote none of the changes. It read every changed and new test from `b314fc2` to `8dcc1cd`, and continues
 [an earlier review](changed-tests-review.md).
 
 ## Corrected
@@ -24,6 +24,7 @@
 | "a scoped token needs the minor units of a leg that it cannot read" | A call that applied must now be refused, as [a fix's cost](sdk-scoped-token-wrong-currency.md). Its replacement must apply. |
 | Two expected failures of `PayoutNameTest` | They required distinct payouts, and now require `payout_ambiguous`. Both exclude a false `is_already_paid`, but the second name is refused, not paid. |
 | `FindsTheEarlierRevisionsOfOnlyTheSameOriginal` | It requires more refusals, and still checks both directions |
+| `ClusterChecker`, [for twins](twin-inherits-skipped-headers.md) | It accepts more, but only the gap that it had accepted on the copied disk. Seed 61001007 passes; no test runs that seed. |
 | Other former expected failures | They keep their triggers and assertions |
 | The harnesses, mutations and other files | Added cases, extracted helpers, reserved ports and the current protocol version |
 
@@ -37,3 +38,4 @@ None asserts nothing. The runs were at load averages of 80 to 110.
 | `test_cosigned_legs_around_two_lost_blocks_are_compared_within_the_timeout` | It asserts under 30 s, and took 2.9 s in one run |
 | `RestartedPeerTest`, `LateRecoveryTest`, both tests of an unsigned draft | By reading, they can miss the bug on a slow machine |
 | `call-timeout.test.ts` | Its lookup is delayed until 5 s before the timeout, and it asserts under 35 s. Three runs took 20 s each. |
+| `test_wide_cancellations_do_not_exhaust_the_quota` | It allows 60 s for one row |
