@@ -615,6 +615,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-lost-conflict-receipt](sdk-lost-conflict-receipt.md): A restore that lost a nonce's cancellation made two workers pay one key
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
+- [sdk-lost-receipt-failed-query](sdk-lost-receipt-failed-query.md): One failed header query let a lying URL confirm a lost receipt
 - [sdk-lost-receipt-new-client](sdk-lost-receipt-new-client.md): A new client accepted the receipt of a lost block
 - [sdk-lost-receipt-replayed](sdk-lost-receipt-replayed.md): A replayed receipt of a lost block counted as a payment
 - [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore

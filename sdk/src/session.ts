@@ -1,4 +1,4 @@
-import { LedgerError, VerificationError } from "./errors.js";
+import { LedgerError, toError, VerificationError } from "./errors.js";
 import { type FinalityProof, hashHeader, type Header } from "./format/chain.js";
 import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
 import { registryProofCodec } from "./format/registry.js";
@@ -14,7 +14,7 @@ import {
   blockReport,
   handoverPage,
 } from "./transport/responses.js";
-import { isHistoryUnreachable } from "./transport/retry.js";
+import { isDenial, isHistoryUnreachable } from "./transport/retry.js";
 import type { ChainVerifier, HandoverSource } from "./verification/chain-verifier.js";
 import { fetchAncestor } from "./verification/header-chain.js";
 import {
@@ -54,6 +54,19 @@ export interface Timeouts {
   attemptTimeoutMs: number;
 }
 
+export interface HeaderCheck {
+  /** See `Session.isHeaderReplaced`. */
+  isReplaced: boolean | undefined;
+  /** Whether the result is one producer's claim, which another whose query failed may contradict later. */
+  isProvisional: boolean;
+}
+
+export interface HeaderCheckOptions {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+  awaitsReachableProducers?: boolean;
+}
+
 /** A producer charges a query quota for each 1,024 rows. */
 export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
@@ -61,6 +74,10 @@ const concurrentProofCountMax = 256;
 const accountHedgeDelayMs = 250;
 /** Each batch can repeat a probe for as long as a URL is silent. */
 const headerProbeTimeoutMs = 1000;
+/** Bounds the repetition of failed header queries, except with `awaitsReachableProducers`. */
+const headerRoundCountMax = 3;
+/** A silent URL makes each header check slow, so a provisional result is cached for this multiple of its duration. */
+const provisionalLifetimeFactor = 4;
 /** How long a client without a token waits for the only producer that reports an exhausted quota. */
 const quotaRefillTimeMs = 1000;
 /** A restore and a recovery of the cluster take longer, so a check for them of this age still holds. */
@@ -76,7 +93,7 @@ export class Session {
   #highestProof: FinalityProof | undefined;
   readonly #statusPageLimit: PageLimit;
   /** By `getViewKey`, the highest block that is confirmed to have survived the recoveries up to `highestView`. */
-  #intactHeights = new Map<string, bigint>();
+  #intactHeights = new Map<string, { height: bigint; expiryTimeMs: number }>();
   /** By producer, the last query for another one's latest certificate, and the `Date.now()` at its start. */
   readonly #restoreChecks = new Map<Producer, { startTimeMs: number; query: Promise<unknown> }>();
 
@@ -96,7 +113,7 @@ export class Session {
     if (this.#isKnownLost(proof)) return;
     const { highestView } = this.chain.getTime(proof);
     if (highestView > this.highestView)
-      [this.highestView, this.#intactHeights] = [highestView, new Map<string, bigint>()];
+      [this.highestView, this.#intactHeights] = [highestView, new Map<string, never>()];
     const isRestored = this.#highestProof !== undefined && provesLoss(proof, this.#highestProof);
     // The producer chooses the first header, so only the certified one is a lower bound for the restored chain.
     const headers = isRestored ? proof.headers.slice(-1) : proof.headers;
@@ -155,11 +172,18 @@ export class Session {
     if (this.#isKnownLost(proof)) return true;
     if (!hasRecoverySince(this.chain.getTime(proof), this.highestView)) return false;
     const intactHeights = this.#intactHeights;
-    const height = BigInt((proof.headers[0] as Header).height);
-    if (height <= (intactHeights.get(getViewKey(proof)) ?? -1n)) return false;
-    const isLost = await this.isProofLost(proof);
-    if (isLost === false) intactHeights.set(getViewKey(proof), height);
-    return isLost === true;
+    const header = proof.headers[0] as Header;
+    const height = BigInt(header.height);
+    const startTimeMs = performance.now();
+    const entry = intactHeights.get(getViewKey(proof));
+    if (entry !== undefined && height <= entry.height && startTimeMs < entry.expiryTimeMs) return false;
+    const { isReplaced, isProvisional } = await this.checkHeader(height, hashHeader(header), {
+      awaitsReachableProducers: true,
+    });
+    const lifetimeMs = restoreCheckAgeMaxMs + provisionalLifetimeFactor * (performance.now() - startTimeMs);
+    const expiryTimeMs = isProvisional ? performance.now() + lifetimeMs : Infinity;
+    if (isReplaced === false) intactHeights.set(getViewKey(proof), { height, expiryTimeMs });
+    return isReplaced === true;
   }
 
   runQuery<Value>(query: (producer: Producer) => Promise<Value>): Promise<Value> {
@@ -239,28 +263,85 @@ export class Session {
 
   /**
    * Returns whether the chain has another header at the final `height` than that with `hashPrefix`. The answers have no proof, so two
-   * must agree unless there is only one, and parent hashes decide a tie. It is undefined if the header is pruned at every
+   * must agree unless only one is reachable, and parent hashes decide a tie. It is undefined if the header is pruned at every
    * reachable producer, or if `signal` aborts before the first answer or during a tie.
    */
   async isHeaderReplaced(
     height: bigint,
     hashPrefix: string,
-    timeoutMs = this.timeouts.timeoutMs,
+    timeoutMs?: number,
     signal?: AbortSignal,
   ): Promise<boolean | undefined> {
+    return (await this.checkHeader(height, hashPrefix, { timeoutMs, signal })).isReplaced;
+  }
+
+  /**
+   * Like `isHeaderReplaced`, for a caller that caches or stores the result. With `awaitsReachableProducers`, it throws after
+   * `timeoutMs` instead of returning one claim while another reachable producer does not respond to the header query.
+   */
+  async checkHeader(
+    height: bigint,
+    hashPrefix: string,
+    { timeoutMs = this.timeouts.timeoutMs, signal, awaitsReachableProducers = false }: HeaderCheckOptions = {},
+  ): Promise<HeaderCheck> {
+    const retryState = this.pool.createRetryState(timeoutMs);
+    // This precedes the timeout of a query, so that a silent URL costs only one.
+    const retryEndTimeMs = performance.now() + Math.min(timeoutMs, this.timeouts.attemptTimeoutMs) / 2;
+    for (let roundCount = 1; ; roundCount++) {
+      const { isReplaced, isConfirmed, errors } = await this.#compareHeaderClaims(
+        height,
+        hashPrefix,
+        timeoutMs,
+        signal,
+      );
+      const failures = [...errors].filter(([, error]) => !isDenial(error));
+      if (isConfirmed || failures.length === 0) return { isReplaced, isProvisional: false };
+      const retriesAll = roundCount < headerRoundCountMax && performance.now() < retryEndTimeMs;
+      // A producer that lags can refuse the header for any duration.
+      const retriedProducers = failures
+        .filter(([, error]) => retriesAll || (awaitsReachableProducers && !(error instanceof RefusalError)))
+        .map(([producer]) => producer);
+      if (signal?.aborted || !(await this.#isAnyProducerReachable(retriedProducers)))
+        return { isReplaced, isProvisional: true };
+      await retryState.waitBeforeRetry(failures[0]?.[1] as Error);
+    }
+  }
+
+  async #isAnyProducerReachable(producers: readonly Producer[]): Promise<boolean> {
+    const timeoutMs = Math.min(headerProbeTimeoutMs, this.timeouts.attemptTimeoutMs);
+    const request = { path: "/v1/registry", response: registryProofCodec, timeoutMs };
+    return Promise.any(producers.map((producer) => producer.sendRequest(request))).then(
+      () => true,
+      () => false,
+    );
+  }
+
+  /** Runs one round of `checkHeader`. `errors` has the last error of each producer that returned no header. */
+  async #compareHeaderClaims(
+    height: bigint,
+    hashPrefix: string,
+    timeoutMs: number,
+    signal?: AbortSignal,
+  ): Promise<{ isReplaced: boolean | undefined; isConfirmed: boolean; errors: Map<Producer, Error> }> {
+    const errors = new Map<Producer, Error>();
     const queryProducer = async (producer: Producer) => {
       const request = {
         path: `/v1/blocks/${height}`,
         response: blockReport,
         timeoutMs: this.timeouts.attemptTimeoutMs,
       };
-      const report = await producer.sendRequest(request);
+      const report = await producer.sendRequest(request).catch((error: unknown) => {
+        errors.set(producer, toError(error));
+        throw error;
+      });
+      errors.delete(producer);
       return { producer, isReplaced: !report.header_hash.startsWith(hashPrefix) };
     };
     const first = await this.pool.runOptionalQuery(timeoutMs, async (producer) =>
       signal?.aborted ? undefined : queryProducer(producer),
     );
-    if (first === undefined) return undefined;
+    if (first === undefined)
+      return { isReplaced: undefined, isConfirmed: [...errors.values()].filter(isDenial).length > 1, errors };
     const disagreeingProducers = new Set<Producer>();
     const confirmAnswer = async (producer: Producer) => {
       if ((await queryProducer(producer)).isReplaced === first.isReplaced) return first;
@@ -268,10 +349,11 @@ export class Session {
       throw new Error(`${producer.url} and ${first.producer.url} disagree about header ${height}`);
     };
     const confirmation = await this.#runSecondQuery(first.producer, confirmAnswer, accountHedgeDelayMs, timeoutMs);
-    if (confirmation !== undefined || disagreeingProducers.size === 0) return first.isReplaced;
-    if (disagreeingProducers.size > 1) return !first.isReplaced;
+    if (confirmation !== undefined || disagreeingProducers.size === 0)
+      return { isReplaced: first.isReplaced, isConfirmed: confirmation !== undefined, errors };
+    if (disagreeingProducers.size > 1) return { isReplaced: !first.isReplaced, isConfirmed: true, errors };
     const header = await this.#fetchVerifiedHeader(Number(height), timeoutMs, signal);
-    return header && !hashHeader(header).startsWith(hashPrefix);
+    return { isReplaced: header && !hashHeader(header).startsWith(hashPrefix), isConfirmed: true, errors };
   }
 
   /** Follows the parent hashes from the later of two producers' verified headers, since the earlier may be lost. */

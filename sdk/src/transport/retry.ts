@@ -15,13 +15,16 @@ export function isHistoryUnavailable(error: unknown): error is LedgerError {
   return error instanceof LedgerError && (error.code === "pruned" || error.code === "before_checkpoint");
 }
 
+/** Returns whether `error` says that the requested history is too old or lost. */
+export function isDenial(error: Error): boolean {
+  return (error instanceof RefusalError && error.code === "unavailable") || isHistoryUnavailable(error);
+}
+
 /**
  * Returns whether `errors`, one from each producer, show that none can serve a receipt now: all call it too old or lost,
  * or, after several rounds of attempts, two do, or one does and no other answers.
  */
 export function isHistoryUnreachable(errors: readonly Error[], roundCount: number): boolean {
-  const isDenial = (error: Error): boolean =>
-    (error instanceof RefusalError && error.code === "unavailable") || isHistoryUnavailable(error);
   if (roundCount < unreachableRoundCountMin) return errors.every(isDenial);
   const hasOtherRefusal = errors.some((error) => error instanceof RefusalError && !isDenial(error));
   return errors.filter(isDenial).length >= (hasOtherRefusal ? 2 : 1);

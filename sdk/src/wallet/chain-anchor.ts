@@ -13,7 +13,7 @@ export interface Anchor extends ChainTime {
   generation: number;
   height: bigint;
   headerHash: string;
-  /** The last earlier anchor whose header no reachable producer had, and which remains to be checked, or 0. */
+  /** The last earlier anchor whose header check had no result or a provisional one, and which remains to be checked, or 0. */
   uncheckedIndex: number;
 }
 
@@ -57,9 +57,12 @@ export async function verifyAnchor(
     const isAbove = BigInt(header.height) > anchor.height;
     // A header that is lower and yet later is of another chain.
     if (BigInt(header.height) < anchor.height && BigInt(header.timestamp_ms) <= anchor.timestampMs) return false;
-    const isReplaced = !isAbove || (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
-    if (isReplaced ?? hasRecoverySince(anchor, block.highestView)) await startGeneration(view, anchor, block);
-    if (isReplaced === undefined) uncheckedIndex = anchor.index;
+    const { isReplaced, isProvisional } = isAbove
+      ? await session.checkHeader(anchor.height, anchor.headerHash)
+      : { isReplaced: true, isProvisional: false };
+    const hasRecovery = hasRecoverySince(anchor, block.highestView);
+    if (isReplaced ?? hasRecovery) await startGeneration(view, anchor, block);
+    if (isReplaced === undefined || (isProvisional && hasRecovery)) uncheckedIndex = anchor.index;
   }
   for (;;) {
     checkGeneration(view);
@@ -112,10 +115,12 @@ export async function verifyUncheckedAnchors(session: Session, view: StoreView, 
     const anchor = parseAnchor(last.uncheckedIndex, record.operation);
     const availability = await session.probeHeader(anchor.height);
     if (availability === "unreachable") return;
-    const isReplaced =
-      availability === "available" && (await session.isHeaderReplaced(anchor.height, anchor.headerHash));
-    if (isReplaced === undefined) return;
-    if (isReplaced) await startGeneration(view, anchor, describeBlock(session, proof));
+    if (availability === "available") {
+      const { isReplaced, isProvisional } = await session.checkHeader(anchor.height, anchor.headerHash);
+      const block = describeBlock(session, proof);
+      if (isReplaced) await startGeneration(view, anchor, block);
+      else if (isReplaced === undefined || (isProvisional && hasRecoverySince(anchor, block.highestView))) return;
+    }
     checkGeneration(view);
     const current = view.anchor as Anchor;
     if (current.uncheckedIndex === anchor.index)

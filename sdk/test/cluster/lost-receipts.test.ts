@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import type { StreamedOutcome } from "../../src/index.js";
+import type { Client, StreamedOutcome } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
@@ -15,7 +16,10 @@ void describe("a payment that a restore of the cluster lost", () => {
   const { tables } = new MemoryStore();
   /** By account. */
   const lostPayments = new Map<number, { height: number; statusQuery: string; statusResponse: unknown }>();
+  /** By path. */
+  const lostBlocks = new Map<string, unknown>();
   let lostPage: unknown;
+  let lostCursor: string;
   let fillerNonce = 0n;
 
   async function advanceChain(height: number) {
@@ -30,7 +34,7 @@ void describe("a payment that a restore of the cluster lost", () => {
     await advanceChain(1);
     await cluster.createBackups();
     await advanceChain((await cluster.createClient().getAccount(2)).height + 30);
-    for (const sender of [10, 11, 13]) {
+    for (const sender of [10, 11, 13, 14, 15]) {
       const wallet = await cluster.createWallet(sender, undefined, { store: new MemoryStore(tables) });
       const { height, transaction } = await wallet.pay(request);
       await cluster.waitForProducers();
@@ -45,6 +49,13 @@ void describe("a payment that a restore of the cluster lost", () => {
     await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("lost") }]);
     await cluster.waitForProducers();
     lostPage = await (await fetch(`${cluster.listUrls()[0]}/v1/outcomes?account=3&receipts=true&cursor=1-0`)).json();
+    const outcomes = cluster.createClient().streamOutcomes({ account: 3, follow: false });
+    const lastOutcome = (await outcomes.next()).value as StreamedOutcome;
+    lostCursor = lastOutcome.cursor;
+    for (let height = 1; height <= lastOutcome.height; height++) {
+      const path = `/v1/blocks/${height}`;
+      lostBlocks.set(path, await (await fetch(`${cluster.listUrls()[0]}${path}`)).json());
+    }
     await cluster.restoreBackups();
     await cluster.sendTransactions(3, [{ nonce: 0n, operation: createTransferOperation("restored") }]);
     await cluster.waitForProducers();
@@ -109,6 +120,106 @@ void describe("a payment that a restore of the cluster lost", () => {
     expectKnownFailure("without its header, a lost receipt cannot be distinguished from an intact one", () => {
       assert.equal(status, "unknown");
     });
+  });
+
+  /**
+   * The first URL that gets a header query or `account`'s status query replays its responses from before the restore, or
+   * with `fault.deniesHeaders` calls all headers pruned. The others then reset each request that satisfies `fault.isReset`.
+   */
+  async function createResetClient(
+    context: TestContext,
+    account: number,
+    fault: { deniesHeaders?: boolean; isReset: (path: string) => boolean },
+    options: { timeoutMs?: number } = {},
+  ) {
+    const { statusQuery, statusResponse } = lostPayments.get(account) ?? assert.fail();
+    await advanceChain(lostBlocks.size);
+    let liarUrl: string | undefined;
+    const startProducer = (url: string) =>
+      startMockProducer(context, ({ path, body, forward }) => {
+        if ((body === statusQuery || lostBlocks.has(path)) && (liarUrl ??= url) === url) {
+          if (body === statusQuery) return statusResponse;
+          return fault.deniesHeaders
+            ? { status: 410, code: "pruned", detail: "pruned", retryable: true }
+            : lostBlocks.get(path);
+        }
+        if (liarUrl !== undefined && url !== liarUrl && fault.isReset(path)) throw new Error("connection reset");
+        return forward(url);
+      });
+    const client = cluster.createClient({
+      ...options,
+      urls: await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer)),
+    });
+    await client.getAccount(account);
+    return client;
+  }
+
+  function createHeaderResets(count: number, deniesHeaders = false) {
+    const requestCounts = new Map<string, number>();
+    const isReset = (path: string) => {
+      const requestCount = (requestCounts.get(path) ?? 0) + 1;
+      requestCounts.set(path, requestCount);
+      return lostBlocks.has(path) && requestCount <= count;
+    };
+    return { deniesHeaders, isReset };
+  }
+
+  for (const [count, deniesHeaders] of [
+    [1, false],
+    [7, true],
+  ] as const) {
+    const condition = `after ${count} header query resets, if the liar ${deniesHeaders ? "denies" : "replays"} the header`;
+    test(`is not reported ${condition}`, async (context) => {
+      const client = await createResetClient(context, 13, createHeaderResets(count, deniesHeaders));
+      assert.equal((await client.getStatus({ sender: 13, nonce: 0n })).status, "unknown");
+    });
+
+    test(`invalidates its cursor ${condition}`, async (context) => {
+      const client = await createResetClient(context, 13, createHeaderResets(count, deniesHeaders));
+      await assert.rejects(client.streamOutcomes({ account: 2, cursor: lostCursor, follow: false }).next(), {
+        code: "cursor_invalid",
+      });
+    });
+  }
+
+  test("is not reported while the honest URL resets every header query", async (context) => {
+    const client = await createResetClient(context, 13, createHeaderResets(Infinity), { timeoutMs: 5000 });
+    await assert.rejects(client.getStatus({ sender: 13, nonce: 0n }), { code: "timeout" });
+  });
+
+  test("is not reported after an outage of the honest URL has ended", async (context) => {
+    const fault = { isReset: () => true };
+    const client = await createResetClient(context, 13, fault);
+    await client.getStatus({ sender: 13, nonce: 0n });
+    fault.isReset = () => false;
+    const deadlineMs = Date.now() + 30_000;
+    while ((await client.getStatus({ sender: 13, nonce: 0n })).status !== "unknown") {
+      assert.ok(Date.now() < deadlineMs, "the client still reports the lost receipt");
+      await sleep(100);
+    }
+  });
+
+  async function payOtherRequest(account: number, client?: Client) {
+    const wallet = await cluster.createWallet(account, client, { store: new MemoryStore(tables) });
+    const idempotencyKey = client === undefined ? "direct" : "proxied";
+    assert.equal((await wallet.pay({ ...request, idempotencyKey })).outcome, "applied");
+  }
+
+  function countNewGenerationRecords() {
+    return [...tables.reservations.keys()].filter((key) => key.includes("generation-1/")).length;
+  }
+
+  test("starts a store generation after one header query reset", async (context) => {
+    const recordCount = countNewGenerationRecords();
+    await payOtherRequest(14, await createResetClient(context, 14, createHeaderResets(1)));
+    assert.ok(countNewGenerationRecords() > recordCount);
+  });
+
+  test("starts a store generation after the store was anchored during an outage of the honest URL", async (context) => {
+    const recordCount = countNewGenerationRecords();
+    await payOtherRequest(15, await createResetClient(context, 15, { isReset: () => true }));
+    await payOtherRequest(15);
+    assert.ok(countNewGenerationRecords() > recordCount);
   });
 
   test("is not reported from a replayed receipt of the only reachable URL", async (context) => {
