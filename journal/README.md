@@ -599,7 +599,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-failed-key-executes-later](sdk-failed-key-executes-later.md): A failed key executed with a new store
 - [sdk-false-header-hash](sdk-false-header-hash.md): One producer could make the SDK report a restore
 - [sdk-false-quota-refusals](sdk-false-quota-refusals.md): One of two URLs blocks the SDK with false quota refusals
+- [sdk-fence-exhausts-leaf-budget](sdk-fence-exhausts-leaf-budget.md): The fences after a recovery exhausted `nonce_leaf_budget`
 - [sdk-fence-exhausts-quota](sdk-fence-exhausts-quota.md): Each start of a wallet spent 1,024 queries on its own fence
+- [sdk-fence-skips-lost-window](sdk-fence-skips-lost-window.md): The fence after a restore skipped a lost window without cancelling it
 - [sdk-final-key-waits](sdk-final-key-waits.md): Final keys timed out while finality stalled
 - [sdk-first-nonce-not-applied](sdk-first-nonce-not-applied.md): A wallet paid below its `firstNonce`
 - [sdk-foreign-receipt-reported-as-own](sdk-foreign-receipt-reported-as-own.md): Another program's equal transfer was reported as the key's payment

@@ -7,12 +7,7 @@ import type { FinalAccount } from "../verification/proofs.js";
  * all windows below 2^62, so 2^32 more follow them.
  */
 export const nonceLimit = 2n ** 62n + 2n ** 48n;
-/**
- * After a recovery, a wallet pays above this nonce. Other programs derive only lower ones from a clock, even in nanoseconds,
- * so no wide gap cancellation reaches it.
- */
-export const firstRecoveryNonce = 3n << 60n;
-/** No claim skips nonces from here on. That leaves 2^33 windows. */
+/** No claim skips, and no wide gap cancellation covers, nonces from here on. That leaves 2^33 windows. */
 export const skippedNonceEndMax = 2n ** 62n - 2n ** 48n;
 /** A large nonce tree refuses a longer cancellation, unless its length is a power of two that divides its first nonce. */
 const narrowRangeSizeMax = 2048n;
@@ -136,7 +131,7 @@ function listGaps(account: FinalAccount): NonceRange[] {
     return gap;
   });
   return gaps.filter(
-    ({ first, last }) => BigInt(last) + 1n < firstRecoveryNonce || BigInt(last) - BigInt(first) < narrowRangeSizeMax,
+    ({ first, last }) => BigInt(last) < skippedNonceEndMax || BigInt(last) - BigInt(first) < narrowRangeSizeMax,
   );
 }
 

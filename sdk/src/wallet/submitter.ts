@@ -137,14 +137,10 @@ export class Submitter {
     return signature !== expected && (await this.#addSignature(transaction)).signature === expected;
   }
 
-  /**
-   * Cancels what `selectGaps` returns for the unused nonces of `range`, until it returns none for the returned account.
-   * With `isSequential`, no nonce is cancelled before the lower ones.
-   */
+  /** Cancels what `selectGaps` returns for the unused nonces of `range`, until it returns none for the returned account. */
   async cancelUnusedNonces(
     range: UsedRange,
     selectGaps: (gaps: UsedRange[]) => Promise<UsedRange[]>,
-    { isSequential = false } = {},
   ): Promise<FinalAccount> {
     const { session } = this;
     const retryState = session.pool.createRetryState(session.timeouts.timeoutMs);
@@ -157,7 +153,7 @@ export class Submitter {
       retryState.checkDeadline();
       const isTreeLarge =
         account.usedNonces.length > smallTreeRangeCountMax || retryState.isRefusalConfirmed("nonce_ranges_full");
-      const parts = (isTreeLarge ? gaps.flatMap(splitWideRange) : gaps).slice(0, isSequential ? 1 : undefined);
+      const parts = isTreeLarge ? gaps.flatMap(splitWideRange) : gaps;
       const attempts = await Promise.all(parts.map(({ first, last }) => this.#submitCancellation(first, last)));
       const { producer, result } = attempts.find(({ result }) => result instanceof Error) ?? (attempts[0] as Attempt);
       if (!(result instanceof Error)) continue;

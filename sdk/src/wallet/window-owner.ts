@@ -13,16 +13,13 @@ import { getLastNonce } from "../format/ledger.js";
 import type { Session } from "../session.js";
 import type { RetryState } from "../transport/retry.js";
 import type { FinalOutcome } from "../verification/proofs.js";
-import { getRecoveryTimeMs, hasRecoverySince } from "../verification/recovery.js";
+import { getRecoveryTimeMs } from "../verification/recovery.js";
 import { anchorProof, discardView } from "./chain-anchor.js";
 import type { WalletDependencies } from "./external-history.js";
 import {
-  clipRanges,
   fetchUsedRanges,
   findRange,
-  firstRecoveryNonce,
   getMaximum,
-  getMinimum,
   mergeRanges,
   nonceLimit,
   skippedNonceEndMax,
@@ -46,10 +43,6 @@ export const claimNonces: UsedRange = { first: firstClaimNonce, last: firstClaim
 const claimIdMin = 2n ** 62n;
 /** After a recovery, so many unclaimed windows are cancelled. */
 const lostWindowCountMax = 1024n;
-/** After a recovery, a wallet pays from this window plus the recovery's Unix time in milliseconds on. */
-const firstRecoveryWindow = firstRecoveryNonce / windowSize;
-/** In 2248. It keeps the windows of any view floor below `skippedNonceEndMax`. */
-const recoveryTimeMaxMs = 2n ** 43n;
 /** In 2004. View changes alone do not reach the view floor of this time. */
 const recoveryTimeMinMs = 2n ** 40n;
 const backoffMinMs = 250;
@@ -128,47 +121,28 @@ export class WindowOwner {
   }
 
   /**
-   * A restore of the cluster can lose claims, while the transactions in their windows stay valid. So after a recovery, those
-   * windows are cancelled before any claim or request. Throws `StaleViewError` if `usedRanges` precedes that.
+   * A restore of the cluster can lose claims, while the transactions in their windows stay valid. So after a recovery, the
+   * next windows are cancelled before any claim or request. Throws `StaleViewError` if `usedRanges` precedes that.
    */
   async fenceLostClaims(view: StoreView, usedRanges: UsedRange[]): Promise<void> {
-    const { session } = this.dependencies;
+    const { session, submitter, firstNonce } = this.dependencies;
     const recoveryTimeMs = getRecoveryTimeMs(session.highestView);
     if (recoveryTimeMs <= getMaximum(view.fencedRecoveryTimeMs, recoveryTimeMinMs)) return;
     const endWindow = findFirstUnclaimedWindow(usedRanges);
-    const claim = endWindow <= firstRecoveryWindow ? undefined : await this.#fetchClaim(endWindow - 1n);
+    const claim = endWindow === 0n ? undefined : await this.#fetchClaim(endWindow - 1n);
     const claimTimeMs = claim === undefined ? 0n : session.chain.getTime(claim.receipt.proof.finality).timestampMs;
-    const needsFence = claimTimeMs < recoveryTimeMs;
-    if (needsFence) await this.#cancelLostWindows(endWindow);
-    view.fencedRecoveryTimeMs = getMaximum(claimTimeMs, recoveryTimeMs);
-    if (needsFence) discardView(view);
-  }
-
-  /**
-   * Cancels the windows that follow `endWindow` and `firstNonce`, and those of each earlier recovery, whose fence the
-   * restore may have lost too. Then skips the claims up to this recovery's windows, which marks the fence as complete.
-   */
-  async #cancelLostWindows(endWindow: bigint): Promise<void> {
-    const { session, submitter, firstNonce } = this.dependencies;
-    const { highestView } = session;
-    const recoveryWindow = firstRecoveryWindow + getMinimum(getRecoveryTimeMs(highestView), recoveryTimeMaxMs);
-    const ranges = mergeRanges([
-      ...[endWindow * windowSize, getMaximum(endWindow * windowSize, firstNonce)].map((first) => ({
+    // The next claim makes other stores skip their fence, so a store with a raised `firstNonce` cancels their range too.
+    const ranges = mergeRanges(
+      [endWindow * windowSize, getMaximum(endWindow * windowSize, firstNonce)].map((first) => ({
         first,
         last: (first / windowSize + lostWindowCountMax) * windowSize - 1n,
       })),
-      getWindowRange(getMaximum(endWindow, firstRecoveryWindow), recoveryWindow),
-    ]);
-    const { proof } = await session.fetchAccount(this.dependencies.accountId);
-    const { timestampMs } = session.chain.getTime(proof.finality);
-    const bounds = { first: endWindow * windowSize, last: (ranges.at(-1) as UsedRange).last };
-    await submitter.cancelUnusedNonces(bounds, (gaps) =>
-      Promise.resolve(ranges.flatMap((range) => clipRanges(gaps, range))),
     );
-    const skippedClaims = { first: firstClaimNonce, last: firstClaimNonce + recoveryWindow - 1n };
-    await submitter.cancelUnusedNonces(skippedClaims, (gaps) => Promise.resolve(gaps), { isSequential: true });
-    // Another restore may have lost the cancellations, but not the skip.
-    if (hasRecoverySince({ timestampMs, highestView }, session.highestView)) await this.#cancelLostWindows(endWindow);
+    const needsFence = claimTimeMs < recoveryTimeMs && subtractRanges(ranges, usedRanges).length > 0;
+    if (needsFence)
+      for (const range of ranges) await submitter.cancelUnusedNonces(range, (gaps) => Promise.resolve(gaps));
+    view.fencedRecoveryTimeMs = getMaximum(claimTimeMs, recoveryTimeMs);
+    if (needsFence) discardView(view);
   }
 
   /** Returns the explanation of a timeout, if another store's claims are the cause. */

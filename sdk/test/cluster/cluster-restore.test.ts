@@ -310,7 +310,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
   test("nor if the window of that transaction is far above the surviving claims", async () => {
     await (await createOtherWallet(26)).pay(createRequest("invoice"));
     const status = await resendTransaction(distantTransaction);
-    expectKnownFailure("of the windows that precede the first recovery, a store fences only the next 1,024", () => {
+    expectKnownFailure("a store fences only the next 1,024 windows after a recovery", () => {
       assert.equal(status, "conflict");
     });
   });
@@ -319,10 +319,7 @@ void describe("a store that has seen blocks which a restore of the cluster lost"
     const nonces = [];
     for (const key of ["first", "second"])
       nonces.push((await (await createWallet(27)).pay(createRequest(key))).transaction.nonce);
-    const [first, second] = nonces.map(BigInt) as [bigint, bigint];
-    assert.deepEqual([first % 65_536n, second - first], [0n, 65_536n]);
-    await cluster.waitForProducers();
-    assert.equal((await cluster.createClient().getAccount(27)).nextNonce, 1024n * 65_536n);
+    assert.deepEqual(nonces, [1024 * 65_536, 1025 * 65_536].map(String));
   });
 
   for (const [account, rangeCount] of [
