@@ -653,6 +653,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
 - [sdk-scoped-token-wrong-currency](sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
+- [sdk-second-producer-replays-receipt](sdk-second-producer-replays-receipt.md): A lost receipt was accepted from the second producer that was asked
 - [sdk-second-restore-defeats-fence](sdk-second-restore-defeats-fence.md): A second restore of the same backups lets a lost transaction repeat a payment
 - [sdk-signer-change-repeats-key](sdk-signer-change-repeats-key.md): `allowDuplicate` repeated a key of 0.1.0 after a change of signer
 - [sdk-silent-cosigner](sdk-silent-cosigner.md): A silent cosigner blocked plain payments

@@ -207,7 +207,6 @@ export async function fetchStreamPage(
   if (verify) {
     const receipts = await session.verifyOutcomes(producer, outcomes, response.receipts ?? { results: [], proofs: [] });
     addReceipts(producer, outcomes, receipts, account);
-    await session.confirmOutcomes(producer, receipts);
   }
   const hashPrefixes = new Map(response.blocks?.map(({ height, hash_prefix }) => [height, hash_prefix]));
   for (const outcome of verify ? [] : outcomes) {

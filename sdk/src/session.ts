@@ -49,6 +49,16 @@ export interface NonceKey {
   nonce: string;
 }
 
+interface ReceiptOptions {
+  /** The rows of a submission, which its response may omit. */
+  submitted?: readonly Transaction[];
+  /**
+   * The call has already asked a second producer for its certificate with `fetchRecentAccount`, as each call of a wallet
+   * does first. So a submission needs no query quota.
+   */
+  isRecoveryChecked?: boolean;
+}
+
 export interface Timeouts {
   timeoutMs: number;
   attemptTimeoutMs: number;
@@ -150,13 +160,8 @@ export class Session {
     if (this.highestView !== highestView) await this.#acceptReceipts(producer, proofs);
   }
 
-  /**
-   * Throws if another producer's latest certificate shows that one of the verified `outcomes` of `producer` is lost. A
-   * session that reads only from `producer` would not learn of the recovery.
-   */
-  async confirmOutcomes(producer: Producer, outcomes: readonly (TransactionStatus | undefined)[]): Promise<void> {
-    const proofs = new Set(outcomes.flatMap((row) => (row?.status === "final" ? row.receipt.proof.finality : [])));
-    if (proofs.size === 0) return;
+  /** Records another producer's latest certificate. A session that reads only from `producer` would not learn of a recovery. */
+  async #checkForRecovery(producer: Producer): Promise<void> {
     const startTimeMs = Date.now();
     let check = this.#restoreChecks.get(producer);
     if (check === undefined || Math.abs(startTimeMs - check.startTimeMs) >= restoreCheckAgeMaxMs) {
@@ -164,7 +169,6 @@ export class Session {
       this.#restoreChecks.set(producer, (check = { startTimeMs, query }));
     }
     await check.query;
-    await this.#acceptReceipts(producer, [...proofs]);
   }
 
   /** Queries a header only if `proof` precedes a recovery, and no block of its view at or above it is confirmed. */
@@ -438,16 +442,16 @@ export class Session {
   async fetchStatuses(keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
     const results: TransactionStatus[] = [];
     while (results.length < keys.length) {
-      const { producer, page, statuses } = await this.runQuery(async (target) => {
-        const result = await this.#queryStatusPage(target, keys, results.length);
-        await this.confirmOutcomes(target, result.statuses);
-        return result;
-      });
+      const { producer, page, statuses } = await this.runQuery((target) =>
+        this.#queryStatusPage(target, keys, results.length),
+      );
       const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
       const secondStatuses =
         openKeys.length === 0
           ? []
-          : await this.#runSecondQuery(producer, (other) => this.#queryStatuses(other, openKeys));
+          : await this.#runSecondQuery(producer, async (other) =>
+              this.#verifyStatuses(other, openKeys, await this.#requestStatuses(other, openKeys)),
+            );
       for (const status of statuses) {
         const second = status.status === "final" ? undefined : secondStatuses?.shift();
         results.push(second === undefined || second.status === "unknown" ? status : second);
@@ -491,27 +495,35 @@ export class Session {
   /** Returns the outcomes of a prefix of `nonces`. */
   async #queryOutcomePage(producer: Producer, sender: number, nonces: readonly bigint[]): Promise<FinalOutcome[]> {
     const keys = nonces.map((nonce) => ({ sender, nonce: String(nonce) }));
-    const { statuses } = await this.#queryStatusPage(producer, keys, 0);
+    const { statuses } = await this.#queryStatusPage(producer, keys, 0, { isRecoveryChecked: true });
     if (statuses.every((status) => status.status === "final")) return statuses;
     throw new VerificationError("response_invalid", `${producer.url} has no receipt for a used nonce of ${sender}`);
   }
 
-  #queryStatusPage(producer: Producer, keys: readonly NonceKey[], offset: number) {
-    return this.#statusPageLimit.fetchPage(async (rowCount) => {
-      const page = keys.slice(offset, offset + rowCount);
-      return { producer, page, statuses: await this.#queryStatuses(producer, page) };
+  async #queryStatusPage(producer: Producer, keys: readonly NonceKey[], offset: number, options?: ReceiptOptions) {
+    const { page, response } = await this.#statusPageLimit.fetchPage(async (rowCount) => {
+      const rows = keys.slice(offset, offset + rowCount);
+      return { page: rows, response: await this.#requestStatuses(producer, rows) };
     });
+    return { producer, page, statuses: await this.#verifyStatuses(producer, page, response, options) };
   }
 
-  async #queryStatuses(producer: Producer, keys: readonly NonceKey[]): Promise<TransactionStatus[]> {
-    const rows = keys.map(({ sender, nonce }) => ({ sender, nonce }));
-    const response = await producer.sendRequest({
+  #requestStatuses(producer: Producer, keys: readonly NonceKey[]): Promise<BatchResponse> {
+    return producer.sendRequest({
       path: "/v1/transactions/status",
-      body: { transactions: rows },
+      body: { transactions: keys.map(({ sender, nonce }) => ({ sender, nonce })) },
       response: batchResponse,
       timeoutMs: this.timeouts.attemptTimeoutMs,
     });
-    const outcomes = await this.verifyOutcomes(producer, rows, response);
+  }
+
+  async #verifyStatuses(
+    producer: Producer,
+    keys: readonly NonceKey[],
+    response: BatchResponse,
+    options?: ReceiptOptions,
+  ): Promise<TransactionStatus[]> {
+    const outcomes = await this.verifyOutcomes(producer, keys, response, options);
     return response.results.map(
       ({ status }, index) => outcomes[index] ?? { status: status === "pending" ? "pending" : "unknown" },
     );
@@ -527,7 +539,10 @@ export class Session {
       response: batchResponse,
       timeoutMs: attemptTimeoutMs,
     });
-    const outcomes = await this.verifyOutcomes(producer, transactions, response, transactions);
+    const outcomes = await this.verifyOutcomes(producer, transactions, response, {
+      submitted: transactions,
+      isRecoveryChecked: true,
+    });
     // Constructing an error for each of thousands of rows would take longer than signing them.
     const errors = new Map<string, RefusalError>();
     return response.results.map((result, index) => {
@@ -542,12 +557,15 @@ export class Session {
     });
   }
 
-  /** Returns for each key the verified outcome of its row, if that has one. */
+  /**
+   * Returns for each key the verified outcome of its row, if that has one. Every receipt of a producer passes through
+   * here, and is refused if a second producer's certificate shows that a restore has lost it.
+   */
   async verifyOutcomes(
     producer: Producer,
     keys: readonly NonceKey[],
     { results, proofs }: BatchResponse,
-    submitted: readonly Transaction[] = [],
+    { submitted = [], isRecoveryChecked = false }: ReceiptOptions = {},
   ): Promise<(FinalOutcome | undefined)[]> {
     if (results.length !== keys.length || proofs.length > keys.length) {
       const counts = `${results.length} results and ${proofs.length} proofs for ${keys.length} rows`;
@@ -560,6 +578,7 @@ export class Session {
       const group = proofs.slice(blocks.length, blocks.length + Math.min(blocks.length + 1, concurrentProofCountMax));
       blocks.push(...(await Promise.all(group.map((proof) => VerifiedRecords.verifyProof(this.chain, proof, source)))));
     }
+    if (proofs.length > 0 && !isRecoveryChecked) await this.#checkForRecovery(producer);
     await this.#acceptReceipts(
       producer,
       proofs.map(({ finality }) => finality),

@@ -34,7 +34,7 @@ void describe("a payment that a restore of the cluster lost", () => {
     await advanceChain(1);
     await cluster.createBackups();
     await advanceChain((await cluster.createClient().getAccount(2)).height + 30);
-    for (const sender of [10, 11, 13, 14, 15]) {
+    for (const sender of [10, 11, 13, 14, 15, 19]) {
       const wallet = await cluster.createWallet(sender, undefined, { store: new MemoryStore(tables) });
       const { height, transaction } = await wallet.pay(request);
       await cluster.waitForProducers();
@@ -106,6 +106,34 @@ void describe("a payment that a restore of the cluster lost", () => {
 
   test("is not reported to a client whose first response is the replayed receipt", async (context) => {
     assert.equal(await fetchReplayedStatus(context, false), "unknown");
+  });
+
+  test("is not reported to a client whose second response is the replayed receipt", async (context) => {
+    const { statusQuery, statusResponse } = lostPayments.get(13) ?? assert.fail();
+    let queryCount = 0;
+    const startProducer = (url: string) =>
+      startMockProducer(context, ({ body, forward }) =>
+        body === statusQuery && ++queryCount === 2 ? statusResponse : forward(url),
+      );
+    const client = cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
+    assert.equal((await client.getStatus({ sender: 13, nonce: 0n })).status, "unknown");
+    assert.ok(queryCount > 2, `${queryCount} status queries`);
+  });
+
+  test("is not reported to the wallet of a new client whose submission gets the replayed receipt", async (context) => {
+    const { statusResponse } = lostPayments.get(19) ?? assert.fail();
+    let liarUrl: string | undefined;
+    const startProducer = (url: string) =>
+      startMockProducer(context, ({ path, transactions, forward }) =>
+        path.startsWith("/v1/transactions/batch") && transactions[0]?.nonce === "0" && (liarUrl ??= url) === url
+          ? statusResponse
+          : forward(url),
+      );
+    const client = cluster.createClient({ urls: await Promise.all(cluster.listUrls().map(startProducer)) });
+    const wallet = await cluster.createWallet(19, client, { store: new MemoryStore(tables) });
+    assert.equal((await wallet.pay(request)).outcome, "applied");
+    assert.notEqual(liarUrl, undefined);
+    await assertPaidTotal(wallet, 1n);
   });
 
   test("is not streamed to a client whose first response is the replayed page", async (context) => {
