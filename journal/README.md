@@ -411,8 +411,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [slow-link-fallback](slow-link-fallback.md): A validator with a long round trip never fell back
 - [slow-link-never-caught-up](slow-link-never-caught-up.md): A producer on a slow link never caught up
 - [slow-syncs-refused-reads](slow-syncs-refused-reads.md): With slow syncs, no read was answered while blocks finalized
+- [snapshot-deleted-after-read-error](snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
 - [snapshot-height-after-restart](snapshot-height-after-restart.md): `snapshot_height` was 0 after a restart
 - [snapshot-large-account](snapshot-large-account.md): One wallet with scattered nonces broke snapshot sync
+- [snapshot-read-not-retried](snapshot-read-not-retried.md): A transient read error in the only snapshot halted the chain
 - [softened-fault-tests-reviewed](softened-fault-tests-reviewed.md): Review of softened fault tests
 - [split-amounts-and-totals-rows](split-amounts-and-totals-rows.md): Split amounts and totals rows were paid
 - [stake-low-after-membership-change](stake-low-after-membership-change.md): `diagnose` reported `stake_low` after each membership change
@@ -437,8 +439,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [survey-blocked-by-fast-clock](survey-blocked-by-fast-clock.md): One draft from a fast clock blocked all later drafts
 - [surviving-prover-recovery-fork](surviving-prover-recovery-fork.md): A recovery ignored a running prover's later epoch
 - [surviving-relays-recovery-fork](surviving-relays-recovery-fork.md): Relays of a later epoch delivered their hand-overs too late for a recovery
-- [snapshot-deleted-after-read-error](snapshot-deleted-after-read-error.md): An intact snapshot was deleted after a failed read
-- [snapshot-read-not-retried](snapshot-read-not-retried.md): A transient read error in the only snapshot halted the chain
 - [temporary-path-symbolic-link](temporary-path-symbolic-link.md): `token issue` wrote through a symbolic link at the registry's temporary path
 - [token-registry-not-retried](token-registry-not-retried.md): A revoked token stayed valid after a transient read error
 - [totals-row-without-a-known-label](totals-row-without-a-known-label.md): A totals row was paid although its amount was the sum of its group
@@ -542,6 +542,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
 - [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Further full-width separators hid a revision marker
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
+- [payout-revision-punctuation-and-case](payout-revision-punctuation-and-case.md): Two forms of a revised reference were not recognized
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost
 - [payout-scans-sdk-fence](payout-scans-sdk-fence.md): Each SDK restart added minutes to a payout under a query quota

@@ -87,6 +87,20 @@ TEST(ReferenceRevision, FindsAnUncommonOrRemovedMarkerOfAHashedReference) {
   }
 }
 
+TEST(ReferenceRevision, ReplacedMarkerKeepsThePunctuationOfTheOriginal) {
+  for (const std::string original : {"#2027-0123 Hosting", "Invoice (2027-0123)", "2027-0123 Acme Inc."}) {
+    EXPECT_TRUE(is_revision(original + " v2", original + " corrected")) << original;
+    EXPECT_TRUE(is_revision(original + " v2", "Corrected: " + original)) << original;
+    EXPECT_TRUE(is_revision("Corrected " + original, original + " (v3)")) << original;
+  }
+  EXPECT_FALSE(is_revision("#2027-0123 Hosting v2", "#2027-0124 Hosting corrected"));
+}
+
+TEST(ReferenceRevision, CaseOfALeadingVersionDoesNotMatter) {
+  EXPECT_TRUE(is_revision("V1 Invoice 2027-0123", "v2 Invoice 2027-0123"));
+  EXPECT_TRUE(is_revision("[v1] Invoice 2027-0123", "[V2] Invoice 2027-0123"));
+}
+
 TEST(ReferenceRevision, FindsTheOriginalOfALeadingOrMinorVersion) {
   for (const auto& [paid, row] : {std::pair("1", "Rev 1-b"),
                                   {"INV-1", "v2 INV-1"},

@@ -308,14 +308,20 @@ struct ReferenceCollector {
     });
   }
 
+  /// Returns the text between `tokens` and the previous token, and that between them and the next one.
+  std::pair<std::string_view, std::string_view> get_adjacent_punctuation(Tokens tokens) const {
+    const size_t index = tokens.data() - all_tokens.data();
+    const size_t end_index = index + tokens.size();
+    return {{index == 0 ? text.begin() : all_tokens[index - 1].end(), tokens.front().begin()},
+            {tokens.back().end(), end_index == all_tokens.size() ? text.end() : all_tokens[end_index].begin()}};
+  }
+
   /// Any part of the adjacent punctuation may belong to the earlier reference, as in "Acme Inc. (v2)". With
   /// `is_stem_sufficient`, omits the spellings that have a stem.
   void add_spellings(Tokens tokens, RevisionScope scope, bool is_stem_sufficient) {
     const size_t index = tokens.data() - all_tokens.data();
     const size_t end_index = index + tokens.size();
-    const std::string_view before(index == 0 ? text.begin() : all_tokens[index - 1].end(), tokens.front().begin());
-    const std::string_view after(tokens.back().end(),
-                                 end_index == all_tokens.size() ? text.end() : all_tokens[end_index].begin());
+    const auto [before, after] = get_adjacent_punctuation(tokens);
     const auto is_boundary = [&](std::string_view punctuation, size_t offset) {
       const char* cursor = punctuation.begin() + offset;
       return std::min(offset, punctuation.size() - offset) <= punctuation_size_max &&
@@ -366,18 +372,32 @@ struct ReferenceCollector {
     const bool has_identifier = is_identifier(find_stem(rest));
     if (has_identifier || *marker.back().end() == ' ') add_revisions(rest, RevisionScope::same_recipient);
     if (!has_identifier) return;
-    const std::string_view prefix(text.begin(), marker[1].begin());
+    const std::string_view prefix(text.begin(), marker[0].begin());
+    const std::string_view separator(marker[0].end(), marker[1].begin());
     const std::string_view suffix(marker.back().end(), text.end());
-    for (const std::string& version : list_lower_versions(marker))
-      add_spelling(fmt::format("{}{}{}", prefix, version, suffix), RevisionScope::same_recipient_if_unique);
+    for (const std::string& word : list_case_variants(std::string(marker[0]))) {
+      for (const std::string& version : list_lower_versions(marker)) {
+        add_spelling(fmt::format("{}{}{}{}{}", prefix, word, separator, version, suffix),
+                     RevisionScope::same_recipient_if_unique);
+      }
+    }
+  }
+
+  /// The punctuation that adjoins `stem` may belong to it, as in "#12 (rent)".
+  void add_common_markers(Tokens stem) {
+    const std::string_view bare_stem(stem.front().begin(), stem.back().end());
+    add_marked_spellings(bare_stem);
+    const auto [before, after] = get_adjacent_punctuation(stem);
+    const std::string_view punctuated_stem(before.begin() + (before.rfind(' ') + 1), std::ranges::find(after, ' '));
+    if (punctuated_stem != bare_stem) add_marked_spellings(punctuated_stem);
   }
 
   /// Adds `stem` with each common marker, unless the result is short enough to have a stem.
-  void add_common_markers(Tokens stem) {
+  void add_marked_spellings(std::string_view stem) {
     static const auto markers = list_common_markers();
     std::string spelling;
     for (const auto& [prefix, suffix] : markers) {
-      spelling.assign(prefix).append(stem.front().begin(), stem.back().end()).append(suffix);
+      spelling.assign(prefix).append(stem).append(suffix);
       if (spelling.size() > text_size_max && spelling != text) add_spelling(spelling, RevisionScope::same_recipient);
     }
   }
