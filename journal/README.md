@@ -141,6 +141,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 
 - [accounts-query-delays-payments](accounts-query-delays-payments.md): Account queries delayed all payments
 - [added-holders-lost-release-quorum](added-holders-lost-release-quorum.md): Adding dead holders stopped all receipts for good
+- [admission-backlog-exceeds-targets](admission-backlog-exceeds-targets.md): The backlog under overload exceeds its targets
 - [advice-after-restart-without-holders](advice-after-restart-without-holders.md): Wrong advice after a restart of all nodes
 - [amendment-ignored-later-batches-of-predecessor](amendment-ignored-later-batches-of-predecessor.md): An amendment paid an invoice that its predecessor had paid since
 - [archive-removed-before-first-pruning](archive-removed-before-first-pruning.md): An archive could leave while the producers pruned for the first time
@@ -237,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [failed-open-discarded-index](failed-open-discarded-index.md): A failed open discarded an intact index
 - [failed-read-destroyed-blocks](failed-read-destroyed-blocks.md): Transient read errors during a start destroyed final blocks
 - [failed-write-zeroed-attested-block](failed-write-zeroed-attested-block.md): A holder overwrote a new block with zeros, and attested it
+- [failover-misses-targets](failover-misses-targets.md): Two faulty leaders, or a withholding domain, miss the failover targets
 - [false-key-rotation](false-key-rotation.md): One producer faked a key rotation
 - [fatal-error-with-unread-log](fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
 - [faulty-leader-reuses-attestations](faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?

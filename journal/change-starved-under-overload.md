@@ -6,6 +6,10 @@
 
 **Fix.** A change that the governance keys have signed, and that would execute, passes the window and the lane's limit. A producer admits one a second in that way, because any wallet can submit a copy.
 
-**Cost.** The tail can exceed its limit by those changes. A cancellation of the change's nonce has no such priority.
+**Cost.** The tail can exceed its limit by those changes.
+
+**Open.** A cancellation of the change's nonce has no such priority, and no fix was attempted. In the simulator, with a prover of under 50 transfers a second,
+it took over 10 s with 1 of 10 seeds at 350 transactions a second, and with 6 of 9 at 700, at most 30 s.
+`CancellationFromTheHeaviestSenderIsFinalWithinTenSeconds` is an expected failure.
 
 **Test.** `GovernanceUnderOverloadTest.ChangeFromTheHeaviestSenderIsFinalWithinTenSeconds`.

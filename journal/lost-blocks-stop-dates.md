@@ -8,7 +8,8 @@ that did not prune kept it only in memory.
 
 **Fix.** The timestamp scan reads the versions at the ends of the runs, and stores their bounds in `rules-heights`, which a backup copies.
 
-**Limit.** If every holder loses those blocks before it has written the file, as before an upgrade, dates are refused until a backup returns them.
+**Open.** If every holder loses those blocks before it has written the file, as before an upgrade, dates are refused until a backup returns them.
+`BlocksLostBeforeTheUpgradeDoNotPreventLaterDates` is an expected failure.
 
 **Test.** `ArchiveWithLostBlocksDatesWithoutOtherHolders`. `ArchiveThatLostTheBlocksBeforeAClockStepDatesLikeAProducer` now deletes the file too,
 so that it still needs a fetch.

@@ -13,4 +13,5 @@ and the client waited only for the debts of other bulk queries.
 **Test.** `test_payout_reconnection.py` and `ClientQueries.WaitsForTheDebtOfItsOwnHeadersQuery` fail without the fix. In the original case, 3 of 6 payouts failed without it, and none of 6 with it.
 
 **Open.** Each loss of all connections can still cost 100 queries, so repeated ones exhaust a quota of 1 query a second at every producer. With a loss every 5 s, one payout took 35 s, and
-one had not finished after 100 s. With a loss every 1.5 s, one had not finished after 100 s, and one failed with `timeout`. A fix needs a cheaper query for a few headers. It has no test.
+one had not finished after 100 s. With a loss every 1.5 s, one had not finished after 100 s, and one failed with `timeout`. A fix needs a cheaper query for a few headers.
+`VerificationAfterADisconnectionFitsASmallQuota` is an expected failure. It measures the cost of one loss, because the stall itself depends on timing.

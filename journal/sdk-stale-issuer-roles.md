@@ -8,6 +8,7 @@
 
 **Fix.** The wallet waits for the executed blocks, and needs a registry at least that high. An empty list is refused, so such a call of a wallet without a role throws `currency_invalid` instead of returning `not_issuer`.
 
-**Limit.** The transaction names no currency, so a role that is granted between the check and its execution is not checked.
+**Open.** The transaction names no currency, so a role that is granted between the check and its execution is not checked.
+A fix needs a currency in the transaction, and was not attempted.
 
-**Test.** `confirmations.test.ts`: the three tests of issuer roles.
+**Test.** `confirmations.test.ts`: the three tests of issuer roles. "an issuer role that is granted after the check issues no other currency" is an expected failure.

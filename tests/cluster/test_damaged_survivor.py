@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 from harness import flip_bit, wait_until
+from known_failure import expect_known_failure
 from restore_case import RestoreTestCase
 
 SURVIVOR = "producer-3"
@@ -12,12 +13,16 @@ HEADER_RECORD_SIZE = 256
 
 
 class DamagedSurvivorTest(RestoreTestCase):
-    def restore_all_but_survivor(self, needs_snapshot=False, **options):
+    def restore_all_but_survivor(self, needs_snapshot=False, is_backup_offline=False, **options):
         """Leaves a stopped cluster, and returns the path of the survivor's header file."""
         cluster = self.cluster = self.workspace.start_cluster(validators=4, provers=1, **options)
         while cluster.fetch_node_status("producer-0")["finalized_height"] < 3:
             self.assert_payment_applies(cluster)
+        if is_backup_offline:
+            cluster.stop()
         cluster.run_command("backup", node="producer-0", output=self.get_path("backup"))
+        if is_backup_offline:
+            cluster.start()
         self.payment = self.assert_payment_applies(cluster, nonce=20)
         wait_until("the survivor has the payment",
                    lambda: cluster.fetch_node_status(SURVIVOR)["finalized_height"] >= int(self.payment["height"]))
@@ -86,6 +91,23 @@ class DamagedSurvivorTest(RestoreTestCase):
         shutil.rmtree(self.restore_all_but_survivor().parent)
         self.remove_certificate_copy()
         self.assert_survivor_stops_recovery()
+
+    def test_lost_newest_headers_without_a_certificate_copy_revert_no_payment(self) -> None:
+        self.restore_all_but_survivor(is_backup_offline=True)
+        header_directory = self.get_data_directory(SURVIVOR) / "headers"
+        shutil.rmtree(header_directory)
+        shutil.copytree(self.get_data_directory("producer-0") / "headers", header_directory)
+        # Version 0.2.0 wrote no copy.
+        self.remove_certificate_copy()
+        # The index has the payment only if it happened to be flushed.
+        shutil.rmtree(self.get_data_directory(SURVIVOR) / "index")
+        output = self.cluster.start_command("cluster", "recover", accept="witnesses_missing",
+                                            survey_seconds=200).wait_for_result()
+        if "error" in output:
+            self.assert_error(output, "recovery_outdated", SURVIVOR)
+        is_payment_kept = "error" in output or output["lock_height"] >= int(self.payment["height"])
+        with expect_known_failure("final blocks above the last stored header and certificate look pending"):
+            self.assertTrue(is_payment_kept, output)
 
     def test_snapshot_alone_stops_the_recovery(self):
         self.restore_all_but_survivor(set="producer.snapshot_interval_transactions=1", needs_snapshot=True)

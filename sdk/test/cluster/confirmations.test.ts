@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
-import { type ClientOptions, createSigner } from "../../src/index.js";
+import { type ClientOptions, createSigner, readDevelopmentKey, type Signer } from "../../src/index.js";
 import { limitTime } from "../../src/transport/retry.js";
 import type { AccountReport } from "../../src/transport/responses.js";
 import { Cluster, waitUntil } from "../support/cluster.js";
@@ -22,7 +22,7 @@ void describe("an answer that needs a confirmation", () => {
     await cluster.start("--currencies", "USD:2,JPY:0,KWD:3");
     const ownerKey = createSigner(Buffer.alloc(32, 1)).publicKey;
     await (await cluster.createWallet(0)).openAccount({ idempotencyKey: "yen", ownerKey, currency: "JPY" });
-    token = await cluster.issueToken("10,11,12,13,14");
+    token = await cluster.issueToken("10,11,12,13,14,17");
     for (const url of cluster.listUrls()) {
       const client = cluster.createClient({ token, urls: [url] });
       await waitUntil(() => client.getAccount(10).then(Boolean, () => false));
@@ -116,6 +116,28 @@ void describe("an answer that needs a confirmation", () => {
       await getResultCode((await createScopedWallet(13, { urls: [url] })).issue(issuance)),
       "currency_invalid",
     );
+  });
+
+  test("an issuer role that is granted after the check issues no other currency", async () => {
+    await addIssuer("KWD", 17);
+    const key = await readDevelopmentKey(cluster.walletSeedPath, 17);
+    let roleGrant: Promise<void> | undefined;
+    const signer: Signer = {
+      publicKey: key.publicKey,
+      async sign(message, transaction) {
+        if (transaction.operation.kind === "issue") await (roleGrant ??= addIssuer("JPY", 17));
+        return key.sign(message, transaction);
+      },
+    };
+    const wallet = await cluster.createWallet(17, cluster.createClient({ token, attemptTimeoutMs: 30_000 }), {
+      signer,
+    });
+    const result = await getResultCode(wallet.issue(issuance));
+    assert.ok(roleGrant);
+    assert.match(result, /^(applied|currency_invalid|not_issuer)$/);
+    expectKnownFailure("an issuance names no currency, so 100 KWD are issued as 100,000 JPY", () => {
+      assert.notEqual(result, "applied");
+    });
   });
 
   test("a repeated issuance returns its outcome after the issuer gains a currency", async () => {

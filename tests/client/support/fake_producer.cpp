@@ -24,6 +24,10 @@ Status FakeProducer::on_message(NodeId peer, Channel channel, ByteSpan message) 
   });
 }
 
+void FakeProducer::disconnect_clients() {
+  for (const auto& [client, subscribed] : subscriptions_) runtime_.transport.disconnect(client);
+}
+
 void FakeProducer::handle_submission(NodeId client, const SubmitRequest& request) {
   RefusalNotice notice;
   for (const Transaction& transaction : request.transactions) {

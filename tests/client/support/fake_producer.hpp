@@ -29,9 +29,10 @@ class FakeProducer final : public TransportHandler {
  public:
   FakeProducer(Runtime runtime, FakeLedger& ledger, ProducerBehavior& behavior);
 
-  void on_connected(NodeId /*peer*/) override {}
+  void on_connected(NodeId peer) override { subscriptions_.try_emplace(peer); }
   void on_disconnected(NodeId peer) override { subscriptions_.erase(peer); }
   Status on_message(NodeId peer, Channel channel, ByteSpan message) override;
+  void disconnect_clients();
 
  private:
   void handle_submission(NodeId client, const SubmitRequest& request);

@@ -68,4 +68,8 @@ Account LoopbackProducer::get_account(AccountId account_id) {
   return account;
 }
 
+void LoopbackProducer::disconnect_clients() {
+  run_on_producer([this](FakeLedger&, ProducerBehavior&) { producer_->disconnect_clients(); });
+}
+
 }  // namespace proofledger

@@ -22,6 +22,8 @@ class LoopbackProducer {
   /// Runs `action` on the producer's thread, and waits for it.
   void run_on_producer(const std::function<void(FakeLedger&, ProducerBehavior&)>& action);
   Account get_account(AccountId account_id);
+  /// Closes every connection. The clients may dial again.
+  void disconnect_clients();
 
   const KeySeed wallet_seed{{7}};
 

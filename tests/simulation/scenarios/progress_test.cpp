@@ -98,6 +98,31 @@ TEST(GovernanceUnderOverloadTest, ChangeFromTheHeaviestSenderIsFinalWithinTenSec
   EXPECT_TRUE(is_final);
 }
 
+TEST(GovernanceUnderOverloadTest, CancellationFromTheHeaviestSenderIsFinalWithinTenSeconds) {
+  bool is_final = true;
+  for (uint64_t seed = 1; is_final && seed <= 10; ++seed) {
+    ClusterOptions options = make_slow_proving_options();
+    options.seed = seed;
+    options.settings.producer.unproven_transfers_max = 100;
+    // Pruning needs all four archives, so the producers refuse a removal as not_ready.
+    options.chain.archive_count = 4;
+    options.settings.producer.retention_block_count = 10'000;
+    SimulatedCluster cluster(options);
+    cluster.wait_until_ready();
+    cluster.start_load({.transactions_per_second = 700});
+    cluster.run_for(5s);
+    cluster.change_membership({.producers = {{.index = 4}}});
+    const Submission& cancellation = cluster.get_workload().cancel_membership_change();
+    const auto has_receipt = [&] { return cancellation.record.has_value(); };
+    is_final = cluster.get_simulator().run_until(has_receipt, 10s);
+    cluster.stop_load();
+    cluster.wait_until("the cancellation is final without load", has_receipt, 2min);
+    ASSERT_EQ(cancellation.record.value().transaction_hash, hash_transaction(cancellation.transaction));
+  }
+  expect_known_failure("the cancellation of a membership change has no priority in admission",
+                       [&] { EXPECT_TRUE(is_final); });
+}
+
 /// Random scenarios with similar settings can miss the timeout of SimulatedCluster::finish().
 bool drains_backlog_within_a_minute(uint64_t seed) {
   ClusterOptions options{.seed = seed,

@@ -3,6 +3,7 @@
 #include "history/timestamp_index.hpp"
 #include "simulation/scenarios/retention_fixture.hpp"
 #include "storage/segment_scan.hpp"
+#include "support/known_failure.hpp"
 
 namespace proofledger {
 namespace {
@@ -228,6 +229,29 @@ TEST_F(PrunedTimesTest, ArchiveWithAnIntactIndexFetchesTheTimestamps) {
   cluster.run_for(30s);
   ASSERT_GT(archive.get_number("lost_blocks"), 0);
   expect_archive_to_date_like_producer();
+}
+
+TEST_F(PrunedTimesTest, BlocksLostBeforeTheUpgradeDoNotPreventLaterDates) {
+  remove_indexed_archive_blocks();
+  // Version 0.2.0 wrote neither rules-heights nor pruned-timestamps.
+  for (uint32_t index = 0; index < 8; ++index) {
+    ClusterMember& member = cluster.get_member(make_producer_id(index));
+    if (index < first_archive_index) member.host.crash();
+    remove_rules_heights(member);
+    FileSystem& disk = member.host.get_file_system();
+    if (disk.exists("/data/pruned-timestamps")) disk.remove_file("/data/pruned-timestamps");
+  }
+  const Height upgrade_height = cluster.get_finalized_height();
+  for (ClusterMember& member : cluster.get_members()) member.start_if_stopped();
+  cluster.run_for(40s);
+  const Height height = cluster.get_finalized_height() - 10;
+  ASSERT_GT(height, upgrade_height);
+  ASSERT_GT(archive.get_number("lost_blocks"), 0);
+  const std::string result = query_time(archive, height);
+  const auto time_ms = read_time_ms(archive, height);
+  ASSERT_TRUE(time_ms || time_ms.error().message.starts_with("dates need the rules version"));
+  expect_known_failure("only the lost blocks have the rules version before a clock step",
+                       [&] { EXPECT_NE(result, "unavailable"); });
 }
 
 }  // namespace
