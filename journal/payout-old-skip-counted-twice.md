@@ -9,6 +9,7 @@
 **Fix.** `--skip-paid` refuses a transfer that precedes another payout's batch which may have skipped rows. Since 0.2.0 could
 [skip without an entry](payout-old-skip-without-entry.md), it also refuses one that may equal an unpaid row of another payout's last, old batch,
 unless it follows the wallet's first entry after the upgrade. An unamended file keeps the transfers before its own such batch.
+[A later fix](payout-old-amendment-counted-twice.md) replaced both conditions with a wider one.
 
 **Test.** `test_transfer_that_a_batch_of_version_020_skipped_counts_for_no_other_payout` and
 `test_transfer_that_completed_a_payout_of_version_020_counts_for_no_other_payout`.

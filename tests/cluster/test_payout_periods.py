@@ -100,14 +100,15 @@ class PayoutPeriodTest(PayoutTestCase):
         with expect_known_failure("version 0.2.0 recorded nothing if --skip-paid left no row to pay"):
             self.assertEqual(received_amount, 400)
 
-    def assert_only_the_second_transfer_counts(self):
+    def assert_transfers_count_only_after_a_new_entry(self):
         """January has counted a transfer for SALARIES[0]. Another one now pays February's SALARIES[2]."""
         self.cluster.transfer(self.sender, 3, "3.00", reference="salary")
         options = {"name": "february", "after": "january", "skip_paid": True}
         for flags in {}, {"allow_repeats": True}:
             result = self.run_payout(self.write_rows(SALARIES), 1, **options, **flags)
-            self.assert_error(result, "payout_similar", "1 possibly repeated row; nothing was sent. Version 0.2.0")
-        self.run_payout(self.write_rows(SALARIES[1:]), **options)
+            self.assert_error(result, "payout_similar", "2 possibly repeated rows; nothing was sent. Version 0.2.0")
+        self.assert_paid_exactly(SALARIES + SALARIES[2:])
+        self.run_payout(self.write_rows(SALARIES[1:2]), **options)
         self.assert_paid_exactly(SALARIES + SALARIES[1:])
         self.cluster.transfer(self.sender, 1, "1.00", reference="salary")
         self.run_payout(self.write_rows(SALARIES), name="march", after="february", skip_paid=True)
@@ -120,13 +121,24 @@ class PayoutPeriodTest(PayoutTestCase):
         self.cluster.transfer(self.sender, 1, "1.00", reference="salary")
         self.submit_old_entry(identity[:8] + b"random", 1, entry_index=1, row_index=3, payout_distance=1)
         self.submit_rows(SALARIES[1:2], row_index=3)
-        self.assert_only_the_second_transfer_counts()
+        self.assert_transfers_count_only_after_a_new_entry()
 
     def test_transfer_that_completed_a_payout_of_version_020_counts_for_no_other_payout(self):
         self.submit_old_entry(self.fetch_identity(SALARIES, name="january"), 3)
         self.submit_rows(SALARIES, frozen_recipients=[1])
         self.cluster.transfer(self.sender, 1, "1.00", reference="salary")
-        self.assert_only_the_second_transfer_counts()
+        self.assert_transfers_count_only_after_a_new_entry()
+
+    def test_transfer_that_an_amendment_of_version_020_added_counts_for_no_other_payout(self):
+        self.submit_old_entry(self.fetch_identity(SALARIES[1:], name="january"), 2)
+        self.submit_rows(SALARIES[1:])
+        # Version 0.2.0 appended no entry when --amend --skip-paid added this row to January.
+        self.cluster.transfer(self.sender, 1, "1.00", reference="salary")
+        file, options = self.write_rows(SALARIES), {"name": "february", "after": "january"}
+        self.assert_error(self.run_payout(file, 1, skip_paid=True, **options), "payout_similar", "Version 0.2.0")
+        self.assert_paid_exactly(SALARIES)
+        self.run_payout(file, allow_repeats=True, **options)
+        self.assert_paid_exactly(2 * SALARIES)
 
     def test_cancelled_file_of_version_010_with_an_extra_column_is_not_paid(self):
         self.submit_old_entry(self.fetch_identity(SALARIES[:2]), 2)

@@ -118,36 +118,15 @@ Result<Height> RepeatCheck::find_last_skip_height(std::span<const PayoutBatch> b
   return 0;
 }
 
-Result<PaymentSet> RepeatCheck::match_unpaid_rows(std::span<const PayoutBatch> batches,
-                                                  std::span<const PaidTransfer> transfers) const {
-  std::map<Nonce, const PayoutBatch*> last_batches;
-  for (const PayoutBatch& batch : batches) last_batches[batch.payout_nonce] = &batch;
-  NonceSet row_nonces;
-  for (const PayoutBatch* batch : std::views::values(last_batches)) {
-    if (!batch->records_skips) row_nonces += make_nonce_interval(batch->get_row_nonces());
-  }
-  const Result<NonceSet> unpaid_nonces = history_.find_unpaid_nonces(row_nonces - open_nonces_);
-  PROOFLEDGER_RETURN_IF_ERROR(unpaid_nonces);
-  std::set<Bytes> failed_rows;
-  bool has_unknown_row = false;
-  PROOFLEDGER_RETURN_IF_ERROR(wallet_.scan_transactions(*unpaid_nonces, [&](const FinalTransaction& consumer) {
-    if (const auto* transfer = std::get_if<Transfer>(&consumer.transaction.operation)) {
-      failed_rows.insert(encode(*transfer));
-    } else {
-      has_unknown_row = true;
-    }
-  }));
-  PaymentSet payments;
-  for (const PaidTransfer& paid : transfers) {
-    if (has_unknown_row || failed_rows.contains(encode(paid.transfer))) payments.add_payment(paid);
-  }
-  return payments;
-}
-
+// With --amend --skip-paid, version 0.2.0 could add any transfer to any of its payouts without appending an entry.
 Result<PaymentSet> RepeatCheck::find_ambiguous_payments(const PaymentSet& payments) const {
+  const bool has_other_old_payout = std::ranges::any_of(log_.batches, [&](const PayoutBatch& batch) {
+    return !batch.records_skips &&
+           (selection_.payout.empty() || batch.payout_nonce != selection_.payout.front().payout_nonce);
+  });
+  if (payments.is_empty() || !has_other_old_payout) return PaymentSet();
   const auto last_old_batch =
       std::ranges::find(log_.batches.rbegin(), log_.batches.rend(), false, &PayoutBatch::records_skips);
-  if (payments.is_empty() || last_old_batch == log_.batches.rend()) return PaymentSet();
   Result<std::vector<PaidTransfer>> transfers = fetch_paid_transfers(wallet_, payments);
   PROOFLEDGER_RETURN_IF_ERROR(transfers);
   // The next entry shows that the wallet's client was upgraded.
@@ -161,21 +140,10 @@ Result<PaymentSet> RepeatCheck::find_ambiguous_payments(const PaymentSet& paymen
     const Result<Height> own_height = find_last_skip_height(selection_.payout, first_height);
     PROOFLEDGER_RETURN_IF_ERROR(own_height);
     std::erase_if(*transfers, [&](const PaidTransfer& paid) { return paid.height <= *own_height; });
-    if (transfers->empty()) return PaymentSet();
   }
-
-  std::vector<PayoutBatch> other_batches;
-  std::ranges::copy_if(log_.batches, std::back_inserter(other_batches), [&](const PayoutBatch& batch) {
-    return selection_.payout.empty() || batch.payout_nonce != selection_.payout.front().payout_nonce;
-  });
-  const Result<Height> skip_height = find_last_skip_height(other_batches, first_height);
-  PROOFLEDGER_RETURN_IF_ERROR(skip_height);
-  return match_unpaid_rows(other_batches, *transfers).map([&](PaymentSet ambiguous_payments) {
-    for (const PaidTransfer& paid : *transfers) {
-      if (paid.height <= *skip_height) ambiguous_payments.add_payment(paid);
-    }
-    return ambiguous_payments;
-  });
+  PaymentSet ambiguous_payments;
+  for (const PaidTransfer& paid : *transfers) ambiguous_payments.add_payment(paid);
+  return ambiguous_payments;
 }
 
 Status RepeatCheck::check_omitted_predecessor(const ComparisonSet& set, const PaymentSet& payments) const {

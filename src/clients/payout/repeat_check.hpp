@@ -79,10 +79,6 @@ class RepeatCheck {
   Result<bool> detect_batch_skips(const PayoutBatch& batch) const;
   /// Returns the height of the last such entry among `batches` from `first_height` on, or 0.
   Result<Height> find_last_skip_height(std::span<const PayoutBatch> batches, Height first_height) const;
-  /// Returns the `transfers` that may equal a row which an earlier version left unpaid in a payout of `batches`. The
-  /// receipt of a cancelled nonce does not show its row, so that may equal any.
-  Result<PaymentSet> match_unpaid_rows(std::span<const PayoutBatch> batches,
-                                       std::span<const PaidTransfer> transfers) const;
   /// Returns those of `payments` that version 0.2.0 may have counted for another payout.
   Result<PaymentSet> find_ambiguous_payments(const PaymentSet& payments) const;
   /// Fails if version 0.1.0, whose keys omit the extra columns, may have recorded the file of a new, unnamed payout.
