@@ -525,6 +525,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-names-in-non-ascii-digits](payout-names-in-non-ascii-digits.md): Two payout names in non-ASCII digits were one name
 - [payout-next-period-adopts-interrupted](payout-next-period-adopts-interrupted.md): The next period's file finished an interrupted payout
 - [payout-obligation-model](payout-obligation-model.md): Testing payouts against hidden obligations
+- [payout-old-amendment-counted-twice](payout-old-amendment-counted-twice.md): A transfer that an amendment of 0.2.0 had added to January counted for February too
 - [payout-old-key-without-extra-columns](payout-old-key-without-extra-columns.md): A cancelled or replaced unnamed payout of 0.1.0 was paid if its file had an extra column
 - [payout-old-skip-counted-twice](payout-old-skip-counted-twice.md): A transfer that 0.2.0 had counted for January counted for February too
 - [payout-old-skip-counts-earlier-period](payout-old-skip-counts-earlier-period.md): A payout of 0.2.0 with a skipped row counted last month's salary
@@ -655,6 +656,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
+- [sdk-leg-currency-unbatched-queries](sdk-leg-currency-unbatched-queries.md): Each leg's currency check sent its own queries
 - [sdk-scoped-token-wrong-currency](sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
 - [sdk-second-producer-replays-receipt](sdk-second-producer-replays-receipt.md): A lost receipt was accepted from the second producer that was asked
 - [sdk-second-restore-defeats-fence](sdk-second-restore-defeats-fence.md): A second restore of the same backups lets a lost transaction repeat a payment
@@ -664,6 +666,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-slow-signature-blocks-payments](sdk-slow-signature-blocks-payments.md): One slow signature failed unrelated payments
+- [sdk-import-request-per-cancellation](sdk-import-request-per-cancellation.md): An import sent one request for each cancellation
 - [sdk-split-fence-exhausts-quota](sdk-split-fence-exhausts-quota.md): A split fence exhausted the query quota after a restart
 - [sdk-stale-issuer-roles](sdk-stale-issuer-roles.md): A stale registry let 100 KWD be issued as 100,000 JPY
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances

@@ -2,6 +2,7 @@ import { LedgerError } from "../errors.js";
 import type { Session } from "../session.js";
 import { findDecimalCount } from "../verification/proofs.js";
 import type { FinalRegistry } from "../verification/registry.js";
+import { Batcher } from "./batcher.js";
 import { waitForExecutedBlocks } from "./pending-blocks.js";
 import type { WalletCurrency } from "./requests.js";
 
@@ -11,6 +12,14 @@ const accountCountMax = 10_000;
 export class CurrencyCache {
   /** A value resolves to undefined if the token may not read the account. */
   readonly #codes = new Map<number, Promise<string | undefined>>();
+  /** A call never joins a query in flight, whose registry may precede the call. */
+  readonly #registryBatcher = new Batcher<number, FinalRegistry>(
+    { batchSizeMax: Infinity, activeBatchCountMax: 1, delayPerActiveBatchMs: 0 },
+    async (readableAccountIds) => {
+      const registry = await this.#fetchRecentRegistry(readableAccountIds[0] as number);
+      return readableAccountIds.map(() => registry);
+    },
+  );
 
   constructor(private readonly session: Session) {}
 
@@ -28,7 +37,7 @@ export class CurrencyCache {
   /** Returns the currencies in which `issuerId` can change the supply of an account, or undefined if that is readable. */
   async listIssuableCodes(issuerId: number, accountId: number): Promise<string[] | undefined> {
     if ((await this.#getCode(accountId)) !== undefined) return undefined;
-    const { roles } = await this.#fetchRecentRegistry(issuerId);
+    const { roles } = await this.#registryBatcher.processItem(issuerId);
     return roles.flatMap(({ role, account_id, currency }) =>
       role === "issuer" && account_id === issuerId ? (currency ?? []) : [],
     );
@@ -37,7 +46,7 @@ export class CurrencyCache {
   /** Returns the currencies in which a leg between `accountIds` can apply, or undefined if one of them is readable. */
   async listLegCodes(senderId: number, accountIds: number[]): Promise<string[] | undefined> {
     if ((await this.findCurrency(accountIds)) !== undefined) return undefined;
-    return (await this.#fetchRecentRegistry(senderId)).currencies.map(({ code }) => code);
+    return (await this.#registryBatcher.processItem(senderId)).currencies.map(({ code }) => code);
   }
 
   async #fetchRecentRegistry(readableAccountId: number): Promise<FinalRegistry> {

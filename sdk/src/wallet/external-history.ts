@@ -56,6 +56,8 @@ export interface SynchronizationOptions {
  * page has at most this many of them for each receipt that those of the previous page had.
  */
 const rowCountPerReceipt = 4;
+/** A cancellation of at most this many nonces counts as one receipt for each, so that a page grows to span several. */
+const shortCancellationSizeMax = 32n;
 
 /**
  * Imports what the wallet has sent through other stores and tools, from verified receipts, so that a new, misplaced or
@@ -158,7 +160,7 @@ export class ExternalHistory {
     return waitForExecutedBlocks(session, accountId, state);
   }
 
-  /** Queries at most `unassignedCountMax` of the `nonces` that have no assignment, and returns their count of receipts. */
+  /** Queries at most `unassignedCountMax` of the `nonces` that have no assignment, and returns their `countReceipts`. */
   async #importPage(
     view: StoreView,
     nonces: bigint[],
@@ -194,8 +196,16 @@ export class ExternalHistory {
       view,
       keys.map((key): StoreRecord => [key]),
     );
-    return distinctOutcomes.filter(({ transaction }) => !assignments.has(BigInt(transaction.nonce))).length;
+    return countReceipts(distinctOutcomes.filter(({ transaction }) => !assignments.has(BigInt(transaction.nonce))));
   }
+}
+
+/** Counts `outcomes`, weighted as `shortCancellationSizeMax` describes. */
+function countReceipts(outcomes: FinalOutcome[]): number {
+  return outcomes.reduce((count, { transaction }) => {
+    const nonceCount = BigInt(getLastNonce(transaction)) - BigInt(transaction.nonce) + 1n;
+    return count + (nonceCount <= shortCancellationSizeMax ? Number(nonceCount) : 1);
+  }, 0);
 }
 
 /** One receipt covers a fence, and a query quota counts rows, so the last nonce of a used-up window is queried first. */

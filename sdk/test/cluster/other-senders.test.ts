@@ -175,6 +175,47 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     });
   }
 
+  test("with few requests for a history of 100 short cancellations", async (context) => {
+    const rows = Array.from({ length: 100 }, (_, index) => 11n * BigInt(index)).flatMap((nonce) => [
+      { nonce, operation },
+      { nonce: nonce + 1n, operation: { kind: "cancel_nonces" as const, last_nonce: String(nonce + 10n) } },
+    ]);
+    await cluster.sendTransactions(58, rows);
+    await cluster.waitForProducers();
+    let queryCount = 0;
+    const url = await startMockProducer(context, async ({ transactions, forward }) => {
+      const response = await forward<{ results?: unknown[] }>(cluster.listUrls()[0]);
+      if (transactions.length === 0 && response.results !== undefined) queryCount++;
+      return response;
+    });
+    const wallet = await cluster.createWallet(58, cluster.createClient({ urls: [url] }));
+    await assert.rejects(wallet.pay({ ...request, reference: "other" }), { code: "possible_duplicate" });
+    assert.ok(queryCount > 0 && queryCount < 20, `${queryCount} queries were sent`);
+  });
+
+  test("with shared registry queries for 100 concurrent legs that its token cannot read", async (context) => {
+    let queryCount = 0;
+    const url = await startMockProducer(context, ({ path, forward }) => {
+      if (path === "/v1/registry") queryCount++;
+      return /^\/v1\/accounts\/5[23]\b/.test(path)
+        ? { status: 403, code: "forbidden", detail: "the token does not cover the account", retryable: false }
+        : forward(cluster.listUrls()[0]);
+    });
+    const wallet = await cluster.createWallet(51, cluster.createClient({ urls: [url] }));
+    const signer = await readDevelopmentKey(cluster.walletSeedPath, 52);
+    const exchange = {
+      legs: [{ sender: 52, recipient: 53, amount: "0.99", currency: "USD" }],
+      cosigners: [{ account: 52, signer }],
+    };
+    const results = await Promise.all(
+      Array.from({ length: 100 }, (_, index) =>
+        getResultCode(wallet.payAtomically({ ...exchange, idempotencyKey: `leg-${index}` })),
+      ),
+    );
+    assert.deepEqual(results, Array(100).fill("applied"));
+    assert.ok(queryCount > 0 && queryCount < 20, `${queryCount} queries were sent`);
+  });
+
   test("at producers that have pruned its history: after a restart, and with a new store and firstNonce", async (context) => {
     const store = new MemoryStore();
     const { height } = await (await cluster.createWallet(60, undefined, { store })).pay(request);
