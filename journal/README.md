@@ -509,6 +509,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): `--cosigned-from-height` failed on a lost block that was still indexed
 - [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
+- [payout-concurrent-permuted-fields](payout-concurrent-permuted-fields.md): Two concurrent files with permuted extra fields both succeeded
+- [payout-crossed-fields-of-equal-rows](payout-crossed-fields-of-equal-rows.md): Equal rows with crossed extra fields had one layout digest
 - [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
 - [payout-invalid-sender-address](payout-invalid-sender-address.md): A payout ignored a mistyped address in a sender column

@@ -159,6 +159,14 @@ class PayoutPeriodTest(PayoutTestCase):
         self.run_payout(file, name="2-1", after_nonce=LOG_FIRST_NONCE)
         self.assert_paid_exactly(2 * SALARIES[:2])
 
+    def test_concurrent_files_with_permuted_extra_values_do_not_both_succeed(self):
+        files = [self.write_extra_columns(["month", "week"], 2 * [fields]).rename(self.get_path(f"{fields[0]}.csv"))
+                 for fields in ((1, 2), (2, 1))]
+        commands = [self.start_payout(file, allow_repeats=True) for file in files]
+        codes = [command.wait_for_result().get("error", {}).get("code") for command in commands]
+        self.assertCountEqual(codes, [None, "payout_ambiguous"])
+        self.assert_paid_exactly(SALARIES[:2])
+
     def test_extra_values_in_other_rows_are_not_reported_as_paid(self):
         file = self.write_extra_columns(["week"], [(1,), (2,)])
         self.run_payout(file)

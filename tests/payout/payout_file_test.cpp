@@ -814,6 +814,15 @@ TEST(PayoutFile, LayoutDigestCoversTheRowAndColumnOfEachExtraField) {
   EXPECT_EQ(compute_digest("recipient,amount,note\n2,1.00,"), 0);
 }
 
+TEST(PayoutFile, LayoutDigestDistinguishesCrossedFieldsOfEqualRows) {
+  const auto compute_digest = [](int first_week, int second_week) {
+    return compute_layout_digest(
+        read_text(fmt::format("recipient,amount,month,week\n2,1.00,jan,{}\n2,1.00,feb,{}", first_week, second_week))
+            .value());
+  };
+  for (int week = 1; week < 10; ++week) EXPECT_NE(compute_digest(week, week + 1), compute_digest(week + 1, week));
+}
+
 TEST(RowMatching, EachTransferPaysOneEqualRowAcrossChunks) {
   std::string text = "recipient,amount\n";
   for (size_t index = 0; index < RowStore::chunk_row_count; ++index) text += "1,1\n";

@@ -12,8 +12,9 @@ uint16_t compute_layout_digest(const PayoutFile& file) {
   uint64_t sum = 0;
   size_t row_index = 0;
   file.rows.visit_rows([&](const PayoutRow& row) {
-    // An odd factor loses no bit of the other.
-    sum += (compute_short_hash(encode(row.transfer)) | 1) * file.extra_columns.row_digests.at(row_index++);
+    const uint64_t row_hash = compute_short_hash(encode(row.transfer)) + file.extra_columns.row_digests.at(row_index++);
+    // A row digest is linear in its fields, so a sum of row_hash would not depend on their rows.
+    sum += compute_short_hash(encode(row_hash));
   });
   return static_cast<uint16_t>(1 + (compute_short_hash(encode(sum)) % layout_digest_max));
 }

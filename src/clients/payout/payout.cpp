@@ -294,6 +294,8 @@ class PayoutRun {
     if (result->status != SubmissionStatus::finalized) return false;
     may_retry_failures_ = false;
     replaceable_file_ = batch.file;
+    // The operation omits numeral_grouping, so an equal one may be the entry of a concurrent run with another file.
+    if (log_.batches.back().numeral_grouping != batch.numeral_grouping) return false;
     return repeat_check_.has_concurrent_repeat().map(std::logical_not());
   }
 
