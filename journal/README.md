@@ -560,6 +560,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
 - [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
+- [payout-skip-reads-entry-before-checkpoint](payout-skip-reads-entry-before-checkpoint.md): `--skip-paid --checkpoint` failed with `before_checkpoint` after an upgrade
 - [payout-skipped-transfer-matches-other-row](payout-skipped-transfer-matches-other-row.md): `--skip-paid` was refused with the advice to add `--skip-paid`
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
 - [payout-split-amount-with-dash](payout-split-amount-with-dash.md): The unquoted amount `1,250.-` paid 1
