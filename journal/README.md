@@ -249,6 +249,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [forged-timestamps-after-faults](forged-timestamps-after-faults.md): A lying leader misdated blocks after a restart or failed views
 - [fork-limit-reset-by-views](fork-limit-reset-by-views.md): Each view renewed a leader's allowance of abandoned forks
 - [frozen-recipient-is-visible](frozen-recipient-is-visible.md): A payer can learn that a recipient is frozen
+- [full-disk-at-index-open](full-disk-at-index-open.md): A full disk ended a node while its outcome index opened
+- [full-disk-cancels-stop](full-disk-cancels-stop.md): A full disk during the drain cancelled SIGTERM
 - [full-store-volume](full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [future-statement-is-final](future-statement-is-final.md): A statement that begins in the future was called final
 - [genesis-clock-redates-blocks](genesis-clock-redates-blocks.md): A genesis from a fast clock redated blocks
@@ -375,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [replaced-producer-dated-unlike-an-archive](replaced-producer-dated-unlike-an-archive.md): A replaced pruning producer dated blocks unlike an archive
 - [replaced-producers-unreachable](replaced-producers-unreachable.md): No command found a local cluster whose producers had all been replaced
 - [replaced-segment-files](replaced-segment-files.md): A holder attested into a replaced block file
+- [replay-needs-certificates](replay-needs-certificates.md): Lost certificates halted or delayed a replay
 - [request-flood-stops-finality](request-flood-stops-finality.md): A client without a token stopped finality
 - [restart-dropped-stored-tail](restart-dropped-stored-tail.md): A restart of all holders dropped a deep tail
 - [restart-hides-stall](restart-hides-stall.md): A restart hid a stall without a release quorum

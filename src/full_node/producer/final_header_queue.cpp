@@ -8,6 +8,40 @@ constexpr Duration retry_delay = 100ms;
 /// A repair from a peer also restores the certificates, so it has this long to succeed.
 constexpr Duration peer_repair_timeout = 10s;
 
+/// How the replay continues after a final block whose child has no finality proof.
+struct ReplayFallback {
+  /// The intact stored headers after that block. The store receives only verified proofs, so they are final.
+  std::vector<BlockHeader> headers;
+  /// Set only if `headers` is empty.
+  std::optional<HeaderGap> gap;
+};
+
+/// Returns at most `count_max` consecutive headers from `first_height`. Blocking.
+std::vector<BlockHeader> read_intact_headers(const HeaderStore& store, Height first_height, size_t count_max) {
+  std::vector<BlockHeader> headers;
+  while (headers.size() < count_max) {
+    const auto header = store.read_header(first_height + headers.size());
+    if (!header) break;
+    headers.push_back(*header);
+  }
+  return headers;
+}
+
+/// Also repairs a gap that lacks only certificates, which needs no execution. Blocking.
+ReplayFallback prepare_fallback(HeaderStore& store, const BlockStore& block_store, const BlockKey& parent) {
+  auto gap = find_header_gap(store, block_store, parent);
+  auto headers = read_intact_headers(store, parent.height + 1, gap ? gap->keys.size() : window_size_target);
+  if (gap && headers.size() < gap->keys.size()) {
+    // prove_header_gap() requires one epoch, so the intact headers of earlier epochs are replayed first.
+    const Epoch epoch = gap->next_proof.headers.back().epoch;
+    headers.erase(std::ranges::find(headers, epoch, &BlockHeader::epoch), headers.end());
+    if (headers.empty()) return {.gap = std::move(gap)};
+  } else if (gap) {
+    if (const auto proof = prove_header_gap(*gap, headers)) store.repair_headers(*proof);
+  }
+  return {.headers = std::move(headers)};
+}
+
 }  // namespace
 
 FinalHeaderQueue::FinalHeaderQueue(const HolderContext& context, HeaderStore& store, const BlockStore& block_store,
@@ -31,7 +65,13 @@ void FinalHeaderQueue::update() {
   if (is_reading_ || window_.size() >= window_size_target || next_height_ > final_height_) return;
   is_reading_ = true;
   run_job(
-      queue_, [this, height = next_height_] { return store_.read_finality_proof(height, window_size_target); },
+      queue_,
+      [this, height = next_height_] {
+        // A proof needs only its last certificate, so a shorter one may be intact.
+        return store_.read_finality_proof(height, window_size_target).or_else([&](const Error&) {
+          return store_.read_finality_proof(height, 1);
+        });
+      },
       [this](const Result<FinalityProof>& proof) {
         // The failed read has started the repair of the damaged record.
         if (!proof) return handle_failed_read();
@@ -47,11 +87,15 @@ void FinalHeaderQueue::handle_failed_read() {
   }
   run_job(
       queue_,
-      [this, parent = tree_.get_key(next_height_ - 1)] { return find_header_gap(store_, block_store_, parent); },
-      [this](std::optional<HeaderGap> gap) {
+      [this, parent = tree_.get_key(next_height_ - 1)] { return prepare_fallback(store_, block_store_, parent); },
+      [this](ReplayFallback fallback) {
         is_reading_ = false;
-        failure_time_.reset();
-        if (gap) append_gap(std::move(*gap));
+        const auto failure_time = std::exchange(failure_time_, std::nullopt);
+        if (fallback.gap) append_gap(std::move(*fallback.gap));
+        if (fallback.headers.empty()) return;
+        append_headers(fallback.headers);
+        // One `peer_repair_timeout` covers consecutive windows without a proof.
+        failure_time_ = failure_time;
       });
 }
 

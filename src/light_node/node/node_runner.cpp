@@ -153,7 +153,15 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     exit_on_stop_signals();
     (*host)->stop();
   });
-  (*host)->run();
+  try {
+    (*host)->run();
+  } catch (const IoError& error) {
+    // The stopped host would discard a signal that arrives while the node is destroyed.
+    exit_on_stop_signals();
+    if (!is_stopping) throw;
+    // The caller would start a HaltedNode, which has not received the signal.
+    runtime.logger.error("stopping after an I/O error: {}", error.what());
+  }
   return end;
 }
 
@@ -206,6 +214,9 @@ Result<RunEnd> run_node_or_halt(const DaemonDefinition& definition, const NodeEn
     if (monitor.find_deleted_directory()) return wait_for_restart(error.what());
     if (!is_space_error(error) && !is_disk_full(directory)) throw;
     return wait_for_disk_space(error.what());
+  }
+  if (!end && end.error().code == "index_open_failed" && is_space_error(std::runtime_error(end.error().message))) {
+    return wait_for_disk_space(end.error().message);
   }
   if (end == RunEnd::data_deleted)
     return wait_for_restart(monitor.find_deleted_directory().value_or(directory).string());

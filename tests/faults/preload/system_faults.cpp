@@ -3,6 +3,7 @@
 // initialization deadlocks in a daemon. If PROOFLEDGER_SYNC_STALL_NAME is set, an fdatasync() also waits while the
 // directory of its file has an entry of that name. If PROOFLEDGER_BAD_PAGE_FILE is set, a pread() of that file fails
 // if it covers one of the PROOFLEDGER_BAD_PAGE_COUNT pages (by default 1) from the offset PROOFLEDGER_BAD_PAGE_OFFSET.
+// An fdatasync() fails with ENOSPC while PROOFLEDGER_DISK_FULL_FILE exists, relative to the directory of its file.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,6 +12,18 @@
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
+
+namespace {
+
+/// A relative `name` is resolved in the directory of the file `descriptor`.
+bool has_trigger_file(int descriptor, const char* name) {
+  if (name == nullptr) return false;
+  std::error_code error;
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  return access((path.parent_path() / name).c_str(), F_OK) == 0;
+}
+
+}  // namespace
 
 // The C library's parameter names are reserved, and no node changes its environment.
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name, concurrency-mt-unsafe)
@@ -27,10 +40,11 @@ extern "C" int fdatasync(int descriptor) {
   static const char* const trigger_file = std::getenv("PROOFLEDGER_SYNC_DELAY_FILE");
   if (trigger_file != nullptr && access(trigger_file, F_OK) == 0) sleep(1);
   static const char* const stall_name = std::getenv("PROOFLEDGER_SYNC_STALL_NAME");
-  if (stall_name != nullptr) {
-    std::error_code error;
-    const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
-    while (access((path.parent_path() / stall_name).c_str(), F_OK) == 0) usleep(100'000);
+  while (has_trigger_file(descriptor, stall_name)) usleep(100'000);
+  static const char* const disk_full_file = std::getenv("PROOFLEDGER_DISK_FULL_FILE");
+  if (has_trigger_file(descriptor, disk_full_file)) {
+    errno = ENOSPC;
+    return -1;
   }
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }

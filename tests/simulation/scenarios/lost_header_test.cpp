@@ -6,6 +6,7 @@ namespace {
 
 constexpr Height segment_height_count = 256;
 constexpr size_t header_record_size = 256;
+constexpr auto first_certificate_path = "/data/headers/00000000000000000001/00000000000000000001.certificates";
 
 ClusterOptions make_lost_header_options(uint64_t header_retention_count = 32) {
   ClusterOptions options;
@@ -15,11 +16,21 @@ ClusterOptions make_lost_header_options(uint64_t header_retention_count = 32) {
   return options;
 }
 
-/// Corrupts the records from `first_height` to `last_height` of the first header segment.
+/// Corrupts the records from `first_height` to `last_height`.
 void corrupt_headers(ClusterMember& member, Height first_height, Height last_height) {
   for (Height height = first_height; height <= last_height; ++height) {
-    member.host.get_file_system().flip_bit("/data/headers/00000000000000000001/00000000000000000001.headers",
-                                           height * header_record_size * 8);
+    const Height record_index = (height - 1) % segment_height_count;
+    member.host.get_file_system().flip_bit(
+        fmt::format("/data/headers/00000000000000000001/{:020}.headers", height - record_index),
+        (record_index + 1) * header_record_size * 8);
+  }
+}
+
+/// Removes the certificate files of the first three header segments.
+void remove_certificates(ClusterMember& member) {
+  for (Height height = 1; height <= 3 * segment_height_count; height += segment_height_count) {
+    member.host.get_file_system().remove_file(
+        fmt::format("/data/headers/00000000000000000001/{:020}.certificates", height));
   }
 }
 
@@ -151,8 +162,8 @@ class LostCertificatesTest : public LostHeaderTest {
   /// No proof of 512 headers from one of the 1,024 tracked damaged heights may end in the next segment.
   static constexpr Height lost_height_count = 2048;
 
-  explicit LostCertificatesTest(uint64_t header_retention_count = 32)
-      : LostHeaderTest(make_options(header_retention_count)) {
+  explicit LostCertificatesTest(uint64_t header_retention_count = 32, uint64_t snapshot_interval_transactions = 500)
+      : LostHeaderTest(make_options(header_retention_count, snapshot_interval_transactions)) {
     for (ClusterMember* holder : holders)
       holder->restore_disk(holder == &first_holder ? holder->back_up_disk() : old_backup);
     first_holder.host.get_file_system().remove_file(
@@ -169,14 +180,41 @@ class LostCertificatesTest : public LostHeaderTest {
     start_holders();
   }
 
-  static ClusterOptions make_options(uint64_t header_retention_count) {
+  static ClusterOptions make_options(uint64_t header_retention_count, uint64_t snapshot_interval_transactions) {
     ClusterOptions options = make_lost_header_options(header_retention_count);
     options.settings.consensus.header_segment_height_count = lost_height_count;
+    options.settings.producer.snapshot_interval_transactions = snapshot_interval_transactions;
     return options;
   }
+
+  const DiskBackup intact_backup = first_holder.back_up_disk();
 };
 
 TEST_F(LostCertificatesTest, RestoredHoldersDoNotWaitForCertificatesThatNoNodeHas) {
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+}
+
+/// The validators have pruned the first segment.
+class LostCertificatesWithoutSnapshotTest : public LostCertificatesTest {
+ protected:
+  LostCertificatesWithoutSnapshotTest() : LostCertificatesTest(8, 1'000'000) {}
+};
+
+TEST_F(LostCertificatesWithoutSnapshotTest, OlderHoldersCatchUpPastLostCertificates) {
+  cluster.run_for(60s);
+  // It replays without certificates, but releases no block that the other holders lack.
+  ASSERT_GT(first_holder.get_number("executed_height"), holders.back()->get_number("executed_height"));
+  const bool is_ready = holders.back()->get_status().is_ready;
+  expect_known_failure("no holder offers the blocks below lost certificates", [&] { EXPECT_TRUE(is_ready); });
+
+  DiskBackup disk = first_holder.back_up_disk();
+  for (const std::string path :
+       {first_certificate_path, "/data/headers/00000000000000000001/00000000000000000001.headers"}) {
+    disk.image.files[path] = intact_backup.image.files.at(path);
+  }
+  first_holder.restore_disk(disk);
+  start_holders();
   cluster.wait_until_ready(60s);
   wait_for_progress();
 }
@@ -321,6 +359,66 @@ TEST_F(LostHeaderAboveSnapshotTest, SeveralGapsAndACertificateAreRepairedAcrossA
   first_holder.restore_disk(first_holder.back_up_disk());
   start_holders();
   expect_repaired_cluster();
+}
+
+TEST_F(LostHeaderAboveSnapshotTest, IntactCertificatesBelowAGapDoNotDelayTheReplay) {
+  restore_header();
+  // The last certificates of the segment are lost with its last header.
+  DiskBackup disk = first_holder.back_up_disk();
+  auto& certificates = disk.image.files.at(first_certificate_path);
+  certificates.resize(certificates.size() - 1024);
+  first_holder.restore_disk(disk);
+  corrupt_headers(first_holder, segment_height_count, segment_height_count);
+  start_holders();
+  expect_repaired_cluster();
+}
+
+class LostCertificatesAboveSnapshotTest : public LostHeaderTest {
+ protected:
+  LostCertificatesAboveSnapshotTest() : LostHeaderTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_lost_header_options();
+    options.settings.producer.snapshot_interval_transactions = 1'000'000;
+    options.chain.governance_key_count = 1;
+    return options;
+  }
+};
+
+TEST_F(LostCertificatesAboveSnapshotTest, RestoredHoldersReplayIntactHeadersAfterOneRepairTimeout) {
+  for (ClusterMember* holder : holders) {
+    holder->restore_disk(holder->back_up_disk());
+    remove_certificates(*holder);
+  }
+  start_holders();
+  cluster.wait_until_ready(19s);
+  wait_for_progress();
+}
+
+TEST_F(LostCertificatesAboveSnapshotTest, HeaderAfterAnUncertifiedEpochEndIsComputed) {
+  Height epoch_start = cluster.get_finalized_height();
+  cluster.change_membership({.validators = {{0, cluster.get_plan().create_validator()}}});
+  cluster.wait_for_last_epoch(60s);
+  cluster.start_load({.transactions_per_second = 40});
+  const Height height_min = cluster.get_finalized_height() + (2 * segment_height_count);
+  cluster.wait_until(
+      "the validators have pruned the epoch's start", [&] { return cluster.get_finalized_height() > height_min; },
+      120s);
+  cluster.stop_load();
+  cluster.run_for(2s);
+  while (cluster.get_checker().get_ledger().get_header(epoch_start).epoch == 0) ++epoch_start;
+  // As after a repair of an empty disk, the last header of epoch 0 has no certificate.
+  const FinalityProof proof = first_holder.get_header_store()->read_finality_proof(epoch_start - 1, 30).value();
+  for (ClusterMember* holder : holders) {
+    holder->restore_disk(holder->back_up_disk());
+    corrupt_headers(*holder, epoch_start - 1, epoch_start - 1);
+    ASSERT_EQ(open_header_store(*holder)->repair_headers(proof), 1);
+    corrupt_headers(*holder, epoch_start, epoch_start);
+  }
+  start_holders();
+  cluster.wait_until_ready(60s);
+  wait_for_progress();
+  wait_for_headers(first_holder, epoch_start, epoch_start);
 }
 
 TEST_F(LostHeaderAboveSnapshotTest, LongRangeOfLostHeadersIsComputedFromItsBlocks) {
