@@ -33,6 +33,17 @@ class OutputFileTest(ClusterTestCase):
                     subprocess.run(arguments, check=True, stdout=file)
                 self.assertEqual(path.read_text().splitlines()[:len(earlier_lines) + 2], earlier_lines + rows)
 
+    def test_inherited_descriptor_keeps_its_earlier_content(self):
+        path = self.get_path("log.txt")
+        for name in ("/dev/stderr", "/dev/fd/{}", "/proc/self/fd/{}"):
+            path.write_text("earlier line\n")
+            with self.subTest(name=name), path.open("a") as file:
+                subprocess.run([BIN_DIRECTORY / "proofledger", "wallet", "statement", "--cluster",
+                                self.cluster.directory, "--wallet", "43", "--csv", name.format(file.fileno())],
+                               check=True, stdout=subprocess.DEVNULL, pass_fds=[file.fileno()],
+                               stderr=file if name == "/dev/stderr" else None)
+                self.assertRegex(path.read_text(), "^earlier line\n.*balance")
+
     def test_no_output_replaces_a_key_or_a_token(self):
         key_file, token_file, registry_file = (self.get_path(name) for name in ("key", "token", "registry"))
         run_command("key", "create", key_file)

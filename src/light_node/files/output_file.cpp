@@ -67,18 +67,25 @@ bool is_empty_file(const fs::path& path) {
   return fs::file_size(path, ignored_error) == 0;
 }
 
-/// Opening that file again would give it a second offset, and the command's other output would overwrite the content.
-bool is_standard_output(const fs::path& path) {
+/// Returns null unless a standard stream writes to `path`. With a second offset, the two would overwrite each other.
+std::streambuf* find_standard_stream(const fs::path& path) {
   std::error_code ignored_error;
-  return fs::equivalent(path, "/dev/stdout", ignored_error);
+  if (fs::equivalent(path, "/dev/stdout", ignored_error)) return std::cout.rdbuf();
+  return fs::equivalent(path, "/dev/stderr", ignored_error) ? std::cerr.rdbuf() : nullptr;
+}
+
+/// The caller has opened such a file, and has truncated it if it should be replaced.
+bool is_inherited_descriptor(const fs::path& path) {
+  std::error_code ignored_error;
+  return fs::equivalent(path.parent_path(), "/dev/fd", ignored_error);
 }
 
 }  // namespace
 
 Status check_output_access(const fs::path& path) {
-  if (is_standard_output(path)) return {};
+  if (find_standard_stream(path) != nullptr) return {};
   const fs::file_status status = read_status(path);
-  if (fs::is_other(status) || is_empty_file(path))
+  if (fs::is_other(status) || is_empty_file(path) || is_inherited_descriptor(path))
     return ::access(path.c_str(), W_OK) == 0 ? Status() : make_write_error(path);
   const fs::path target = resolve_links(path);
   if (!std::ofstream(target, std::ios::app)) return make_write_error(path);
@@ -87,7 +94,10 @@ Status check_output_access(const fs::path& path) {
 }
 
 Status write_output_file(const fs::path& path, const ContentWriter& write_content) {
-  if (is_standard_output(path)) return write_stream(std::ostream(std::cout.rdbuf()), path, write_content);
+  if (std::streambuf* buffer = find_standard_stream(path))
+    return write_stream(std::ostream(buffer), path, write_content);
+  if (is_inherited_descriptor(path) && !is_empty_file(path))
+    return write_stream(std::ofstream(path, std::ios::binary | std::ios::app), path, write_content);
   const fs::file_status status = read_status(path);
   if (fs::is_other(status) || is_empty_file(path)) {
     Status write_status = write_stream(std::ofstream(path, std::ios::binary), path, write_content);

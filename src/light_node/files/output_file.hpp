@@ -17,7 +17,7 @@ using ContentWriter = std::function<Status(std::ostream&)>;
 Status check_output_access(const std::filesystem::path& path);
 
 /// Atomically replaces the file that `path` leads to, and keeps its mode. A device, a pipe or an empty file is
-/// written directly, and the file of the standard output through that stream.
+/// written directly. The file of a standard stream or of another inherited descriptor is appended to.
 Status write_output_file(const std::filesystem::path& path, const ContentWriter& write_content);
 
 /// Atomically and durably creates a file with mode 0600. Fails if `path` exists.
