@@ -496,6 +496,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-amend-selects-wrong-payout](payout-amend-selects-wrong-payout.md): An unnamed `--amend` selected an unrelated payout
 - [payout-amended-pending-row-paid-twice](payout-amended-pending-row-paid-twice.md): Correcting a pending row paid both versions
 - [payout-amendment-after-conflict](payout-amendment-after-conflict.md): An amendment was refused after a failed transfer took a row's nonce
+- [payout-amount-beside-percentage](payout-amount-beside-percentage.md): A file with `Amount` and `Amount (%)` could not be paid
 - [payout-busy-recipient](payout-busy-recipient.md): A recipient with many nonce ranges stopped a payout
 - [payout-cache-after-restore](payout-cache-after-restore.md): After a restore, an old cache paid a file twice
 - [payout-cache-exceeds-query-quota](payout-cache-exceeds-query-quota.md): A wallet's second payout failed under a very small query quota
@@ -504,6 +505,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cancelled-row-verifies-as-applied](payout-cancelled-row-verifies-as-applied.md): A cancelled row verified as `applied`
 - [payout-checkpoint-without-cache](payout-checkpoint-without-cache.md): With `--checkpoint` and no cache, a wallet with earlier payouts could not pay
 - [payout-compared-blocks-lost](payout-compared-blocks-lost.md): A payout relied on a comparison with blocks that a restore had lost
+- [payout-concurrent-permuted-fields](payout-concurrent-permuted-fields.md): Two concurrent files with permuted extra fields both succeeded
 - [payout-concurrent-skip-paid](payout-concurrent-skip-paid.md): Of two concurrent `--skip-paid` runs, one reported paid rows as unpaid
 - [payout-concurrent-transfer-not-seen](payout-concurrent-transfer-not-seen.md): A transfer during a payout was not seen
 - [payout-conflict-retries-failed-rows](payout-conflict-retries-failed-rows.md): A nonce conflict retried the rows that had failed
@@ -511,9 +513,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-cosigned-height-awaits-timeouts](payout-cosigned-height-awaits-timeouts.md): `--cosigned-from-height` waited for two timeouts
 - [payout-cosigned-height-omits-intact-blocks](payout-cosigned-height-omits-intact-blocks.md): `--cosigned-from-height` omitted the intact blocks below a lost one
 - [payout-cosigned-height-with-indexed-block](payout-cosigned-height-with-indexed-block.md): `--cosigned-from-height` failed on a lost block that was still indexed
-- [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
-- [payout-concurrent-permuted-fields](payout-concurrent-permuted-fields.md): Two concurrent files with permuted extra fields both succeeded
 - [payout-crossed-fields-of-equal-rows](payout-crossed-fields-of-equal-rows.md): Equal rows with crossed extra fields had one layout digest
+- [payout-entry-resent-after-restore](payout-entry-resent-after-restore.md): A payout sent its entry and rows to a chain that had lost the preceding entry
 - [payout-extra-fields-share-identity](payout-extra-fields-share-identity.md): Two unnamed files with permuted extra fields had one identity
 - [payout-full-width-punctuation](payout-full-width-punctuation.md): Full-width punctuation hid a revision marker
 - [payout-invalid-sender-address](payout-invalid-sender-address.md): A payout ignored a mistyped address in a sender column
@@ -562,8 +563,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-skip-paid-counts-earlier-retry](payout-skip-paid-counts-earlier-retry.md): `--skip-paid` counted January's retry for February
 - [payout-skip-paid-counts-later-period](payout-skip-paid-counts-later-period.md): `--skip-paid` counted February's salary for January's failed row
 - [payout-skip-paid-counts-later-subset](payout-skip-paid-counts-later-subset.md): January's retry counted a February that had only its failed rows
-- [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
 - [payout-skip-reads-entry-before-checkpoint](payout-skip-reads-entry-before-checkpoint.md): `--skip-paid --checkpoint` failed with `before_checkpoint` after an upgrade
+- [payout-skipped-rows-forgotten](payout-skipped-rows-forgotten.md): A payout forgot the rows that it had skipped
 - [payout-skipped-transfer-matches-other-row](payout-skipped-transfer-matches-other-row.md): `--skip-paid` was refused with the advice to add `--skip-paid`
 - [payout-small-query-quota](payout-small-query-quota.md): A small query quota stopped a payout of one row
 - [payout-split-amount-with-dash](payout-split-amount-with-dash.md): The unquoted amount `1,250.-` paid 1
@@ -618,8 +619,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-gaps-never-cancelled](sdk-gaps-never-cancelled.md): Above the nonce budget, a full wallet never cancelled its gaps
 - [sdk-header-proof-ignores-abort](sdk-header-proof-ignores-abort.md): A stream ignored its abort while it proved a header
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
+- [sdk-import-request-per-cancellation](sdk-import-request-per-cancellation.md): An import sent one request for each cancellation
 - [sdk-invalid-key-unresolved](sdk-invalid-key-unresolved.md): An invalid public key was unresolved on every call
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
+- [sdk-leg-currency-unbatched-queries](sdk-leg-currency-unbatched-queries.md): Each leg's currency check sent its own queries
 - [sdk-leg-paid-again](sdk-leg-paid-again.md): The SDK paid again what a leg had paid
 - [sdk-long-statement-under-quota](sdk-long-statement-under-quota.md): A deal with a long statement times out under a query quota
 - [sdk-lookup-exceeds-timeout](sdk-lookup-exceeds-timeout.md): A payment outlasted its `timeoutMs`
@@ -662,7 +665,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-restored-store-not-fenced](sdk-restored-store-not-fenced.md): A restored store or a snapshot counted as its original
 - [sdk-retries-resolve-no-row](sdk-retries-resolve-no-row.md): Retries of a batch on a slow link resolved no row
 - [sdk-rotation-repeated](sdk-rotation-repeated.md): A repeated `rotateKey` reinstated a retired key
-- [sdk-leg-currency-unbatched-queries](sdk-leg-currency-unbatched-queries.md): Each leg's currency check sent its own queries
 - [sdk-scoped-token-wrong-currency](sdk-scoped-token-wrong-currency.md): The SDK applied an amount in the wrong currency with a scoped token
 - [sdk-second-producer-replays-receipt](sdk-second-producer-replays-receipt.md): A lost receipt was accepted from the second producer that was asked
 - [sdk-second-restore-defeats-fence](sdk-second-restore-defeats-fence.md): A second restore of the same backups lets a lost transaction repeat a payment
@@ -672,7 +674,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-silent-second-url](sdk-silent-second-url.md): A silent second URL delays each SDK payment
 - [sdk-skip-advice-pays-twice](sdk-skip-advice-pays-twice.md): Following an error's `skippedNonces` paid twice
 - [sdk-slow-signature-blocks-payments](sdk-slow-signature-blocks-payments.md): One slow signature failed unrelated payments
-- [sdk-import-request-per-cancellation](sdk-import-request-per-cancellation.md): An import sent one request for each cancellation
 - [sdk-split-fence-exhausts-quota](sdk-split-fence-exhausts-quota.md): A split fence exhausted the query quota after a restart
 - [sdk-stale-issuer-roles](sdk-stale-issuer-roles.md): A stale registry let 100 KWD be issued as 100,000 JPY
 - [sdk-statement-cursor](sdk-statement-cursor.md): `readStatement` did not check that its cursor advances

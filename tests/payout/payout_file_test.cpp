@@ -498,13 +498,15 @@ TEST(PayoutFile, IntegerAmountsAcceptsAnOrdinalOrAMaskedNumber) {
 
 TEST(PayoutFile, AcceptsAnOrdinaryRowThatResemblesAMalformedOne) {
   for (const char* text : {"recipient,amount,note\n7,800,160 hours", "recipient,amount,street\n7,800,10 Sterling Road",
-                           "recipient,amount,pos\n7,800,1.", "id;recipient;amount;reference;\n1;8;20;"}) {
+                           "recipient,amount,pos\n7,800,1.", "id;recipient;amount;reference;\n1;8;20;",
+                           "recipient,amount,note\n7,100,2 TOP-UPS"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a second reading", [&] { EXPECT_TRUE(is_accepted) << text; });
   }
 }
 
 TEST(PayoutFile, AcceptsARowWhoseSecondReadingIsExcluded) {
+  expect_refusals("ok", {"recipient,amount,note\n7,100.00,2 TOP-UPS"});
   expect_refusals("ok", {"recipient,amount,note\n7,800,160 hours\n8,400.00,80 hours",
                          "recipient,amount,note\n7,800,160 hours\n8,400.50,37.5 hours",
                          "recipient,amount,street\n7,800,120 Broadway\n8,400.50,17 Broadway",
@@ -626,7 +628,8 @@ TEST(PayoutFile, RefusesATotalWithTheLabelOfThePreviousRow) {
 TEST(PayoutFile, RefusesAMalformedRowThatEqualsAnOrdinaryOne) {
   for (const char* text : {"recipient,amount,note\n7,1,250 Per Month", "recipient,amount,note\n7,12,50 net",
                            "recipient,amount,note\n7,1,250 2027-01", "recipient,amount,reference\n7,1,250\n8,800,1002",
-                           "recipient;amount;reference\n8;1002"}) {
+                           "recipient;amount;reference\n8;1002", "recipient,amount,note\n7,12,50 EUR#1002",
+                           "recipient,amount,note\n7,1,250元整"}) {
     const bool is_accepted = read_text(text).has_value();
     expect_known_failure("the row has a valid reading", [&] { EXPECT_FALSE(is_accepted) << text; });
   }
@@ -706,6 +709,15 @@ TEST(PayoutFile, RefusesAnAmountColumnOfPercentages) {
   expect_refusals("currency_mismatch", {"recipient,Bonus (%)\n1,60"}, {.amount = "Bonus"});
   expect_refusals("ok", {"recipient,Total with 19% VAT\n1,60"}, {.amount = "Total with 19% VAT"});
   expect_refusals("ok", {"Bonus of 5%\nrecipient,amount,Tax %,Discount %\n1,60.00,19,"});
+}
+
+TEST(PayoutFile, ExactNameSelectsOneOfTwoAmountColumnsThatDifferInPunctuation) {
+  const char* text = "recipient,Amount (%),Amount\n1,60,7.00";
+  expect_refusals("csv_invalid", {text});
+  expect_refusals("csv_invalid", {text, "recipient,amount,amount\n1,60,7"}, {.amount = "amount"});
+  const Result<PayoutFile> file = read_text(text, {{'U', 'S', 'D'}, 2}, {.amount = "Amount"});
+  ASSERT_TRUE(file) << file.error().message;
+  EXPECT_EQ(file->total_amount, 700);
 }
 
 TEST(PayoutFile, RefusesAnInvalidAddressOfTheSender) {

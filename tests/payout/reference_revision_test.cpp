@@ -96,6 +96,11 @@ TEST(ReferenceRevision, ReplacedMarkerKeepsThePunctuationOfTheOriginal) {
   EXPECT_FALSE(is_revision("#2027-0123 Hosting v2", "#2027-0124 Hosting corrected"));
 }
 
+TEST(ReferenceRevision, LeadingSerialNumberIsNoVersion) {
+  const bool is_refused = is_revision("Rev 01/2027 share", "Rev 02/2027 share");
+  expect_known_failure("the month has the form of a version", [&] { EXPECT_FALSE(is_refused); });
+}
+
 TEST(ReferenceRevision, CaseOfALeadingVersionDoesNotMatter) {
   EXPECT_TRUE(is_revision("V1 Invoice 2027-0123", "v2 Invoice 2027-0123"));
   EXPECT_TRUE(is_revision("[v1] Invoice 2027-0123", "[V2] Invoice 2027-0123"));
@@ -106,6 +111,7 @@ TEST(ReferenceRevision, FindsTheOriginalOfALeadingOrMinorVersion) {
                                   {"INV-1", "v2 INV-1"},
                                   {"Invoice 2027-0123 v1.1", "Invoice 2027-0123 v1.2"},
                                   {"1001", "v2 1001"},
+                                  {"#1002", "Rev 2: #1002"},
                                   {"INV-1", "Rev. 2: INV-1"},
                                   {"INV-1", "v1.1 INV-1"},
                                   {"v2 INV-1", "v3 INV-1"},

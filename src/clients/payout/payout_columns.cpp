@@ -90,7 +90,10 @@ class Header {
   }
 
   std::vector<size_t> take_amount_columns(const std::optional<std::string>& mapped_name) {
-    std::vector<size_t> indexes = take_columns(mapped_name, get_known_names().amount);
+    // "Amount" and "Amount (%)" have the same normalized name.
+    std::vector<size_t> indexes = take_matches(
+        [&](size_t index, const std::string& name) { return !name.empty() && names_[index] == mapped_name; });
+    if (indexes.empty()) indexes = take_columns(mapped_name, get_known_names().amount);
     if (mapped_name || !indexes.empty()) return indexes;
     return take_matches([&](size_t index, const std::string&) { return is_amount_name(names_[index]); });
   }

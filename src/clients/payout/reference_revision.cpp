@@ -370,11 +370,12 @@ struct ReferenceCollector {
     if (marker.empty()) return;
     const Tokens rest = tokens.subspan(marker.size());
     const bool has_identifier = is_identifier(find_stem(rest));
-    if (has_identifier || *marker.back().end() == ' ') add_revisions(rest, RevisionScope::same_recipient);
+    const std::string_view suffix(marker.back().end(), text.end());
+    if (has_identifier || suffix.starts_with(' ') || suffix.starts_with(": "))
+      add_revisions(rest, RevisionScope::same_recipient);
     if (!has_identifier) return;
     const std::string_view prefix(text.begin(), marker[0].begin());
     const std::string_view separator(marker[0].end(), marker[1].begin());
-    const std::string_view suffix(marker.back().end(), text.end());
     for (const std::string& word : list_case_variants(std::string(marker[0]))) {
       for (const std::string& version : list_lower_versions(marker)) {
         add_spelling(fmt::format("{}{}{}{}{}", prefix, word, separator, version, suffix),
