@@ -631,8 +631,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-lost-deal-cursor](sdk-lost-deal-cursor.md): The deal search skipped a deal below a cursor that a restore had lost
 - [sdk-lost-deal-refused](sdk-lost-deal-refused.md): A wallet refused a deal that a restore had lost
 - [sdk-lost-receipt-failed-query](sdk-lost-receipt-failed-query.md): One failed header query let a lying URL confirm a lost receipt
+- [sdk-lost-receipt-hidden-recovery](sdk-lost-receipt-hidden-recovery.md): One reset at each honest URL hid a recovery from a new client
 - [sdk-lost-receipt-new-client](sdk-lost-receipt-new-client.md): A new client accepted the receipt of a lost block
 - [sdk-lost-receipt-replayed](sdk-lost-receipt-replayed.md): A replayed receipt of a lost block counted as a payment
+- [sdk-lost-receipt-retry-regressions](sdk-lost-receipt-retry-regressions.md): Repeated header checks delayed or blocked payments after a recovery
 - [sdk-lost-transaction-delivered](sdk-lost-transaction-delivered.md): A transaction of a lost window repeated a payment after a restore
 - [sdk-missing-response-ends-wait](sdk-missing-response-ends-wait.md): A missing response ended the wait for a pending transfer
 - [sdk-new-store-header-unsynced](sdk-new-store-header-unsynced.md): A power loss could leave a new `FileStore` unopenable

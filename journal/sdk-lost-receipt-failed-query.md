@@ -17,6 +17,7 @@ probably because 32 concurrent header queries rarely all succeed when a quarter 
 **Open.** A receipt is still accepted while no other URL answers, or if two URLs call its height pruned and no other serves it; see [the earlier entry](sdk-lost-receipt-new-client.md).
 A cursor or anchor check proceeds with one claim once every other URL has failed three queries, or one has timed out.
 
-**Cost.** After a recovery, one of only two URLs can make calls for earlier receipts time out by withholding headers. While only one URL answers, each batch then makes one more header check.
+**Cost.** After a recovery, one of only two URLs can make new payments and calls for earlier receipts time out by withholding headers.
+The fix was [incomplete](sdk-lost-receipt-hidden-recovery.md), and caused [regressions](sdk-lost-receipt-retry-regressions.md).
 
 **Tests.** Seven tests of resets and outages in `lost-receipts.test.ts` failed without the fix.

@@ -67,8 +67,8 @@ export interface Timeouts {
 export interface HeaderCheck {
   /** See `Session.isHeaderReplaced`. */
   isReplaced: boolean | undefined;
-  /** Whether the result is one producer's claim, which another whose query failed may contradict later. */
-  isProvisional: boolean;
+  /** The producers whose query failed, and which may contradict the result later. If there are any, it is provisional. */
+  failedProducers: Producer[];
 }
 
 export interface HeaderCheckOptions {
@@ -81,11 +81,11 @@ export interface HeaderCheckOptions {
 export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
 /** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
-const accountHedgeDelayMs = 250;
+export const accountHedgeDelayMs = 250;
 /** Each batch can repeat a probe for as long as a URL is silent. */
 const headerProbeTimeoutMs = 1000;
-/** Bounds the repetition of failed header queries, except with `awaitsReachableProducers`. */
-const headerRoundCountMax = 3;
+/** Bounds the repetition of failed second queries, except with `awaitsReachableProducers`. */
+const roundCountMax = 3;
 /** A silent URL makes each header check slow, so a provisional result is cached for this multiple of its duration. */
 const provisionalLifetimeFactor = 4;
 /** How long a client without a token waits for the only producer that reports an exhausted quota. */
@@ -165,7 +165,7 @@ export class Session {
     const startTimeMs = Date.now();
     let check = this.#restoreChecks.get(producer);
     if (check === undefined || Math.abs(startTimeMs - check.startTimeMs) >= restoreCheckAgeMaxMs) {
-      const query = this.#runSecondQuery(producer, (other) => this.#fetchRegistry(other, 0), accountHedgeDelayMs);
+      const query = this.#fetchSecondProof(producer, (other) => this.#fetchRegistry(other, 0));
       this.#restoreChecks.set(producer, (check = { startTimeMs, query }));
     }
     await check.query;
@@ -181,11 +181,11 @@ export class Session {
     const startTimeMs = performance.now();
     const entry = intactHeights.get(getViewKey(proof));
     if (entry !== undefined && height <= entry.height && startTimeMs < entry.expiryTimeMs) return false;
-    const { isReplaced, isProvisional } = await this.checkHeader(height, hashHeader(header), {
+    const { isReplaced, failedProducers } = await this.checkHeader(height, hashHeader(header), {
       awaitsReachableProducers: true,
     });
     const lifetimeMs = restoreCheckAgeMaxMs + provisionalLifetimeFactor * (performance.now() - startTimeMs);
-    const expiryTimeMs = isProvisional ? performance.now() + lifetimeMs : Infinity;
+    const expiryTimeMs = failedProducers.length > 0 ? performance.now() + lifetimeMs : Infinity;
     if (isReplaced === false) intactHeights.set(getViewKey(proof), { height, expiryTimeMs });
     return isReplaced === true;
   }
@@ -207,6 +207,28 @@ export class Session {
       singleRefusalTimeoutMs: this.pool.hasToken ? Infinity : Math.min(attemptTimeoutMs, quotaRefillTimeMs),
       hedgeDelayMs,
     });
+  }
+
+  /** Only another producer's proof can show a recovery that `first` hides, so this repeats after a connection failure. */
+  async #fetchSecondProof<Value extends object>(first: Producer, query: (producer: Producer) => Promise<Value>) {
+    const allowsRetry = this.#createRetryLimit(this.timeouts.timeoutMs);
+    for (let roundCount = 1; ; roundCount++) {
+      const errors: unknown[] = [];
+      const queryProducer = (producer: Producer) =>
+        query(producer).catch((error: unknown) => {
+          errors.push(error);
+          throw error;
+        });
+      const answer = await this.#runSecondQuery(first, queryProducer, accountHedgeDelayMs);
+      const hasConnectionFailure = errors.some((error) => error instanceof LedgerError && error.code === "unreachable");
+      if (answer !== undefined || !hasConnectionFailure || !allowsRetry(roundCount)) return answer;
+    }
+  }
+
+  /** The limit expires before the timeout of a query, so that a silent URL costs only one. */
+  #createRetryLimit(timeoutMs: number): (roundCount: number) => boolean {
+    const endTimeMs = performance.now() + Math.min(timeoutMs, this.timeouts.attemptTimeoutMs) / 2;
+    return (roundCount) => roundCount < roundCountMax && performance.now() < endTimeMs;
   }
 
   /** The result is at least as recent as all that this session verified before the call, and shows `firstNonce`. */
@@ -231,7 +253,7 @@ export class Session {
     const { verifiedHeight } = this;
     const first = await this.runQuery((producer) => queryProducer(producer, verifiedHeight));
     const querySecondProducer = (other: Producer) => queryProducer(other, 0);
-    const second = (await this.#runSecondQuery(first.producer, querySecondProducer, accountHedgeDelayMs)) ?? first;
+    const second = (await this.#fetchSecondProof(first.producer, querySecondProducer)) ?? first;
     const { account } = second.account.height > first.account.height ? second : first;
     return {
       account,
@@ -281,7 +303,8 @@ export class Session {
 
   /**
    * Like `isHeaderReplaced`, for a caller that caches or stores the result. With `awaitsReachableProducers`, it throws after
-   * `timeoutMs` instead of returning one claim while another reachable producer does not respond to the header query.
+   * `timeoutMs` instead of returning one claim while another reachable producer does not respond to the header query,
+   * unless two have pruned the header: one faulty URL must not block a client whose only source is an archive.
    */
   async checkHeader(
     height: bigint,
@@ -289,8 +312,7 @@ export class Session {
     { timeoutMs = this.timeouts.timeoutMs, signal, awaitsReachableProducers = false }: HeaderCheckOptions = {},
   ): Promise<HeaderCheck> {
     const retryState = this.pool.createRetryState(timeoutMs);
-    // This precedes the timeout of a query, so that a silent URL costs only one.
-    const retryEndTimeMs = performance.now() + Math.min(timeoutMs, this.timeouts.attemptTimeoutMs) / 2;
+    const allowsRetry = this.#createRetryLimit(timeoutMs);
     for (let roundCount = 1; ; roundCount++) {
       const { isReplaced, isConfirmed, errors } = await this.#compareHeaderClaims(
         height,
@@ -299,20 +321,22 @@ export class Session {
         signal,
       );
       const failures = [...errors].filter(([, error]) => !isDenial(error));
-      if (isConfirmed || failures.length === 0) return { isReplaced, isProvisional: false };
-      const retriesAll = roundCount < headerRoundCountMax && performance.now() < retryEndTimeMs;
+      if (isConfirmed || failures.length === 0) return { isReplaced, failedProducers: [] };
+      const retriesAll = allowsRetry(roundCount);
+      const awaitsResponse = awaitsReachableProducers && errors.size - failures.length < 2;
       // A producer that lags can refuse the header for any duration.
       const retriedProducers = failures
-        .filter(([, error]) => retriesAll || (awaitsReachableProducers && !(error instanceof RefusalError)))
+        .filter(([, error]) => retriesAll || (awaitsResponse && !(error instanceof RefusalError)))
         .map(([producer]) => producer);
-      if (signal?.aborted || !(await this.#isAnyProducerReachable(retriedProducers)))
-        return { isReplaced, isProvisional: true };
+      const probeTimeoutMs = retriesAll ? timeoutMs : headerProbeTimeoutMs;
+      if (signal?.aborted || !(await this.isAnyProducerReachable(retriedProducers, probeTimeoutMs)))
+        return { isReplaced, failedProducers: failures.map(([producer]) => producer) };
       await retryState.waitBeforeRetry(failures[0]?.[1] as Error);
     }
   }
 
-  async #isAnyProducerReachable(producers: readonly Producer[]): Promise<boolean> {
-    const timeoutMs = Math.min(headerProbeTimeoutMs, this.timeouts.attemptTimeoutMs);
+  async isAnyProducerReachable(producers: readonly Producer[], timeoutMaxMs = Infinity): Promise<boolean> {
+    const timeoutMs = Math.min(timeoutMaxMs, this.timeouts.attemptTimeoutMs);
     const request = { path: "/v1/registry", response: registryProofCodec, timeoutMs };
     return Promise.any(producers.map((producer) => producer.sendRequest(request))).then(
       () => true,
@@ -446,18 +470,27 @@ export class Session {
         this.#queryStatusPage(target, keys, results.length),
       );
       const openKeys = page.filter((_, index) => statuses[index]?.status !== "final");
-      const secondStatuses =
-        openKeys.length === 0
-          ? []
-          : await this.#runSecondQuery(producer, async (other) =>
-              this.#verifyStatuses(other, openKeys, await this.#requestStatuses(other, openKeys)),
-            );
+      const secondStatuses = openKeys.length === 0 ? [] : await this.#fetchSecondStatuses(producer, openKeys);
       for (const status of statuses) {
         const second = status.status === "final" ? undefined : secondStatuses?.shift();
         results.push(second === undefined || second.status === "unknown" ? status : second);
       }
     }
     return results;
+  }
+
+  /** Returns undefined if no other producer answers. Throws if one has a receipt whose check for a restore has no result. */
+  async #fetchSecondStatuses(first: Producer, keys: readonly NonceKey[]): Promise<TransactionStatus[] | undefined> {
+    const checkErrors: LedgerError[] = [];
+    const statuses = await this.#runSecondQuery(first, async (other) =>
+      this.#verifyStatuses(other, keys, await this.#requestStatuses(other, keys)).catch((error: unknown) => {
+        const isLocal = error instanceof LedgerError && !(error instanceof RefusalError);
+        if (isLocal && ["timeout", "answer_unconfirmed"].includes(error.code)) checkErrors.push(error);
+        throw error;
+      }),
+    );
+    if (statuses === undefined && checkErrors[0] !== undefined) throw checkErrors[0];
+    return statuses;
   }
 
   /**

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Client, StreamedOutcome } from "../../src/index.js";
+import type { Client, LedgerError, StreamedOutcome } from "../../src/index.js";
 import { Cluster } from "../support/cluster.js";
 import { expectKnownFailure } from "../support/known-failure.js";
 import { startMockProducer } from "../support/mock-producer.js";
@@ -31,6 +31,7 @@ void describe("a payment that a restore of the cluster lost", () => {
 
   before(async () => {
     await cluster.start();
+    for (const sender of [16, 17]) await payOtherRequest(sender);
     await advanceChain(1);
     await cluster.createBackups();
     await advanceChain((await cluster.createClient().getAccount(2)).height + 30);
@@ -248,6 +249,107 @@ void describe("a payment that a restore of the cluster lost", () => {
     await payOtherRequest(15, await createResetClient(context, 15, { isReset: () => true }));
     await payOtherRequest(15);
     assert.ok(countNewGenerationRecords() > recordCount);
+  });
+
+  /** The first URL that gets a request replays the lost receipt and headers. `injectFault` runs at the other one. */
+  async function fetchStatusWithFault(context: TestContext, injectFault: (path: string) => unknown) {
+    const { statusQuery, statusResponse } = lostPayments.get(13) ?? assert.fail();
+    await advanceChain(lostBlocks.size);
+    let liarUrl: string | undefined;
+    const startProducer = (url: string) =>
+      startMockProducer(context, async ({ path, body, forward }) => {
+        if ((liarUrl ??= url) === url)
+          return body === statusQuery ? statusResponse : (lostBlocks.get(path) ?? forward(url));
+        await injectFault(path);
+        return forward(url);
+      });
+    const urls = await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer));
+    return (await cluster.createClient({ urls, attemptTimeoutMs: 20_000 }).getStatus({ sender: 13, nonce: 0n })).status;
+  }
+
+  function createResets(count: number, pathPrefix = "/") {
+    return (path: string) => {
+      if (path.startsWith(pathPrefix) && count-- > 0) throw new Error("connection reset");
+    };
+  }
+
+  test("is not reported to a new client after two resets of the honest URL", async (context) => {
+    assert.equal(await fetchStatusWithFault(context, createResets(2)), "unknown");
+  });
+
+  test("is not reported to a new client after three resets of the honest URL", async (context) => {
+    const status = await fetchStatusWithFault(context, createResets(3));
+    expectKnownFailure("a URL that fails three consecutive requests counts as unavailable", () => {
+      assert.equal(status, "unknown");
+    });
+  });
+
+  test("is not reported after a header query reset of a slow honest URL", async (context) => {
+    const injectReset = createResets(1, "/v1/blocks/");
+    const injectFault = async (path: string) => {
+      injectReset(path);
+      if (path === "/v1/registry") await sleep(1100);
+    };
+    assert.equal(await fetchStatusWithFault(context, injectFault), "unknown");
+  });
+
+  test("does not make an intact payment unknown if one of two URLs denies it and resets header queries", async (context) => {
+    const response = await fetch(`${cluster.listUrls()[0]}/v1/transactions/status`, {
+      method: "POST",
+      headers: { "content-type": "application/json" },
+      body: lostPayments.get(13)?.statusQuery,
+    });
+    const denial: unknown = await response.json();
+    let liarUrl: string | undefined;
+    const startProducer = (url: string) =>
+      startMockProducer(context, ({ path, body, forward }) => {
+        if ((liarUrl ??= url) !== url) return forward(url);
+        if (path.startsWith("/v1/blocks/")) throw new Error("connection reset");
+        return body === "" ? forward(url) : denial;
+      });
+    const urls = await Promise.all(cluster.listUrls().slice(0, 2).map(startProducer));
+    const result = await cluster
+      .createClient({ urls, timeoutMs: 3000 })
+      .getStatus({ sender: 16, nonce: 0n })
+      .then(
+        ({ status }) => status,
+        (error: unknown) => (error as LedgerError).code,
+      );
+    assert.match(result, /^(final|timeout)$/);
+    expectKnownFailure("the receipt's header check waits for the only other URL", () => {
+      assert.equal(result, "final");
+    });
+  });
+
+  /** Of four URLs, one serves the headers of `lostBlocks`' heights, two have pruned them, and one runs `injectFault`. */
+  async function createPrunedWallet(context: TestContext, account: number, injectFault: (path: string) => unknown) {
+    await advanceChain(lostBlocks.size);
+    const startProducer = (url: string, index: number) =>
+      startMockProducer(context, async ({ path, forward }) => {
+        if (index === 0) await injectFault(path);
+        const isPruned = index !== 1 && lostBlocks.has(path);
+        return isPruned ? { status: 410, code: "pruned", detail: "pruned", retryable: true } : forward(url);
+      });
+    const urls = await Promise.all(cluster.listUrls().map(startProducer));
+    const client = cluster.createClient({ urls, timeoutMs: 120_000 });
+    return cluster.createWallet(account, client, { store: new MemoryStore(tables) });
+  }
+
+  test("does not block new payments if one URL has the old headers and one of three others resets their queries", async (context) => {
+    const wallet = await createPrunedWallet(context, 16, createResets(Infinity, "/v1/blocks/"));
+    assert.equal((await wallet.pay(request)).outcome, "applied");
+  });
+
+  test("does not make each payment query a silent URL for a header that only one URL has", async (context) => {
+    let headerQueryCount = 0;
+    const wallet = await createPrunedWallet(context, 17, (path) => {
+      if (lostBlocks.has(path)) headerQueryCount++;
+      return new Promise(() => undefined);
+    });
+    await wallet.pay(request);
+    headerQueryCount = 0;
+    assert.equal((await wallet.pay({ ...request, idempotencyKey: "second" })).outcome, "applied");
+    assert.equal(headerQueryCount, 0);
   });
 
   test("is not reported from a replayed receipt of the only reachable URL", async (context) => {

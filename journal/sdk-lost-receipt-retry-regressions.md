@@ -1,0 +1,18 @@
+# Repeated header checks delayed or blocked payments after a recovery
+
+**Found by** a model tester of the fixes. All are regressions of [the repeated header query](sdk-lost-receipt-failed-query.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A final payment was `unknown` if one of two URLs denied it and reset header queries. | The check of the other URL's receipt timed out, and the second status query discarded that error. | The call throws the error. |
+| With four pruning producers and an archive, one producer that reset header queries blocked new payments. | No second URL could confirm the archive's header, so the check waited for the faulty one. | If two producers have pruned the header, the result is provisional after three rounds. |
+| In that set-up, one paused producer delayed each payment by 4 to 8 s. | Each batch checked the provisional anchor again, and waited for `attemptTimeoutMs`. | It is checked again once a producer whose query failed answers a probe. A batch waits 250 ms for that. |
+
+**Open.** One of only two URLs that resets header queries, and answers others, makes new payments and earlier payments' statuses time out.
+The client cannot distinguish that from an honest URL's resets beside a replaying one, so it returns no result instead of a possibly wrong one.
+With a paused producer, a restarted wallet's first payment still waits for each header check (`silent-producer.test.ts`). It took 13 to 30 s in the pruning set-up
+and 54 to 58 s with two URLs; before the repeated query, 9 to 10 s and 45 to 49 s. Later payments in the pruning set-up took 0.4 s.
+
+**Cost.** If two URLs have pruned a lost header and the archive resets three queries for it, a replayed receipt is accepted until a later check succeeds.
+
+**Tests.** One for each row in `lost-receipts.test.ts` failed without the fix. The first has an expected failure for the timeout.
