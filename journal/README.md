@@ -242,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [false-key-rotation](false-key-rotation.md): One producer faked a key rotation
 - [fatal-error-with-unread-log](fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
 - [faulty-leader-reuses-attestations](faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
+- [final-failure-runs](final-failure-runs.md): The three failures at full size, with version 0.2.1
 - [first-fetch-hangs-test](first-fetch-hangs-test.md): A test of the explorer hung during a restart
 - [flood-evicts-authenticated-clients](flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [foreign-currency-paid](foreign-currency-paid.md): A file in another currency was paid in the sender's
@@ -331,6 +332,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [overlapping-cluster-add](overlapping-cluster-add.md): Overlapping additions admitted a dead member
 - [overload-collapse](overload-collapse.md): A throttled sender's backlog collapsed an overloaded cluster
 - [paid-transfer-refused-as-expired](paid-transfer-refused-as-expired.md): A lagging producer refused a paid transfer as expired
+- [paused-provers-replace-leader](paused-provers-replace-leader.md): On a starved machine, paused provers can replace an honest leader
 - [payout-leading-and-minor-versions](payout-leading-and-minor-versions.md): Revisions with a leading or minor version were paid again
 - [payout-name-separator-beside-cjk-word](payout-name-separator-beside-cjk-word.md): A separator beside a CJK word made a new payout
 - [payout-shared-stem-quadratic](payout-shared-stem-quadratic.md): Rows that shared a stem with payments took quadratic time

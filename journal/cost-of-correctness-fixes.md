@@ -24,3 +24,8 @@ During the first pair the host was oversubscribed: the virtual cores waited abou
 others. Both commits then refused transfers as `overloaded`, and finalized 131,000 and 127,000 a second.
 
 In three other pairs, a producer used 53.7 to 54.8 µs of CPU for each transfer at `2916127`, against 45.9 to 47.1 at `e7bac0a`.
+
+## With all protocol changes
+
+In three more alternating pairs on idle cores, every run passed its audit. Producers used 51.6 to 52.9 µs of CPU for each transfer at `d67ebffe`,
+against 45.0 to 45.7 at `e7bac0a`. That includes the fifth producer of the default cluster. The latencies of these runs were not kept.

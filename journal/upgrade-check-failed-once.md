@@ -7,3 +7,5 @@ while it compared the receipts or sent the conflicts. On the kept data, all four
 used nonce was refused, and the interrupted payout paid only its remaining rows. A second run passed, as did the check from 0.2.0.
 
 **Open.** The cause is unknown. The check also fails on a retryable refusal, which that load could cause.
+
+At `d67ebffe`, both cases passed from both releases, on a loaded machine.
