@@ -42,17 +42,17 @@ None asserts nothing. The runs were at load averages of 80 to 110.
 
 ## After `8dcc1cd`
 
-A second model reviewer, who wrote none of the changes either, read the tests up to `d67ebff`. None was deleted, and no fault test has other limits, timing or seeds.
+A second model reviewer, who wrote none of the changes either, read the tests up to `59a5e17`. None was deleted, and no fault test has other limits, timing or seeds.
 
 | Changed test | Verdict |
 |---|---|
 | "cannot repeat a second store's payment after a second restore of the same backups" | **Weaker.** It is an expected failure again, because [its fix was undone](sdk-second-restore-defeats-fence.md). The trigger and assertion are equal, and the README lists the bug. |
 | "cancels the unclaimed windows once for each recovery" | It has the exact nonces that it had before that fix |
 | Both callers of `assert_transfers_count_only_after_a_new_entry` | A transfer that counted must now be refused, as [a fix's cost](payout-old-amendment-counted-twice.md). They keep every check of the balances, and gain one. |
-| The setups of `lost-receipts.test.ts` and `confirmations.test.ts` | Three more lost payments and one more account in the token, for new tests only |
+| The setups of `lost-receipts.test.ts` and `confirmations.test.ts` | Three more lost payments, two before the backups, and one more account in the token, for new tests only |
 | The tables of payout rows and revisions, `corrupt_headers`, `FakeProducer` and `system_faults.cpp` | Added cases and faults; the former ones are equal |
 
-No new test has an unbounded wait. These depend on timing, and ran at load averages of up to 106:
+No new test has an unbounded wait. These depend on timing, and ran at load averages of about 100:
 
 | New test | Risk |
 |---|---|
@@ -60,3 +60,4 @@ No new test has an unbounded wait. These depend on timing, and ran at load avera
 | `test_concurrent_files_with_permuted_extra_values_do_not_both_succeed` | It can miss the bug if the commands do not overlap. It passed 9 of 9 runs. |
 | The two query counts in `other-senders.test.ts` | Each allows under 20 queries, so many retries would fail it. Both passed in one run. |
 | "is not reported while the honest URL resets every header query" | Its timeout of 5 s also covers the first account read. It passed in one run. |
+| The two tests of `createPrunedWallet`, and that of a slow honest URL | They wait for the SDK's own timeouts, up to 120 s for a payment. Their file passed 3 of 3 runs, in 64 to 67 s. |
