@@ -1,6 +1,8 @@
 """A write that fails during the drain does not cancel SIGTERM, and one during the start does not end the node."""
 
 import os
+import signal
+import time
 from pathlib import Path
 
 from daemon_case import DaemonTestCase
@@ -35,6 +37,20 @@ class StopWithFullDiskTest(DaemonTestCase):
             if "No space left on device" in log_file.read_text():
                 return
         self.fail(f"no sync failed in {ATTEMPT_COUNT_MAX} drains")
+
+    def test_full_disk_just_before_the_signal_ends_the_process(self):
+        self.prepare_node("producer-3", set=["producer.block_interval_ms=5"])
+        self.addCleanup(self.cluster.start_command("bench", rate=300, seconds=280).process.kill)
+        trigger_file = self.get_path("disk-full")
+        for attempt_index in range(ATTEMPT_COUNT_MAX):
+            process = self.start_daemon(env=make_environment(trigger_file))
+            wait_until("the producer is ready", lambda: self.try_fetch_status().get("ready"))
+            trigger_file.touch()
+            time.sleep(0.001 * (attempt_index % 10))
+            process.terminate()
+            # SIGTERM has its default action between two hosts.
+            self.assertIn(process.wait(timeout=30), (0, -signal.SIGTERM))
+            trigger_file.unlink()
 
     def test_full_disk_while_the_index_opens_does_not_end_the_process(self):
         self.prepare_node("producer-3")

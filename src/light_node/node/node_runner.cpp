@@ -10,6 +10,7 @@
 #include "base/hex.hpp"
 #include "membership/admission_node.hpp"
 #include "net/host.hpp"
+#include "net/stop_signal_recorder.hpp"
 #include "node/client_access.hpp"
 #include "node/data_directory_monitor.hpp"
 #include "node/directory_identity.hpp"
@@ -135,6 +136,7 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
     is_stopping = true;
     drain_node(runtime, *created->node, [&] { (*host)->stop(); });
   });
+  StopSignalRecorder signal_recorder;
   RunEnd end = RunEnd::stopped;
   runtime.scheduler.schedule_periodic(slot_check_interval, [&] {
     if (is_stopping) return;
@@ -158,11 +160,11 @@ Result<RunEnd> run_node(const DaemonDefinition& definition, const NodeEnvironmen
   } catch (const IoError& error) {
     // The stopped host would discard a signal that arrives while the node is destroyed.
     exit_on_stop_signals();
-    if (!is_stopping) throw;
+    if (!is_stopping && !signal_recorder.poll_signal()) throw;
     // The caller would start a HaltedNode, which has not received the signal.
     runtime.logger.error("stopping after an I/O error: {}", error.what());
   }
-  return end;
+  return signal_recorder.poll_signal() ? RunEnd::stopped : end;
 }
 
 DaemonDefinition make_admission_definition(NodeRole role, std::optional<Duration> timeout = {}) {
