@@ -554,6 +554,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-reference-stems](payout-reference-stems.md): Revised references are compared by their stems
 - [payout-remaining-full-width-separators](payout-remaining-full-width-separators.md): Further full-width separators hid a revision marker
 - [payout-revision-bracket-variants](payout-revision-bracket-variants.md): Spaces or punctuation at brackets hide a revised reference
+- [payout-revision-marker-separator](payout-revision-marker-separator.md): A marker's separator hid a revised reference
 - [payout-revision-punctuation-and-case](payout-revision-punctuation-and-case.md): Two forms of a revised reference were not recognized
 - [payout-row-nonce-transfer-paid-twice](payout-row-nonce-transfer-paid-twice.md): A row that `transfer` paid with the row's nonce was paid again
 - [payout-running-through-restore](payout-running-through-restore.md): A payout reported rows as paid that a restore had lost

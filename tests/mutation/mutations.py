@@ -361,6 +361,8 @@ MUTATIONS = [
     Mutation("revision-without-stem", "src/clients/payout/reference_revision.cpp",
              "if (spelling != text) add_spelling(spelling, scope);", "",
              [Test("payout_tests", "ReferenceRevision.AnAddedMarkerRevisesAnyReferenceOfAnyRecipient")]),
+    Mutation("revision-keeps-marker-separator", "src/clients/payout/reference_revision.cpp", '" -_,:"', '" "',
+             [Test("payout_tests", "ReferenceRevision.SeparatorOfAReplacedMarkerIsNotPartOfTheOriginal")]),
     Mutation("deal-forbidden-search", "src/clients/wallet/deal_search.cpp", '!= "forbidden") return search;',
              '!= "forbidden") return search;\n    search = {};',
              [Test("wallet_tests", "DealSearchTest.ForbiddenStatementsAreAnIncompleteSearch")]),

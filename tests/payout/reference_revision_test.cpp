@@ -96,6 +96,27 @@ TEST(ReferenceRevision, ReplacedMarkerKeepsThePunctuationOfTheOriginal) {
   EXPECT_FALSE(is_revision("#2027-0123 Hosting v2", "#2027-0124 Hosting corrected"));
 }
 
+TEST(ReferenceRevision, SeparatorOfAReplacedMarkerIsNotPartOfTheOriginal) {
+  for (const auto& [paid, row] : {std::pair("#2027-0123 Hosting-v2", "#2027-0123 Hosting-corrected"),
+                                  {"#2027-0123 Hosting_v2", "#2027-0123 Hosting_corrected"},
+                                  {"#2027-0123 Hosting v2", "#2027-0123 Hosting, corrected"},
+                                  {"#2027-0123 Hosting v2", "Corrected:#2027-0123 Hosting"},
+                                  {"Invoice (2027-0123)-v2", "Invoice (2027-0123)-corrected"},
+                                  {"# 2027-0123 Hosting v2", "# 2027-0123 Hosting corrected"}}) {
+    EXPECT_TRUE(is_revision(paid, row)) << row;
+  }
+  EXPECT_FALSE(is_revision("#2027-0123 Hosting-v2", "#2027-0124 Hosting-corrected"));
+}
+
+TEST(ReferenceRevision, FindsALeadingVersionOfABareNumber) {
+  for (const auto& [paid, row] :
+       {std::pair("#1002", "[v2] #1002"), {"#1002", "Rev 2, #1002"}, {"Rev 1: #1002", "Rev 2: #1002"}}) {
+    SCOPED_TRACE(row);
+    const bool is_refused = is_revision(paid, row);
+    expect_known_failure("the version may start a serial number", [&] { EXPECT_TRUE(is_refused); });
+  }
+}
+
 TEST(ReferenceRevision, LeadingSerialNumberIsNoVersion) {
   const bool is_refused = is_revision("Rev 01/2027 share", "Rev 02/2027 share");
   expect_known_failure("the month has the form of a version", [&] { EXPECT_FALSE(is_refused); });

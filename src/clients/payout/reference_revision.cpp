@@ -384,13 +384,18 @@ struct ReferenceCollector {
     }
   }
 
-  /// The punctuation that adjoins `stem` may belong to it, as in "#12 (rent)".
+  /// The punctuation that adjoins `stem` may belong to it, as in "#12 (rent)", or separate it from a marker.
   void add_common_markers(Tokens stem) {
-    const std::string_view bare_stem(stem.front().begin(), stem.back().end());
-    add_marked_spellings(bare_stem);
+    constexpr std::string_view marker_separators = " -_,:";
     const auto [before, after] = get_adjacent_punctuation(stem);
-    const std::string_view punctuated_stem(before.begin() + (before.rfind(' ') + 1), std::ranges::find(after, ' '));
-    if (punctuated_stem != bare_stem) add_marked_spellings(punctuated_stem);
+    std::set<const char*> begins{before.end(), before.begin() + (before.rfind(' ') + 1),
+                                 before.begin() + (before.find_last_of(marker_separators) + 1)};
+    if (stem.data() == all_tokens.data()) begins.insert(text.begin());
+    const std::set<const char*> ends{after.begin(), std::ranges::find(after, ' '),
+                                     std::ranges::find_first_of(after, marker_separators)};
+    for (const char* begin : begins) {
+      for (const char* end : ends) add_marked_spellings({begin, end});
+    }
   }
 
   /// Adds `stem` with each common marker, unless the result is short enough to have a stem.
