@@ -500,6 +500,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [payout-amended-pending-row-paid-twice](payout-amended-pending-row-paid-twice.md): Correcting a pending row paid both versions
 - [payout-amendment-after-conflict](payout-amendment-after-conflict.md): An amendment was refused after a failed transfer took a row's nonce
 - [payout-amount-beside-percentage](payout-amount-beside-percentage.md): A file with `Amount` and `Amount (%)` could not be paid
+- [payout-amount-hidden-by-ignored-column](payout-amount-hidden-by-ignored-column.md): `--ignore-column 'Amount (%)'` hides `Amount` too
 - [payout-busy-recipient](payout-busy-recipient.md): A recipient with many nonce ranges stopped a payout
 - [payout-cache-after-restore](payout-cache-after-restore.md): After a restore, an old cache paid a file twice
 - [payout-cache-exceeds-query-quota](payout-cache-exceeds-query-quota.md): A wallet's second payout failed under a very small query quota

@@ -720,6 +720,13 @@ TEST(PayoutFile, ExactNameSelectsOneOfTwoAmountColumnsThatDifferInPunctuation) {
   EXPECT_EQ(file->total_amount, 700);
 }
 
+TEST(PayoutFile, IgnoredColumnDoesNotHideOneThatDiffersInPunctuation) {
+  const Result<PayoutFile> file = read_text("recipient,Amount,Amount (%),Payment amount\n1,5.00,7.00,9.00",
+                                            {{'U', 'S', 'D'}, 2}, {.ignored = {"Amount (%)"}});
+  const bool pays_other_column = file && file->total_amount == 900;
+  expect_known_failure("both columns have the ignored normalized name", [&] { EXPECT_FALSE(pays_other_column); });
+}
+
 TEST(PayoutFile, RefusesAnInvalidAddressOfTheSender) {
   expect_refusals("address_invalid",
                   {"to,amount,from\n1,5,pl-0000000042-1136", "to,amount,from\n1,5,PL-0000000043-1135",
