@@ -625,6 +625,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-header-proof-ignores-abort](sdk-header-proof-ignores-abort.md): A stream ignored its abort while it proved a header
 - [sdk-high-nonce-disables-wallet](sdk-high-nonce-disables-wallet.md): One transfer with a very high nonce disabled the SDK for a wallet
 - [sdk-import-request-per-cancellation](sdk-import-request-per-cancellation.md): An import sent one request for each cancellation
+- [sdk-import-short-cancellations-quota](sdk-import-short-cancellations-quota.md): Short cancellations exhausted a query quota during an import
 - [sdk-invalid-key-unresolved](sdk-invalid-key-unresolved.md): An invalid public key was unresolved on every call
 - [sdk-invisible-restore](sdk-invisible-restore.md): A restore that kept `instanceId` repeated a payment in flight
 - [sdk-leg-currency-unbatched-queries](sdk-leg-currency-unbatched-queries.md): Each leg's currency check sent its own queries

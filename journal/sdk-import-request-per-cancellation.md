@@ -11,3 +11,4 @@
 **Test.** `other-senders.test.ts`: "with few requests for a history of 100 short cancellations". It sent 101 before the fix, and permits 19.
 
 **Cost.** A short cancellation can add 128 rows to the next page. Longer ones can still take a request each, which saves their rows under a quota.
+Those rows [caused timeouts](sdk-import-short-cancellations-quota.md), so the limit is now 10 nonces.

@@ -56,8 +56,11 @@ export interface SynchronizationOptions {
  * page has at most this many of them for each receipt that those of the previous page had.
  */
 const rowCountPerReceipt = 4;
-/** A cancellation of at most this many nonces counts as one receipt for each, so that a page grows to span several. */
-const shortCancellationSizeMax = 32n;
+/**
+ * A cancellation of at most this many nonces counts as one receipt for each, so that a page grows to span several. Such
+ * a page spends query quota on every cancelled nonce.
+ */
+const shortCancellationSizeMax = 10n;
 
 /**
  * Imports what the wallet has sent through other stores and tools, from verified receipts, so that a new, misplaced or

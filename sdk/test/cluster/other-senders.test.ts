@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, test, type TestContext } from "node:test";
 
 import { readDevelopmentKey } from "../../src/index.js";
 import { splitWideRange } from "../../src/wallet/nonce-gaps.js";
 import { firstClaimNonce, windowSize } from "../../src/wallet/window-owner.js";
 import { Cluster, createPayments, waitUntil } from "../support/cluster.js";
+import { expectKnownFailure } from "../support/known-failure.js";
 import { startIncompleteProducer, startMockProducer } from "../support/mock-producer.js";
 import {
   assertPaidTotal,
@@ -191,6 +192,38 @@ void describe("a wallet makes progress", { concurrency: true }, () => {
     const wallet = await cluster.createWallet(58, cluster.createClient({ urls: [url] }));
     await assert.rejects(wallet.pay({ ...request, reference: "other" }), { code: "possible_duplicate" });
     assert.ok(queryCount > 0 && queryCount < 20, `${queryCount} queries were sent`);
+  });
+
+  /** Returns the rows that a new store queries for 100 transfers, each before a cancellation of `nonceCount` nonces. */
+  async function countImportedRows(context: TestContext, account: number, nonceCount: bigint): Promise<number> {
+    const rows = Array.from({ length: 100 }, (_, index) => (nonceCount + 1n) * BigInt(index)).flatMap((nonce) => [
+      { nonce, operation },
+      { nonce: nonce + 1n, operation: { kind: "cancel_nonces" as const, last_nonce: String(nonce + nonceCount) } },
+    ]);
+    await cluster.sendTransactions(account, rows);
+    await cluster.waitForProducers();
+    let rowCount = 0;
+    const url = await startMockProducer(context, async ({ transactions, forward }) => {
+      const response = await forward<{ results?: unknown[] }>(cluster.listUrls()[0]);
+      if (transactions.length === 0) rowCount += response.results?.length ?? 0;
+      return response;
+    });
+    const wallet = await cluster.createWallet(account, cluster.createClient({ urls: [url] }));
+    await assert.rejects(wallet.pay({ ...request, reference: "other" }), { code: "possible_duplicate" });
+    assert.ok(rowCount >= rows.length, `${rowCount} rows were queried`);
+    return rowCount;
+  }
+
+  test("with few queried rows for 100 cancellations of 32 nonces", async (context) => {
+    const rowCount = await countImportedRows(context, 48, 32n);
+    assert.ok(rowCount < 1000, `${rowCount} rows were queried`);
+  });
+
+  test("with few queried rows for 100 cancellations of 10 nonces", async (context) => {
+    const rowCount = await countImportedRows(context, 49, 10n);
+    expectKnownFailure("the import queries each nonce of a short cancellation", () => {
+      assert.ok(rowCount < 1000, `${rowCount} rows were queried`);
+    });
   });
 
   test("with shared registry queries for 100 concurrent legs that its token cannot read", async (context) => {
