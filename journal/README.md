@@ -253,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [full-disk-at-index-open](full-disk-at-index-open.md): A full disk ended a node while its outcome index opened
 - [full-disk-cancels-stop](full-disk-cancels-stop.md): A full disk during the drain cancelled SIGTERM
 - [full-disk-discards-signal](full-disk-discards-signal.md): A full disk just before SIGTERM discarded the signal
+- [full-disk-while-handovers-open](full-disk-while-handovers-open.md): A full disk ended a node while it opened its hand-overs
 - [full-store-volume](full-store-volume.md): A full volume of a store, or a lack of inodes, ended the producer
 - [future-statement-is-final](future-statement-is-final.md): A statement that begins in the future was called final
 - [genesis-clock-redates-blocks](genesis-clock-redates-blocks.md): A genesis from a fast clock redated blocks

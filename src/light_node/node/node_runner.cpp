@@ -247,12 +247,26 @@ Status run_nodes(const DaemonDefinition& definition, const NodeEnvironment& envi
   std::optional<MemberSlot> unbound_slot;
   while (true) {
     NodeConfig config = environment.config;
-    const auto slot =
-        HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
-            .and_then([&](const auto& store) {
-              std::ranges::copy(list_former_holder_addresses(*store), std::back_inserter(config.producer_endpoints));
-              return find_own_slot(environment, *store->get_chain());
-            });
+    Result<std::optional<MemberSlot>> slot;
+    try {
+      slot =
+          HandoverStore::open(get_native_file_system(), environment.config.data_directory, environment.chain)
+              .and_then([&](const auto& store) {
+                std::ranges::copy(list_former_holder_addresses(*store), std::back_inserter(config.producer_endpoints));
+                return find_own_slot(environment, *store->get_chain());
+              });
+    } catch (const IoError& error) {
+      if (!is_space_error(error)) throw;
+      config.listen_address.clear();
+      const auto rethrow_error = [&](const Runtime&, const NodeEnvironment&) -> Result<DaemonNode> {
+        throw IoError(error);
+      };
+      const auto end = run_node_or_halt({.role = definition.role, .create_node = rethrow_error},
+                                        {config, environment.chain, environment.key_seed}, https_context, monitor);
+      PROOFLEDGER_RETURN_IF_ERROR(end);
+      if (*end == RunEnd::stopped) return {};
+      continue;
+    }
     PROOFLEDGER_RETURN_IF_ERROR(slot);
     if (const std::optional<MemberSlot>& member = *slot) {
       config.self = member->id;
