@@ -243,6 +243,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [fatal-error-with-unread-log](fatal-error-with-unread-log.md): A failed node did not exit while nobody read its standard error
 - [faulty-leader-reuses-attestations](faulty-leader-reuses-attestations.md): Can a faulty leader reuse the attestations of erased holders?
 - [final-failure-runs](final-failure-runs.md): The three failures at full size, with version 0.2.1
+- [final-recorded-histories](final-recorded-histories.md): Recorded histories after the last protocol change
 - [first-fetch-hangs-test](first-fetch-hangs-test.md): A test of the explorer hung during a restart
 - [flood-evicts-authenticated-clients](flood-evicts-authenticated-clients.md): Connections without a token evicted clients that had one
 - [foreign-currency-paid](foreign-currency-paid.md): A file in another currency was paid in the sender's
@@ -650,6 +651,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix or why i
 - [sdk-other-sender-starves-wallet](sdk-other-sender-starves-wallet.md): Another sender starved the SDK
 - [sdk-own-missing-receipt-blocks-wallet](sdk-own-missing-receipt-blocks-wallet.md): A pruned or lost receipt of the store's last payment blocked the wallet
 - [sdk-own-redemption-repeated](sdk-own-redemption-repeated.md): An issuer's redemption from its own wallet executed twice
+- [sdk-paused-producer-hides-archive](sdk-paused-producer-hides-archive.md): A paused producer made a repeated SDK key fail with `pruned`
 - [sdk-payment-in-flight-during-restore](sdk-payment-in-flight-during-restore.md): A payment in flight during a restore of the cluster was paid twice
 - [sdk-payout-rows-paid-again](sdk-payout-rows-paid-again.md): The SDK paid again what `payout` had paid
 - [sdk-pending-deal-repeated](sdk-pending-deal-repeated.md): The SDK repeated a deal that was pending

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A final payment was `unknown` if one of two URLs denied it and reset header queries. | The check of the other URL's receipt timed out, and the second status query discarded that error. | The call throws the error. |
-| With four pruning producers and an archive, one producer that reset header queries blocked new payments. | No second URL could confirm the archive's header, so the check waited for the faulty one. | If two producers have pruned the header, the result is provisional after three rounds. |
+| With four pruning producers and an archive, one producer that reset header queries blocked new payments. | No second URL could confirm the archive's header, so the check waited for the faulty one. | Open; see the failed attempt. |
 | In that set-up, one paused producer delayed each payment by 4 to 8 s. | Each batch checked the provisional anchor again, and waited for `attemptTimeoutMs`. | It is checked again once a producer whose query failed answers a probe. A batch waits 250 ms for that. |
 
 **Open.** One of only two URLs that resets header queries, and answers others, makes new payments and earlier payments' statuses time out.
@@ -13,6 +13,7 @@ The client cannot distinguish that from an honest URL's resets beside a replayin
 With a paused producer, a restarted wallet's first payment still waits for each header check (`silent-producer.test.ts`). It took 13 to 30 s in the pruning set-up
 and 54 to 58 s with two URLs; before the repeated query, 9 to 10 s and 45 to 49 s. Later payments in the pruning set-up took 0.4 s.
 
-**Cost.** If two URLs have pruned a lost header and the archive resets three queries for it, a replayed receipt is accepted until a later check succeeds.
+**Failed attempt.** If two producers had pruned the header, the result was provisional after three rounds. The next model tester then got `applied` for a lost
+payment in 4 of 15 calls, with three resets at the archive. A wrong answer is worse than a timeout, so that is undone, and its case is a test.
 
-**Tests.** One for each row in `lost-receipts.test.ts` failed without the fix. The first has an expected failure for the timeout.
+**Tests.** One for each fix in `lost-receipts.test.ts` failed without it. The first two rows have expected failures for the timeout.

@@ -303,8 +303,7 @@ export class Session {
 
   /**
    * Like `isHeaderReplaced`, for a caller that caches or stores the result. With `awaitsReachableProducers`, it throws after
-   * `timeoutMs` instead of returning one claim while another reachable producer does not respond to the header query,
-   * unless two have pruned the header: one faulty URL must not block a client whose only source is an archive.
+   * `timeoutMs` instead of returning one claim while another reachable producer does not respond to the header query.
    */
   async checkHeader(
     height: bigint,
@@ -323,10 +322,9 @@ export class Session {
       const failures = [...errors].filter(([, error]) => !isDenial(error));
       if (isConfirmed || failures.length === 0) return { isReplaced, failedProducers: [] };
       const retriesAll = allowsRetry(roundCount);
-      const awaitsResponse = awaitsReachableProducers && errors.size - failures.length < 2;
       // A producer that lags can refuse the header for any duration.
       const retriedProducers = failures
-        .filter(([, error]) => retriesAll || (awaitsResponse && !(error instanceof RefusalError)))
+        .filter(([, error]) => retriesAll || (awaitsReachableProducers && !(error instanceof RefusalError)))
         .map(([producer]) => producer);
       const probeTimeoutMs = retriesAll ? timeoutMs : headerProbeTimeoutMs;
       if (signal?.aborted || !(await this.isAnyProducerReachable(retriedProducers, probeTimeoutMs)))
