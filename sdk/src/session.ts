@@ -67,8 +67,8 @@ export interface Timeouts {
 export interface HeaderCheck {
   /** See `Session.isHeaderReplaced`. */
   isReplaced: boolean | undefined;
-  /** The producers whose query failed, and which may contradict the result later. If there are any, it is provisional. */
-  failedProducers: Producer[];
+  /** Whether the result is one producer's claim, which another whose query failed may contradict later. */
+  isProvisional: boolean;
 }
 
 export interface HeaderCheckOptions {
@@ -81,7 +81,7 @@ export interface HeaderCheckOptions {
 export const statusRowCountMax = 1024;
 const concurrentProofCountMax = 256;
 /** Every batch of payments waits for a second account proof, so a silent producer must not cost it a whole attempt. */
-export const accountHedgeDelayMs = 250;
+const accountHedgeDelayMs = 250;
 /** Each batch can repeat a probe for as long as a URL is silent. */
 const headerProbeTimeoutMs = 1000;
 /** Bounds the repetition of failed second queries, except with `awaitsReachableProducers`. */
@@ -181,11 +181,11 @@ export class Session {
     const startTimeMs = performance.now();
     const entry = intactHeights.get(getViewKey(proof));
     if (entry !== undefined && height <= entry.height && startTimeMs < entry.expiryTimeMs) return false;
-    const { isReplaced, failedProducers } = await this.checkHeader(height, hashHeader(header), {
+    const { isReplaced, isProvisional } = await this.checkHeader(height, hashHeader(header), {
       awaitsReachableProducers: true,
     });
     const lifetimeMs = restoreCheckAgeMaxMs + provisionalLifetimeFactor * (performance.now() - startTimeMs);
-    const expiryTimeMs = failedProducers.length > 0 ? performance.now() + lifetimeMs : Infinity;
+    const expiryTimeMs = isProvisional ? performance.now() + lifetimeMs : Infinity;
     if (isReplaced === false) intactHeights.set(getViewKey(proof), { height, expiryTimeMs });
     return isReplaced === true;
   }
@@ -320,20 +320,20 @@ export class Session {
         signal,
       );
       const failures = [...errors].filter(([, error]) => !isDenial(error));
-      if (isConfirmed || failures.length === 0) return { isReplaced, failedProducers: [] };
+      if (isConfirmed || failures.length === 0) return { isReplaced, isProvisional: false };
       const retriesAll = allowsRetry(roundCount);
       // A producer that lags can refuse the header for any duration.
       const retriedProducers = failures
         .filter(([, error]) => retriesAll || (awaitsReachableProducers && !(error instanceof RefusalError)))
         .map(([producer]) => producer);
       const probeTimeoutMs = retriesAll ? timeoutMs : headerProbeTimeoutMs;
-      if (signal?.aborted || !(await this.isAnyProducerReachable(retriedProducers, probeTimeoutMs)))
-        return { isReplaced, failedProducers: failures.map(([producer]) => producer) };
+      if (signal?.aborted || !(await this.#isAnyProducerReachable(retriedProducers, probeTimeoutMs)))
+        return { isReplaced, isProvisional: true };
       await retryState.waitBeforeRetry(failures[0]?.[1] as Error);
     }
   }
 
-  async isAnyProducerReachable(producers: readonly Producer[], timeoutMaxMs = Infinity): Promise<boolean> {
+  async #isAnyProducerReachable(producers: readonly Producer[], timeoutMaxMs: number): Promise<boolean> {
     const timeoutMs = Math.min(timeoutMaxMs, this.timeouts.attemptTimeoutMs);
     const request = { path: "/v1/registry", response: registryProofCodec, timeoutMs };
     return Promise.any(producers.map((producer) => producer.sendRequest(request))).then(

@@ -3,8 +3,7 @@
 // store starts a new generation, in which only its reservations and signed transactions remain.
 
 import { type FinalityProof, hashHeader, type Header } from "../format/chain.js";
-import { accountHedgeDelayMs, restoreCheckAgeMaxMs, type Session } from "../session.js";
-import { limitTime } from "../transport/retry.js";
+import { restoreCheckAgeMaxMs, type Session } from "../session.js";
 import { type ChainTime, hasRecoverySince } from "../verification/recovery.js";
 import { StaleViewError, type StoreView } from "./store-view.js";
 
@@ -58,14 +57,12 @@ export async function verifyAnchor(
     const isAbove = BigInt(header.height) > anchor.height;
     // A header that is lower and yet later is of another chain.
     if (BigInt(header.height) < anchor.height && BigInt(header.timestamp_ms) <= anchor.timestampMs) return false;
-    const { isReplaced, failedProducers } = isAbove
+    const { isReplaced, isProvisional } = isAbove
       ? await session.checkHeader(anchor.height, anchor.headerHash)
-      : { isReplaced: true, failedProducers: [] };
+      : { isReplaced: true, isProvisional: false };
     const hasRecovery = hasRecoverySince(anchor, block.highestView);
     if (isReplaced ?? hasRecovery) await startGeneration(view, anchor, block);
-    const isProvisional = failedProducers.length > 0 && hasRecovery;
-    if (isReplaced === undefined || isProvisional) uncheckedIndex = anchor.index;
-    if (isReplaced === false && isProvisional) view.awaitedProducers.set(anchor.index, failedProducers);
+    if (isReplaced === undefined || (isProvisional && hasRecovery)) uncheckedIndex = anchor.index;
   }
   for (;;) {
     checkGeneration(view);
@@ -113,21 +110,16 @@ export async function confirmAnchor(session: Session, view: StoreView, accountId
 /** Checks the anchors that were replaced unchecked, as while an archive was down. Throws like `verifyAnchor`. */
 export async function verifyUncheckedAnchors(session: Session, view: StoreView, proof: FinalityProof): Promise<void> {
   for (let last = view.anchor; last !== undefined && last.uncheckedIndex !== 0; last = view.anchor) {
-    if (!(await isRecheckUseful(session, view, last.uncheckedIndex))) return;
     const [record] = await view.findReservations(`${view.walletId}/anchors`, [String(last.uncheckedIndex)]);
     if (record === undefined) return;
     const anchor = parseAnchor(last.uncheckedIndex, record.operation);
     const availability = await session.probeHeader(anchor.height);
     if (availability === "unreachable") return;
     if (availability === "available") {
-      const { isReplaced, failedProducers } = await session.checkHeader(anchor.height, anchor.headerHash);
+      const { isReplaced, isProvisional } = await session.checkHeader(anchor.height, anchor.headerHash);
       const block = describeBlock(session, proof);
       if (isReplaced) await startGeneration(view, anchor, block);
-      else if (isReplaced === undefined) return;
-      else if (failedProducers.length > 0 && hasRecoverySince(anchor, block.highestView)) {
-        view.awaitedProducers.set(anchor.index, failedProducers);
-        return;
-      }
+      else if (isReplaced === undefined || (isProvisional && hasRecoverySince(anchor, block.highestView))) return;
     }
     checkGeneration(view);
     const current = view.anchor as Anchor;
@@ -135,17 +127,6 @@ export async function verifyUncheckedAnchors(session: Session, view: StoreView, 
       await appendAnchor(view, { ...current, uncheckedIndex: anchor.uncheckedIndex });
     checkGeneration(view);
   }
-}
-
-/** Returns false while the anchor's `awaitedProducers` stay unreachable. A late response counts for the next call. */
-async function isRecheckUseful(session: Session, view: StoreView, anchorIndex: number): Promise<boolean> {
-  const producers = view.awaitedProducers.get(anchorIndex);
-  if (producers === undefined) return true;
-  const probe = session.isAnyProducerReachable(producers).then((isReachable) => {
-    if (isReachable) view.awaitedProducers.delete(anchorIndex);
-    return isReachable;
-  });
-  return limitTime(probe, accountHedgeDelayMs, () => new Error("the probe is late")).catch(() => false);
 }
 
 async function startGeneration(view: StoreView, { generation }: Anchor, block: AnchoredBlock): Promise<void> {

@@ -2,7 +2,6 @@ import { randomBytes } from "node:crypto";
 
 import { LedgerError } from "../errors.js";
 import type { RetryState } from "../transport/retry.js";
-import type { Producer } from "../transport/producer.js";
 import type { Anchor } from "./chain-anchor.js";
 import { ImportProgress } from "./import-progress.js";
 import { ensureNextNonce } from "./next-nonce-store.js";
@@ -35,8 +34,6 @@ export class StoreView implements PaymentStore {
   anchor: Anchor | undefined;
   /** The `Date.now()` at the start of the last check that found the anchor on the chain. */
   anchorCheckTimeMs = 0;
-  /** By index, for an unchecked anchor that one producer has confirmed, the others that have been unreachable since. */
-  readonly awaitedProducers = new Map<number, Producer[]>();
   /** How often outcomes were returned that the anchor may not cover. Their loss need not make this view stale. */
   recordingFailureCount = 0;
   /** How often the store has discarded its records of the ledger. It is set by `loadAnchor`, and never changes. */
