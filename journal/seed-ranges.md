@@ -82,3 +82,8 @@ when it leads. So the test uses an uncertified head, and forbids a further view 
 - The timeout for a leader that leaves the oldest block unproven follows the measured lease times, which a flood of jobs can raise.
 - A membership change has the priority of its sender. From the heaviest one, under overload, it waited 55 s in seed 9143413.
 - Once a holder prunes or shards, a scenario cancels any removal that is pending for 5 s. Only directed tests detect a wrong refusal there.
+
+## Under the restored schedules
+
+On a shared machine, 2,000 seeds from 61,000,000 ran at `895cc621`, and one failed through [a fault of the checker](twin-inherits-skipped-headers.md).
+At `d67ebffe`, after the last change of the protocol, 3,000 seeds from 62,000,000 passed.
