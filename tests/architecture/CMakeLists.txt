@@ -1,1 +1,2 @@
 add_test(NAME Architecture.ModulesFollowTheTable COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_modules.py)
+add_test(NAME Architecture.ErrorCodesAreDeclared COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_error_codes.py)

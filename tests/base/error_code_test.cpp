@@ -12,10 +12,10 @@ namespace {
 template <const char* Name>
 constexpr bool is_accepted_literal = requires { typename std::bool_constant<(ErrorCode(Name), true)>; };
 
-constexpr char listed_name[] = "corrupt";
-constexpr char misspelt_name[] = "corupt";
-static_assert(is_accepted_literal<listed_name>);
-static_assert(!is_accepted_literal<misspelt_name>);
+constexpr char snake_case_name[] = "corrupt";
+constexpr char message_text[] = "file is corrupt";
+static_assert(is_accepted_literal<snake_case_name>);
+static_assert(!is_accepted_literal<message_text>);
 
 template <typename Other>
 constexpr bool is_comparable = requires(ErrorCode code, Other other) { code == other; };

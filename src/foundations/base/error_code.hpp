@@ -6,21 +6,21 @@
 #include <ostream>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <vector>
-
-#include "base/error_names.hpp"
 
 namespace proofledger {
 
-/// The stable snake_case name of an error's cause. A string literal converts to it only if `error_names` lists it, so
-/// neither make_error("corupt", ...) nor `error.code == "corupt"` compiles.
+/// The stable snake_case name of an error's cause. Users' programs depend on the names, so never rename one. A module
+/// declares its names in its error_codes.txt, and the project's checks reject a literal that no module declares.
 class ErrorCode {
  public:
   constexpr ErrorCode() = default;
   consteval ErrorCode(const char* name) : literal_(name) {
-    if (std::ranges::find(error_names, std::string_view(name)) == std::end(error_names)) {
-      throw std::invalid_argument("name is not in base/error_names.hpp");
-    }
+    const auto is_valid = [](char symbol) {
+      return (symbol >= 'a' && symbol <= 'z') || (symbol >= '0' && symbol <= '9') || symbol == '_';
+    };
+    if (!std::ranges::all_of(std::string_view(name), is_valid)) throw std::invalid_argument("name is not snake_case");
   }
 
   /// Accepts any `name`, for a code that is known only at run time, such as one that a peer sent.
