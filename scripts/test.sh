@@ -12,8 +12,8 @@ run_ctest() {
   if [[ $preset != release ]] && setarch --addr-no-randomize true 2>/dev/null; then
     launcher=(setarch --addr-no-randomize)
   fi
-  "${launcher[@]}" ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure --no-tests=error \
-    --timeout 1200 "$@"
+  "${launcher[@]}" ctest --test-dir "build/$preset" --parallel "${JOBS:-$(nproc)}" --output-on-failure \
+    --no-tests=error --timeout 1200 "$@"
 }
 
 run_short_history_check() {

@@ -12,6 +12,6 @@ foreach(test_file ${test_files})
     ENVIRONMENT PROOFLEDGER_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
-# The genesis of a stored cluster fixes its ports.
+# The genesis of a stored cluster fixes its ports. port_locks.py excludes other checkouts; this only saves the wait.
 set_tests_properties(cluster.test_account_salts cluster.test_payout_upgrade cluster.test_stored_format
   PROPERTIES RESOURCE_LOCK stored_cluster_ports)

@@ -19,6 +19,8 @@ import unittest
 import urllib.parse
 from pathlib import Path
 
+from port_locks import PortLocks
+
 BIN_DIRECTORY = Path(os.environ.get("PROOFLEDGER_BIN_DIRECTORY", Path(__file__).parents[2] / "build/release/bin"))
 # Only a hung test reaches it: no test depends on how fast the machine is.
 TIMEOUT_SECONDS = 300
@@ -210,10 +212,15 @@ class Workspace:
     def __init__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="proofledger-test-"))
         self.clusters = []
+        self.port_locks = PortLocks()
         self.has_failure = False
         atexit.register(self.stop_clusters)
 
     def add_cluster(self, name="cluster"):
+        """If the directory has a stored cluster already, waits until no other test on this machine uses its ports."""
+        deployment_file = self.directory / name / "deployment.json"
+        if deployment_file.exists():
+            self.port_locks.acquire(json.loads(deployment_file.read_text())["base_port"])
         self.clusters.append(Cluster(self.directory / name))
         return self.clusters[-1]
 
@@ -229,6 +236,7 @@ class Workspace:
             cluster.remove_fallback_start_ids()
             for reservation in cluster.port_reservations:
                 reservation.close()
+        self.port_locks.release_all()
 
     def close(self):
         self.stop_clusters()

@@ -32,16 +32,15 @@ class PrometheusTest(ClusterTestCase):
         config = {"global": {"scrape_interval": "1s", "evaluation_interval": "1s"}, "rule_files": [str(RULES_FILE)],
                   "scrape_configs": [{"job_name": "proofledger", "static_configs": [{"targets": targets}]}]}
         self.get_path("prometheus.yml").write_text(json.dumps(config))
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            address = f"127.0.0.1:{probe.getsockname()[1]}"
         with open(self.get_path("prometheus.log"), "w") as log:
             process = subprocess.Popen(["prometheus", f"--config.file={self.get_path('prometheus.yml')}",
                                         f"--storage.tsdb.path={self.get_path('tsdb')}",
-                                        f"--web.listen-address={address}"], stderr=log)
+                                        "--web.listen-address=127.0.0.1:0"], stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         wait_until("Prometheus is ready", lambda: "Server is ready" in self.get_path("prometheus.log").read_text())
-        return "http://" + address
+        return "http://" + wait_until("Prometheus logs its port", lambda: re.search(
+            r'"Listening on" address=(\S+)', self.get_path("prometheus.log").read_text()))[1]
 
     def test_rules_pass_their_unit_tests(self):
         self.run_promtool("check", "config", MONITORING_DIRECTORY / "prometheus.yml")

@@ -30,6 +30,7 @@ def make_anonymous(entry):
 def write_archive(archive_path, extend_chain=lambda cluster: None):
     """Calls `extend_chain` once all holders have a snapshot. Those that take no later one replay its blocks."""
     workspace = Workspace()
+    workspace.port_locks.acquire(BASE_PORT)
     cluster = workspace.start_cluster(producers=3, archives=1, provers=1, validators=4, wallets=16, base_port=BASE_PORT,
                                       set="producer.snapshot_interval_transactions=100")
     height = cluster.transfer(**PAYMENT, receipt=cluster.directory / "receipt.json")["height"]

@@ -1,11 +1,14 @@
 import { execFile, execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import type { NodeStatus } from "../format/api.js";
 import type { Assertion } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { sendHttpRequest } from "../support/http.js";
 import { logProgress, waitUntil } from "../support/time.js";
+
+const PORT_BLOCK_SIZE = 64;
 
 export interface ClusterNode {
   name: string;
@@ -80,6 +83,19 @@ export class LocalCluster {
     ]) {
       const { isSuccess, output } = await this.runCommand(command);
       if (!isSuccess) throw new Error(`proofledger ${command.join(" ")} failed: ${JSON.stringify(output)}`);
+    }
+    this.reservePortBlocks();
+  }
+
+  /** Listens on the last port of each block, so that no new cluster takes the block while its nodes are stopped. */
+  private reservePortBlocks(): void {
+    const lastPorts = this.listNodes().map((node) => Number(new URL(node.url).port) | (PORT_BLOCK_SIZE - 1));
+    for (const port of new Set(lastPorts)) {
+      const server = createServer().unref().listen(port, "127.0.0.1");
+      server.on("error", (error: NodeJS.ErrnoException) => {
+        // The last port of a full block belongs to a node.
+        if (error.code !== "EADDRINUSE") throw error;
+      });
     }
   }
 
