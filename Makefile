@@ -1,5 +1,5 @@
 # Entry points. Each installs the Debian packages that are missing; CMake does the rest.
-.PHONY: build demo packages test test-mutations check-history format
+.PHONY: build demo packages test test-mutations check-history format journal-index
 
 build:
 	@scripts/install-dependencies.sh build
@@ -29,3 +29,6 @@ check-history: build
 format:
 	@scripts/install-dependencies.sh test
 	@scripts/lint.sh fix-format
+
+journal-index:
+	@scripts/write_journal_index.py

@@ -4,6 +4,8 @@ One entry for each key design decision: the problem, the options with their numb
 when it was written, and a note under its title points to what has changed since. The [manual](../README.md#documentation) describes the
 present.
 
+To add an entry, add only its file, with a `#` title in the first line. `make journal-index` adds it to this index.
+
 ## Consensus
 
 - [consensus](consensus.md): Two vote rounds, a stable leader, and how a restarted validator rejoins

@@ -6,16 +6,21 @@ import fnmatch
 import os
 import queue
 import re
+import runpy
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from mutations import MUTATIONS, SEEDS
+from definitions import SEEDS
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD_INPUTS = ["CHANGELOG.md", "CMakeLists.txt", "CMakePresets.json", "bench", "cmake", "examples", "packaging",
                 "src", "tests"]
+# Those of header files are last, because they rebuild the most.
+MUTATIONS = sorted((mutation for path in sorted(ROOT.glob("tests/mutation/areas/*.py"))
+                    for mutation in runpy.run_path(str(path))["MUTATIONS"]),
+                   key=lambda mutation: mutation.path.endswith(".hpp"))
 
 
 def find_stale_entries():
