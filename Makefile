@@ -1,5 +1,5 @@
 # Entry points. Each installs the Debian packages that are missing; CMake does the rest.
-.PHONY: build demo packages test test-mutations check-history format journal-index
+.PHONY: build demo packages check test test-mutations check-history format journal-index
 
 build:
 	@scripts/install-dependencies.sh build
@@ -11,6 +11,11 @@ demo: build
 packages:
 	@scripts/install-dependencies.sh packages
 	@scripts/build-packages.sh
+
+# Example: make check OPTIONS='--base HEAD~3 --dependents'
+check:
+	@scripts/install-dependencies.sh test
+	@scripts/check-change.sh $(OPTIONS)
 
 test:
 	@scripts/install-dependencies.sh test

@@ -52,5 +52,5 @@ function(add_module_tests name)
   endif()
   add_dependencies(test_programs ${name}_tests)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "-LongRunning*"
-    PROPERTIES LABELS unit)
+    PROPERTIES LABELS unit.${name}_tests)
 endfunction()

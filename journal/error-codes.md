@@ -1,5 +1,7 @@
 # Error codes as a type
 
+> Later: Each module declares its codes, and [clang-tidy checks the literals](inner-loop.md#error-codes).
+
 ## Problem
 
 `Error::code` was a `std::string`. About 60 places compared it with a literal to decide whether to ban a peer, delete a

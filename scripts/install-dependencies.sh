@@ -14,8 +14,9 @@ if ! command -v npm >/dev/null; then packages+=(npm); fi
 case "${1:-}" in
   build | checker) ;;
   packages) packages+=(dpkg-dev file) ;;
-  test) packages+=(clang-format-22 clang-tidy-22 clang-22 libclang-rt-22-dev openssl python3 python3-jsonschema python3-yaml
-    shellcheck flake8 spin prometheus chromium fonts-liberation dpkg-dev file git systemd iproute2 libnss3-tools tzdata) ;;
+  test) packages+=(clang-format-22 clang-tidy-22 clang-tools-22 clang-22 libclang-rt-22-dev openssl python3
+    python3-jsonschema python3-yaml shellcheck flake8 mypy spin prometheus chromium fonts-liberation dpkg-dev file git
+    systemd iproute2 libnss3-tools tzdata) ;;
   *)
     echo "usage: $0 build|checker|packages|test" >&2
     exit 2
