@@ -61,9 +61,11 @@ std::unique_ptr<Transport> create_transaction_forger(const FaultContext& context
 std::unique_ptr<Transport> create_supply_forger(const FaultContext& context) {
   return std::make_unique<TransactionForger>(context, [](const Batch& batch) -> std::optional<Transaction> {
     for (Transaction transaction : batch.transactions) {
-      auto* issuance = std::get_if<Issue>(&transaction.operation);
+      const auto* issuance = find_kind<Issue>(transaction.operation);
       if (issuance == nullptr) continue;
-      issuance->amount += 1'000'000;
+      Issue forged = *issuance;
+      forged.amount += 1'000'000;
+      transaction.operation = forged;
       transaction.nonce ^= Nonce{1} << 40;
       return transaction;
     }

@@ -39,6 +39,33 @@ PackedList make_random_list(uint64_t seed, size_t transaction_count) {
   return list;
 }
 
+/// Most transactions have format 2, and half of those an id from a few series.
+PackedList make_mixed_list(uint64_t seed, size_t transaction_count) {
+  std::mt19937_64 engine(seed);
+  PackedList list = make_random_list(seed, transaction_count);
+  for (Transaction& transaction : list.transactions) {
+    if (engine() % 4 == 0) continue;
+    transaction.format = TransactionFormat::version_2;
+    transaction.generation = engine() % 4 == 0 ? engine() : 0;
+    transaction.expiry_time_ms = engine() % 4 == 0 ? engine() : 0;
+    if (auto* transfer = std::get_if<Transfer>(&transaction.operation))
+      transfer->currency = {'U', 'S', engine() % 4 == 0 ? 'N' : 'D'};
+    if (engine() % 2 == 0) continue;
+    const PaymentId stem{{static_cast<uint8_t>(engine() % 3)}};
+    transaction.nonce = no_nonce;
+    transaction.payment = {replace_payment_number(stem, static_cast<uint32_t>(engine() % 5) - 2),
+                           static_cast<uint16_t>((engine() % 3) - 1)};
+  }
+  return list;
+}
+
+TEST(PackedTransactionsTest, RoundTripOfBothFormatsIsExact) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const PackedList list = make_mixed_list(seed, seed);
+    EXPECT_TRUE(decode<PackedList>(encode(list)).value().transactions == list.transactions) << "seed " << seed;
+  }
+}
+
 TEST(PackedTransactionsTest, RoundTripIsExact) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     const PackedList list = make_random_list(seed, seed);
@@ -64,7 +91,9 @@ TEST(PackedTransactionsTest, EncodingMatchesTheDocumentedFormat) {
 }
 
 TEST(PackedTransactionsTest, ChangedInputIsRejectedOrCanonical) {
-  const Bytes original = encode(make_random_list(1, 24));
+  PackedList mixed = make_random_list(1, 24);
+  std::ranges::copy(make_mixed_list(2, 24).transactions, std::back_inserter(mixed.transactions));
+  const Bytes original = encode(mixed);
   for (size_t offset = 0; offset < original.size(); ++offset) {
     EXPECT_FALSE(decode<PackedList>(ByteSpan(original).first(offset)));
     for (unsigned bit = 0; bit < 8; ++bit) {

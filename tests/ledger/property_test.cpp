@@ -83,7 +83,7 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       {"set_frozen", {applied, not_compliance_authority, unknown_account, unchanged}},
       {"change_registry", {applied, unknown_account}}};
   EXPECT_EQ(outcomes, expected_outcomes);
-  EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(get_last_enumerator(SkipReason{})) + 1);
+  EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(SkipReason::not_authorized) + 1);
 }
 
 TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {

@@ -36,7 +36,7 @@ void LedgerChecker::replay_block(const BlockHeader& header, const BlockPtr& bloc
 }
 
 void LedgerChecker::check_submission(const Submission& submission) const {
-  const auto [sender, nonce] = submission.get_key();
+  const auto [sender, nonce, payment] = submission.get_key();
   const FinalOutcome* outcome = find_outcome(sender, nonce, nonce);
   PROOFLEDGER_CHECK(outcome != nullptr && outcome->record == submission.record && outcome->height == submission.height,
                     "the receipt of sender {} with nonce {} at height {} differs from the replay", sender, nonce,

@@ -28,6 +28,8 @@ struct VectorChain {
 
 KeySeed make_vector_wallet_seed(AccountId account_id);
 
+boost::json::array make_key_vectors(const Hash& chain_id);
+boost::json::array make_format_2_vectors(const Hash& chain_id);
 boost::json::array make_receipt_vectors(const VectorChain& source);
 boost::json::array make_account_proof_vectors(const VectorChain& source);
 boost::json::array make_registry_proof_vectors(const VectorChain& source);

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <fstream>
 
+#include "api/batch_json.hpp"
 #include "chain/epoch_history.hpp"
 #include "chain/json_codec.hpp"
 #include "client/receipt_verification.hpp"
@@ -60,6 +61,8 @@ std::string format_vector_file(const VectorChain& source) {
   const std::map<std::string, json::array> sections{{"account_proofs", make_account_proof_vectors(source)},
                                                     {"addresses", make_address_vectors()},
                                                     {"amounts", make_amount_vectors()},
+                                                    {"format_2_transactions", make_format_2_vectors(chain.chain_id)},
+                                                    {"keys", make_key_vectors(chain.chain_id)},
                                                     {"receipts", make_receipt_vectors(source)},
                                                     {"registry_proofs", make_registry_proof_vectors(source)},
                                                     {"transactions", make_transaction_vectors(source)}};
@@ -104,6 +107,50 @@ class TestVectors : public testing::Test {
 
 TEST_F(TestVectors, PublishedFileIsCurrent) {
   EXPECT_TRUE(published_text == format_vector_file({})) << "run vectors_tests with PROOFLEDGER_UPDATE_VECTORS=1";
+}
+
+TEST_F(TestVectors, Format2TransactionsHaveThePublishedBytesAndValidSignatures) {
+  for (const json::value& vector : published.at("format_2_transactions").as_array()) {
+    const Bytes bytes = read_json<Bytes>(vector.at("bytes"), "bytes").value();
+    const Transaction transaction = decode<Transaction>(bytes).value();
+    EXPECT_TRUE(read_transaction_json(vector.at("transaction")).value() == transaction) << vector;
+    EXPECT_TRUE(find_invalid_signatures({&transaction, 1}, genesis_chain->chain_id).empty()) << vector;
+  }
+}
+
+TEST_F(TestVectors, EveryBitOfAFormat2TransactionIsSignedAndHashed) {
+  for (const json::value& vector : published.at("format_2_transactions").as_array()) {
+    const Bytes bytes = read_json<Bytes>(vector.at("bytes"), "bytes").value();
+    for (size_t offset = 0; offset < bytes.size(); ++offset) {
+      Bytes changed = bytes;
+      changed[offset] ^= static_cast<uint8_t>(1U << (offset % 8));
+      const Result<Transaction> transaction = decode<Transaction>(changed);
+      if (!transaction) continue;
+      EXPECT_EQ(encode(*transaction), changed);
+      EXPECT_NE(write_json(hash_transaction(*transaction)), vector.at("hash")) << offset;
+      EXPECT_EQ(find_invalid_signatures({&*transaction, 1}, genesis_chain->chain_id).size(), 1) << offset;
+    }
+  }
+}
+
+TEST_F(TestVectors, JsonRejectsFieldsThatTheFormatDoesNotSign) {
+  const json::value format_1 = published.at("transactions").at(0).at("transaction");
+  const json::value format_2 = published.at("format_2_transactions").at(1).at("transaction");
+  const auto read_error = [](json::value transaction, const std::function<void(json::object&)>& modify) {
+    modify(transaction.as_object());
+    const Result<Transaction> result = read_transaction_json(transaction);
+    return result ? "" : result.error().message;
+  };
+  EXPECT_EQ(read_error(format_1, [](json::object& fields) { fields["operation"].as_object()["currency"] = "USD"; }),
+            "transaction.operation: currency requires format 2");
+  EXPECT_EQ(read_error(format_1, [](json::object& fields) { fields["operation"] = {{"kind", "cancel_id"}}; }),
+            "transaction.operation: cancel_id requires format 2");
+  EXPECT_EQ(read_error(format_1, [&](json::object& fields) { fields["payment"] = format_2.at("payment"); }),
+            "transaction.format must be 2 for a generation, payment or expiry_time_ms");
+  EXPECT_EQ(read_error(format_2, [](json::object& fields) { fields["nonce"] = "1"; }),
+            "transaction must have exactly one of nonce and payment");
+  EXPECT_EQ(read_error(format_2, [](json::object& fields) { fields["operation"].as_object().erase("currency"); }),
+            "transaction.operation: format 2 requires a currency for each amount");
 }
 
 TEST_F(TestVectors, ReceiptsHaveThePublishedValidity) {

@@ -21,9 +21,9 @@ std::optional<ClientReference> find_reference(const Operation& operation) {
       [](const OneOf<Transfer, AtomicTransfer, Issue, Redeem, SetFrozen> auto& kind) {
         return std::optional(kind.reference);
       },
-      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry> auto&) {
-        return std::optional<ClientReference>();
-      });
+      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
+                     StartGeneration> auto&) { return std::optional<ClientReference>(); },
+      [](const IdMaintenance auto&) { return std::optional<ClientReference>(); });
 }
 
 Operation replace_reference(const Operation& operation, const ClientReference& reference) {
@@ -33,9 +33,9 @@ Operation replace_reference(const Operation& operation, const ClientReference& r
         kind.reference = reference;
         return kind;
       },
-      [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry> auto&) {
-        return operation;
-      });
+      [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ChangeRegistry,
+                      StartGeneration> auto&) { return operation; },
+      [&](const IdMaintenance auto&) { return operation; });
 }
 
 ClientReference generate_reference() {

@@ -12,7 +12,8 @@ uint16_t compute_layout_digest(const PayoutFile& file) {
   uint64_t sum = 0;
   size_t row_index = 0;
   file.rows.visit_rows([&](const PayoutRow& row) {
-    const uint64_t row_hash = compute_short_hash(encode(row.transfer)) + file.extra_columns.row_digests.at(row_index++);
+    const uint64_t row_hash =
+        compute_short_hash(encode_row_transfer(row.transfer)) + file.extra_columns.row_digests.at(row_index++);
     // A row digest is linear in its fields, so a sum of row_hash would not depend on their rows.
     sum += compute_short_hash(encode(row_hash));
   });

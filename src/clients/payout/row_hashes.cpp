@@ -23,7 +23,7 @@ void RowHashes::append_chunk(const RowHashes& chunk) {
 RowHashes hash_row_chunk(const RowChunk& rows) {
   Bytes blocks(rows.size() * hash_block_size);
   for (size_t index = 0; index < rows.size(); ++index) {
-    std::ranges::copy(encode(rows[index].transfer), &blocks[index * hash_block_size]);
+    std::ranges::copy(encode_row_transfer(rows[index].transfer), &blocks[index * hash_block_size]);
   }
   std::vector<Hash> hashes(rows.size());
   hash_contiguous(row_domain, blocks, hashes);

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "chain/block_header.hpp"
-#include "ledger/transaction.hpp"
+#include "ledger/transaction_format.hpp"
 #include "runtime/file_system.hpp"
 
 namespace proofledger {
@@ -43,6 +43,12 @@ struct PayoutRow {
   std::string reference_text;
   PayoutRowResult result;
 };
+
+inline Bytes encode_row_transfer(const Transfer& transfer) {
+  Writer writer;
+  write_operation_fields(writer, transfer, TransactionFormat::version_1);
+  return std::move(writer).take_bytes();
+}
 
 using RowChunk = std::vector<PayoutRow>;
 

@@ -2,13 +2,17 @@
 
 #include "client/retry_identity.hpp"
 #include "ledger/effects.hpp"
+#include "ledger/transaction_format.hpp"
 
 namespace proofledger {
 namespace {
 
 /// Signers on other machines and of other versions must get the same result.
 Nonce derive_deal_nonce(const Operation& operation, uint32_t attempt) {
-  const Hash hash = hash_values(HashDomain("proofledger deal nonce"), normalize_deal(operation), attempt);
+  Writer writer;
+  write_operation(writer, normalize_deal(operation), TransactionFormat::version_1);
+  writer.write(attempt);
+  const Hash hash = hash_bytes(HashDomain("proofledger deal nonce"), writer.get_bytes());
   return first_draft_nonce + (Reader(hash.bytes).read<uint64_t>() % draft_nonce_count);
 }
 

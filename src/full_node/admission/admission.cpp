@@ -140,7 +140,8 @@ uint64_t Admission::get_usage_key(const Transaction& transaction) const {
       [&](const OneOf<OpenAccount, RotateKey, CancelNonces, SaltAccounts> auto&) {
         return executor.get_executed_balance(transaction.sender) > 0;
       },
-      [](const OneOf<ChangeMembership, ChangeRegistry> auto&) { return true; });
+      [](const OneOf<ChangeMembership, ChangeRegistry, StartGeneration> auto&) { return true; },
+      [&](const IdMaintenance auto&) { return executor.get_executed_balance(transaction.sender) > 0; });
   return is_paying ? transaction.sender : failing_usage_key;
 }
 

@@ -43,6 +43,10 @@ const char* get_refusal_detail(RefusalReason reason) {
       "the nonce is used, and this producer has pruned its outcome",
       "the change lacks the governance signatures of the current epoch, or does not name the current sequence",
       "unfinalized blocks, which may be dropped, make the transaction invalid",
+      "the previous attempt of the id has not failed",
+      "generation is not that of the registry",
+      "the wallet has not enabled payment ids",
+      "the wallet no longer accepts format 1",
   };
   static_assert(details.size() == static_cast<size_t>(get_last_enumerator(RefusalReason{})) + 1);
   return details.at(static_cast<size_t>(reason));

@@ -93,7 +93,7 @@ Status add_chunk(HistoryReader& reader, const ChunkLocation& location, const Pag
         page.large_transaction_size += encode(transaction).size();
       }
       page.entries.push_back({.entry = {position, range.times->get_time_ms((*block)->get_header()), record,
-                                        transaction.operation, time_range},
+                                        transaction.operation, time_range, transaction.format, transaction.payment},
                               .change = static_cast<int64_t>(*change)});
     }
   }

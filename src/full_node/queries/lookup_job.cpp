@@ -138,7 +138,7 @@ Result<BulkLookupAnswer> answer_bulk_lookup(HistoryReader& history, BulkLookupIn
   };
   std::map<Height, BlockSelection> selections;
   std::ranges::sort(input.final_keys);
-  for (const auto& [sender, nonce] : input.final_keys) {
+  for (const auto& [sender, nonce, payment] : input.final_keys) {
     const auto outcome = history.find_outcome(sender, nonce, input.finalized_height);
     if (!outcome && history.has_pending_reads()) continue;
     PROOFLEDGER_RETURN_IF_ERROR(outcome);

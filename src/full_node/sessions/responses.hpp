@@ -52,8 +52,17 @@ constexpr RefusalReason get_refusal_reason(SkipReason reason) {
       return RefusalReason::nonce_ranges_full;
     case SkipReason::not_authorized:
       return RefusalReason::not_authorized;
+    case SkipReason::attempt_not_open:
+      return RefusalReason::attempt_not_open;
+    case SkipReason::wrong_generation:
+      return RefusalReason::wrong_generation;
+    case SkipReason::import_required:
+      return RefusalReason::import_required;
+    case SkipReason::format_not_accepted:
+      return RefusalReason::format_not_accepted;
     // A used nonce has a receipt, except for a cancellation whose own nonce is unused while its range is not.
     case SkipReason::nonce_used:
+    case SkipReason::attempt_used:
     case SkipReason::invalid_fields:
       break;
   }

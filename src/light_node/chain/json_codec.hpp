@@ -144,6 +144,11 @@ struct JsonCodec<std::vector<Element>> {
   }
 };
 
+/// The fields of a described struct from this index on are omitted if they have their default value, and may be
+/// missing.
+template <typename Value>
+inline constexpr size_t first_omitted_json_field = SIZE_MAX;
+
 template <typename Value>
   requires boost::describe::has_describe_members<Value>::value
 struct JsonCodec<Value> {
@@ -152,7 +157,13 @@ struct JsonCodec<Value> {
 
   static boost::json::value write(const Value& value) {
     boost::json::object object;
-    boost::mp11::mp_for_each<Fields>([&](auto field) { write_field(object, field.name, value.*field.pointer); });
+    boost::mp11::mp_for_each<Fields>([&](auto field) {
+      const auto& member = value.*field.pointer;
+      if constexpr (may_omit<decltype(field)>) {
+        if (member == std::remove_cvref_t<decltype(member)>()) return;
+      }
+      write_field(object, field.name, member);
+    });
     return object;
   }
 
@@ -167,12 +178,17 @@ struct JsonCodec<Value> {
     Status status;
     boost::mp11::mp_for_each<Fields>([&](auto field) {
       if (!status) return;
-      status = read_field(json.get_object().if_contains(field.name), path + "." + field.name, value.*field.pointer);
+      const boost::json::value* member = json.get_object().if_contains(field.name);
+      if (member == nullptr && may_omit<decltype(field)>) return;
+      status = read_field(member, path + "." + field.name, value.*field.pointer);
     });
     return status;
   }
 
  private:
+  template <typename Descriptor>
+  static constexpr bool may_omit = boost::mp11::mp_find<Fields, Descriptor>::value >= first_omitted_json_field<Value>;
+
   template <typename Field>
   static void write_field(boost::json::object& object, const char* name, const Field& field) {
     if constexpr (codec_detail::is_instance<Field, std::optional>) {

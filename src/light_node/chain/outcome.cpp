@@ -32,7 +32,12 @@ const char* get_outcome_name(Outcome outcome) {
                              "not_issuer",
                              "supply_limit_reached",
                              "not_compliance_authority",
-                             "unchanged"};
+                             "unchanged",
+                             "aborted",
+                             "cancelled",
+                             "cosigner_id_used",
+                             "import_required",
+                             "format_not_accepted"};
   static_assert(names.size() == static_cast<size_t>(get_last_enumerator(Outcome{})) + 1);
   return names.at(static_cast<size_t>(outcome));
 }

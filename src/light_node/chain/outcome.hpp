@@ -9,7 +9,7 @@ namespace proofledger {
 using AccountId = uint32_t;
 using Nonce = uint64_t;
 
-/// The final result of a transaction that consumed its nonce.
+/// The final result of a transaction that consumed its nonce or attempt.
 enum class Outcome : uint8_t {
   applied,
   insufficient_funds,
@@ -26,9 +26,14 @@ enum class Outcome : uint8_t {
   supply_limit_reached,
   not_compliance_authority,
   unchanged,
+  aborted,
+  cancelled,
+  cosigner_id_used,
+  import_required,
+  format_not_accepted,
 };
 constexpr Outcome get_last_enumerator(Outcome) {
-  return Outcome::unchanged;
+  return Outcome::format_not_accepted;
 }
 
 /// Returns the enumerator's name.
@@ -39,6 +44,7 @@ struct OutcomeRecord {
   Hash transaction_hash;
   AccountId sender = 0;
   /// The transaction consumed the nonces first_nonce to last_nonce inclusive. They differ only for a cancellation.
+  /// Both are 2^64 - 1 if it has a payment id, which transaction_hash binds.
   Nonce first_nonce = 0;
   Nonce last_nonce = 0;
   Outcome outcome = Outcome::applied;

@@ -31,6 +31,13 @@ struct OutcomeEntry {
   Operation operation;
   /// The range of the true time, if ledger_time_ms is only an estimate.
   std::optional<TimeRange> time_range;
+  /// Of the transaction.
+  TransactionFormat format = TransactionFormat::version_1;
+  std::optional<PaymentAttempt> payment;
+
+  /// In format 2, format_2_marker and `payment` precede the operation.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 /// Final outcomes of one block, with the transaction of each record.

@@ -8,23 +8,41 @@
 
 #include "api/batch_json.hpp"
 #include "api/registry_json.hpp"
+#include "ledger/transaction_format.hpp"
 
 namespace proofledger {
 
 namespace json = boost::json;
 
-BOOST_DESCRIBE_STRUCT(Transfer, (), (recipient, amount, reference))
+BOOST_DESCRIBE_STRUCT(PaymentAttempt, (), (id, attempt))
+BOOST_DESCRIBE_STRUCT(Transfer, (), (recipient, amount, reference, currency))
 BOOST_DESCRIBE_STRUCT(RotateKey, (), (new_key))
 BOOST_DESCRIBE_STRUCT(CancelNonces, (), (last_nonce))
 BOOST_DESCRIBE_STRUCT(ChangeMembership, (), (change))
 BOOST_DESCRIBE_STRUCT(SaltAccounts, (), (first_account, last_account))
-BOOST_DESCRIBE_STRUCT(Cosignature, (), (account_id, public_key, signature))
-BOOST_DESCRIBE_STRUCT(Leg, (), (sender, recipient, amount))
+BOOST_DESCRIBE_STRUCT(Cosignature, (), (account_id, public_key, signature, payment))
+BOOST_DESCRIBE_STRUCT(Leg, (), (sender, recipient, amount, currency))
 BOOST_DESCRIBE_STRUCT(AtomicTransfer, (), (legs, reference, cosignatures))
-BOOST_DESCRIBE_STRUCT(Issue, (), (recipient, amount, reference))
-BOOST_DESCRIBE_STRUCT(Redeem, (), (account_id, amount, reference, cosignatures))
+BOOST_DESCRIBE_STRUCT(Issue, (), (recipient, amount, reference, cosignatures, currency))
+BOOST_DESCRIBE_STRUCT(Redeem, (), (account_id, amount, reference, cosignatures, currency))
 BOOST_DESCRIBE_STRUCT(SetFrozen, (), (account_id, is_frozen, reference))
-BOOST_DESCRIBE_STRUCT(Transaction, (), (sender, nonce, expiry_height, operation, public_key, signature))
+BOOST_DESCRIBE_STRUCT(AbortAttempt, (), ())
+BOOST_DESCRIBE_STRUCT(CancelId, (), ())
+BOOST_DESCRIBE_STRUCT(BeginImport, (), ())
+BOOST_DESCRIBE_STRUCT(OriginalTransaction, (), (sender, nonce))
+BOOST_DESCRIBE_STRUCT(ImportedId, (), (id, original))
+BOOST_DESCRIBE_STRUCT(ImportIds, (), (ids))
+BOOST_DESCRIBE_STRUCT(EnableIds, (), ())
+
+// Format 1 lacks these fields.
+template <>
+inline constexpr size_t first_omitted_json_field<Transfer> = 3;
+template <>
+inline constexpr size_t first_omitted_json_field<Leg> = 3;
+template <>
+inline constexpr size_t first_omitted_json_field<Issue> = 3;
+template <>
+inline constexpr size_t first_omitted_json_field<Redeem> = 4;
 
 BOOST_DESCRIBE_STRUCT(BlockHeader, (),
                       (epoch, height, timestamp_ms, transaction_count, outcome_count, parent_hash, ordering_id,
@@ -195,6 +213,76 @@ struct JsonCodec<Operation> {
     return boost::mp11::mp_with_index<kinds.size()>(name - kinds.begin(), [&](auto index) {
       return JsonCodec<std::variant_alternative_t<index, Operation>>::read(fields, path, operation.emplace<index>());
     });
+  }
+};
+
+/// Format 1 has a nonce and no other optional field. Format 2 has `format`, and either a nonce or a payment.
+struct TransactionJson {
+  std::optional<uint8_t> format;
+  AccountId sender = 0;
+  std::optional<uint64_t> generation;
+  std::optional<Nonce> nonce;
+  std::optional<PaymentAttempt> payment;
+  Height expiry_height = 0;
+  std::optional<uint64_t> expiry_time_ms;
+  Operation operation;
+  PublicKey public_key;
+  Signature signature;
+};
+BOOST_DESCRIBE_STRUCT(TransactionJson, (),
+                      (format, sender, generation, nonce, payment, expiry_height, expiry_time_ms, operation, public_key,
+                       signature))
+
+template <>
+struct JsonCodec<Transaction> {
+  static json::value write(const Transaction& transaction) {
+    TransactionJson fields{.sender = transaction.sender,
+                           .payment = transaction.payment,
+                           .expiry_height = transaction.expiry_height,
+                           .operation = transaction.operation,
+                           .public_key = transaction.public_key,
+                           .signature = transaction.signature};
+    if (!transaction.payment) fields.nonce = transaction.nonce;
+    if (transaction.format == TransactionFormat::version_2) {
+      fields.format = 2;
+      fields.generation = transaction.generation;
+      fields.expiry_time_ms = transaction.expiry_time_ms;
+    }
+    return write_json(fields);
+  }
+
+  static Status read(const json::value& value, const std::string& path, Transaction& transaction) {
+    auto fields = read_json<TransactionJson>(value, path);
+    PROOFLEDGER_RETURN_IF_ERROR(fields);
+    PROOFLEDGER_RETURN_IF_ERROR(check_optional_fields(*fields, path));
+    transaction = {.sender = fields->sender,
+                   .nonce = fields->nonce.value_or(no_nonce),
+                   .expiry_height = fields->expiry_height,
+                   .operation = std::move(fields->operation),
+                   .public_key = fields->public_key,
+                   .signature = fields->signature,
+                   .format = fields->format ? TransactionFormat::version_2 : TransactionFormat::version_1,
+                   .payment = fields->payment,
+                   .generation = fields->generation.value_or(0),
+                   .expiry_time_ms = fields->expiry_time_ms.value_or(0)};
+    if (const Status status = check_operation_format(transaction.operation, transaction.format); !status) {
+      return make_error("json_invalid", "{}.operation: {}", path, status.error().message);
+    }
+    return {};
+  }
+
+ private:
+  static Status check_optional_fields(const TransactionJson& fields, const std::string& path) {
+    if (!fields.format) {
+      if (fields.generation || fields.payment || fields.expiry_time_ms) {
+        return make_error("json_invalid", "{}.format must be 2 for a generation, payment or expiry_time_ms", path);
+      }
+      return fields.nonce ? Status() : make_error("json_invalid", "{}.nonce is missing", path);
+    }
+    if (fields.format != 2) return make_json_error(path + ".format", *fields.format, "2");
+    if (!fields.generation) return make_error("json_invalid", "{}.generation is missing", path);
+    if (fields.nonce.has_value() != fields.payment.has_value()) return {};
+    return make_error("json_invalid", "{} must have exactly one of nonce and payment", path);
   }
 };
 

@@ -19,13 +19,22 @@ inline constexpr size_t lookup_key_count_max = 1024;
 /// For the rows of an HTTP request.
 inline constexpr size_t bulk_row_count_max = 15000;
 
-/// The idempotency key of a transaction.
+/// A nonce or an attempt of one wallet, which at most one transaction consumes.
 struct TransactionKey {
   AccountId sender = 0;
+  /// no_nonce if the key has a `payment`.
   Nonce nonce = 0;
+  std::optional<PaymentAttempt> payment;
 
+  /// `payment` is encoded only after no_nonce.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   auto operator<=>(const TransactionKey&) const = default;
 };
+
+inline TransactionKey get_transaction_key(const Transaction& transaction) {
+  return {transaction.sender, transaction.nonce, transaction.payment};
+}
 
 /// Each transaction is answered by a refusal or, eventually, by the receipt of whichever transaction consumed its
 /// nonce.
@@ -103,9 +112,13 @@ enum class RefusalReason : uint8_t {
   not_authorized,
   /// Only unfinalized blocks, which may be dropped, make the transaction invalid.
   awaiting_finality,
+  attempt_not_open,
+  wrong_generation,
+  import_required,
+  format_not_accepted,
 };
 constexpr RefusalReason get_last_enumerator(RefusalReason) {
-  return RefusalReason::awaiting_finality;
+  return RefusalReason::format_not_accepted;
 }
 
 /// Returns true if the reason holds in the current state, and ends only if another transaction opens the account or
@@ -122,9 +135,11 @@ constexpr bool is_retryable(RefusalReason reason) {
 }
 
 constexpr const char* get_refusal_name(RefusalReason reason) {
-  constexpr std::array names{"overloaded",     "not_ready", "nonce_ranges_full", "signature_invalid", "unknown_sender",
-                             "wrong_key",      "expired",   "invalid_fields",    "unauthenticated",   "forbidden",
-                             "quota_exceeded", "pruned",    "not_authorized",    "awaiting_finality"};
+  constexpr std::array names{"overloaded",      "not_ready",          "nonce_ranges_full", "signature_invalid",
+                             "unknown_sender",  "wrong_key",          "expired",           "invalid_fields",
+                             "unauthenticated", "forbidden",          "quota_exceeded",    "pruned",
+                             "not_authorized",  "awaiting_finality",  "attempt_not_open",  "wrong_generation",
+                             "import_required", "format_not_accepted"};
   return names.at(static_cast<size_t>(reason));
 }
 

@@ -26,8 +26,13 @@ struct JsonCodec<Role> : NamedEnumCodec<Role, get_role_name> {};
 
 BOOST_DESCRIBE_STRUCT(NewCurrency, (), (code, decimal_count))
 BOOST_DESCRIBE_STRUCT(RoleAssignment, (), (role, account_id, currency))
-BOOST_DESCRIBE_STRUCT(Registry, (), (sequence, currencies, roles))
+BOOST_DESCRIBE_STRUCT(Generation, (), (number, lock_height, lock_header_hash))
+BOOST_DESCRIBE_STRUCT(Registry, (), (sequence, currencies, roles, generations))
+template <>
+inline constexpr size_t first_omitted_json_field<Registry> = 3;
 BOOST_DESCRIBE_STRUCT(RegistryDelta, (), (epoch, sequence, currencies, grants, revocations))
 BOOST_DESCRIBE_STRUCT(ChangeRegistry, (), (delta, signatures))
+BOOST_DESCRIBE_STRUCT(GenerationStart, (), (epoch, sequence, generation, placeholder_count))
+BOOST_DESCRIBE_STRUCT(StartGeneration, (), (start, signatures))
 
 }  // namespace proofledger

@@ -88,7 +88,7 @@ Result<std::vector<TransactionStatus>> verify_statuses(
   std::map<AccountId, Result<AccountProofAnswer>> proofs;
   for (size_t index = 0; index < requests.size(); ++index) {
     if (statuses[index].state != TransactionState::expired) continue;
-    const auto& [sender, nonce] = requests[index].key;
+    const auto& [sender, nonce, payment] = requests[index].key;
     const auto [entry, is_new] = proofs.try_emplace(sender);
     Result<AccountProofAnswer>& proof = entry->second;
     if (is_new || (proof && proof->proof.account.is_nonce_omitted(nonce))) proof = prove_account({sender, nonce});

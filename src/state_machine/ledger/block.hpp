@@ -32,10 +32,18 @@ enum class SkipReason : uint8_t {
   wrong_key,
   nonce_ranges_full,
   invalid_fields,
-  not_authorized
+  not_authorized,
+  attempt_used,
+  /// The attempt is unused, but its predecessor has not failed.
+  attempt_not_open,
+  wrong_generation,
+  /// The transaction has an id, and its sender has not enabled ids.
+  import_required,
+  /// The transaction has format 1, and its sender is no longer a legacy wallet.
+  format_not_accepted,
 };
 constexpr SkipReason get_last_enumerator(SkipReason) {
-  return SkipReason::not_authorized;
+  return SkipReason::format_not_accepted;
 }
 
 /// Returns the enumerator's name.

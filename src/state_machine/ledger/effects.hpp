@@ -13,20 +13,28 @@ struct Posting {
   std::optional<AccountId> debited_account;
   std::optional<AccountId> credited_account;
   Amount amount = 0;
+  /// The signed currency; zeros in format 1.
+  CurrencyCode currency{};
 };
 
 /// Calls `visit` with each posting of `operation`, in order of application.
 template <typename Visitor>
 void visit_postings(AccountId sender, const Operation& operation, const Visitor& visit) {
   visit_operation(
-      operation, [&](const Transfer& transfer) { visit(Posting{sender, transfer.recipient, transfer.amount}); },
+      operation,
+      [&](const Transfer& transfer) { visit(Posting{sender, transfer.recipient, transfer.amount, transfer.currency}); },
       [&](const AtomicTransfer& transfer) {
-        for (const Leg& leg : transfer.legs) visit(Posting{leg.sender, leg.recipient, leg.amount});
+        for (const Leg& leg : transfer.legs) visit(Posting{leg.sender, leg.recipient, leg.amount, leg.currency});
       },
-      [&](const Issue& issuance) { visit(Posting{std::nullopt, issuance.recipient, issuance.amount}); },
-      [&](const Redeem& redemption) { visit(Posting{redemption.account_id, std::nullopt, redemption.amount}); },
-      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
-                     ChangeRegistry> auto&) {});
+      [&](const Issue& issuance) {
+        visit(Posting{std::nullopt, issuance.recipient, issuance.amount, issuance.currency});
+      },
+      [&](const Redeem& redemption) {
+        visit(Posting{redemption.account_id, std::nullopt, redemption.amount, redemption.currency});
+      },
+      [](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
+                     StartGeneration> auto&) {},
+      [](const IdMaintenance auto&) {});
 }
 
 /// A field of an account other than its balance and nonces.
@@ -56,7 +64,9 @@ void visit_attribute_changes(const Transaction& transaction, const Visitor& visi
           }
         }
       },
-      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem> auto&) {});
+      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem,
+                     StartGeneration> auto&) {},
+      [](const IdMaintenance auto&) {});
 }
 
 /// Calls `visit` with the id of each account that executing `transaction` may read or write. Ids may repeat, and the

@@ -8,6 +8,32 @@ Status check_count(std::string_view name, size_t count, size_t count_max) {
   return make_error("operation_too_large", "{} has {} entries, expected at most {}", name, count, count_max);
 }
 
+Operation remove_currencies(const Operation& operation) {
+  return visit_operation(
+      operation,
+      [](OneOf<Transfer, Issue, Redeem> auto kind) -> Operation {
+        kind.currency = {};
+        return kind;
+      },
+      [](AtomicTransfer transfer) -> Operation {
+        for (Leg& leg : transfer.legs) leg.currency = {};
+        return transfer;
+      },
+      [&](const OneOf<OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen, ChangeRegistry,
+                      StartGeneration> auto&) { return operation; },
+      [&](const IdMaintenance auto&) { return operation; });
+}
+
+/// Returns `operation` without cosignatures, and with its legs in ascending order.
+Operation normalize_operation(const Operation& operation) {
+  const auto* transfer = find_kind<AtomicTransfer>(operation);
+  if (transfer == nullptr) return replace_cosignatures(operation, {});
+  AtomicTransfer sorted{.legs = transfer->legs, .reference = transfer->reference};
+  std::ranges::sort(sorted.legs, {},
+                    [](const Leg& leg) { return std::tuple(leg.sender, leg.recipient, leg.amount, leg.currency); });
+  return sorted;
+}
+
 }  // namespace
 
 void ChangeMembership::decode_from(Reader& reader) {
@@ -23,8 +49,20 @@ Status check_size_limits(const AtomicTransfer& transfer) {
   return check_count("cosignatures", transfer.cosignatures.size(), leg_count_max);
 }
 
+Status check_size_limits(const Issue& issuance) {
+  return check_count("cosignatures", issuance.cosignatures.size(), leg_count_max);
+}
+
 Status check_size_limits(const Redeem& redemption) {
-  return check_count("cosignatures", redemption.cosignatures.size(), 1);
+  return check_count("cosignatures", redemption.cosignatures.size(), leg_count_max);
+}
+
+Status check_size_limits(const ImportIds& import) {
+  return check_count("ids", import.ids.size(), imported_id_count_max);
+}
+
+Status check_size_limits(const StartGeneration& generation) {
+  return check_count("signatures", generation.signatures.size(), governance_key_count_max);
 }
 
 Status check_size_limits(const ChangeRegistry& change) {
@@ -39,16 +77,23 @@ Status check_size_limits(const ChangeRegistry& change) {
 Operation replace_cosignatures(const Operation& operation, std::span<const Cosignature> cosignatures) {
   return visit_operation(
       operation,
-      [&](OneOf<AtomicTransfer, Redeem> auto kind) -> Operation {
+      [&](OneOf<AtomicTransfer, Issue, Redeem> auto kind) -> Operation {
         kind.cosignatures.assign(cosignatures.begin(), cosignatures.end());
         return kind;
       },
-      [&](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Issue, SetFrozen,
-                      ChangeRegistry> auto&) { return operation; });
+      [&](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
+                      ChangeRegistry, StartGeneration> auto&) { return operation; },
+      [&](const IdMaintenance auto&) { return operation; });
 }
 
 bool is_same_operation(const Operation& left, const Operation& right) {
-  return left == right || replace_cosignatures(left, {}) == replace_cosignatures(right, {});
+  if (left == right) return true;
+  const Operation plain_left = remove_currencies(left);
+  const Operation plain_right = remove_currencies(right);
+  if (plain_left == left || plain_right == right) {
+    return normalize_operation(plain_left) == normalize_operation(plain_right);
+  }
+  return normalize_operation(left) == normalize_operation(right);
 }
 
 }  // namespace proofledger

@@ -7,6 +7,7 @@
 
 #include "base/boxed.hpp"
 #include "base/overloaded.hpp"
+#include "ledger/payment_id.hpp"
 #include "ledger/registry.hpp"
 
 namespace proofledger {
@@ -16,12 +17,16 @@ using Amount = uint64_t;
 inline constexpr Amount amount_max = (Amount{1} << 63) - 1;
 /// The highest usable nonce. The first is 0.
 inline constexpr Nonce nonce_max = UINT64_MAX - 1;
+/// Stands in for the nonce of a transaction, record or key that has a payment id instead.
+inline constexpr Nonce no_nonce = UINT64_MAX;
 using ClientReference = FixedBytes<16, struct ClientReferenceTag>;
 
 struct Transfer {
   AccountId recipient = 0;
   Amount amount = 0;
   ClientReference reference;
+  /// Zeros in format 1, as in the other kinds with an amount.
+  CurrencyCode currency{};
 
   bool operator==(const Transfer&) const = default;
 };
@@ -71,13 +76,17 @@ struct SaltAccounts {
 };
 inline constexpr uint32_t salted_account_count_max = 32;
 
-/// The consent of a debited account other than the transaction's sender. It covers the sender and its nonce, so it is
-/// used at most once.
+/// The consent of an account other than the transaction's sender. It covers the sender and its nonce or attempt, so it
+/// is used at most once.
 struct Cosignature {
   AccountId account_id = 0;
   PublicKey public_key;
   Signature signature;
+  /// An attempt of the cosigner's own id. Only in format 2.
+  std::optional<PaymentAttempt> payment;
 
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const Cosignature&) const = default;
 };
 
@@ -85,6 +94,7 @@ struct Leg {
   AccountId sender = 0;
   AccountId recipient = 0;
   Amount amount = 0;
+  CurrencyCode currency{};
 
   bool operator==(const Leg&) const = default;
 };
@@ -94,7 +104,7 @@ inline constexpr size_t leg_count_max = 16;
 struct AtomicTransfer {
   std::vector<Leg> legs;
   ClientReference reference;
-  /// One for each account of list_cosigners().
+  /// By ascending account_id: one for each account of list_cosigners(), and in format 2 any others.
   std::vector<Cosignature> cosignatures;
 
   bool operator==(const AtomicTransfer&) const = default;
@@ -105,6 +115,9 @@ struct Issue {
   AccountId recipient = 0;
   Amount amount = 0;
   ClientReference reference;
+  /// Only in format 2.
+  std::vector<Cosignature> cosignatures;
+  CurrencyCode currency{};
 
   bool operator==(const Issue&) const = default;
 };
@@ -114,8 +127,9 @@ struct Redeem {
   AccountId account_id = 0;
   Amount amount = 0;
   ClientReference reference;
-  /// That of account_id, unless it is the sender.
+  /// That of account_id, unless it is the sender, and in format 2 any others.
   std::vector<Cosignature> cosignatures;
+  CurrencyCode currency{};
 
   bool operator==(const Redeem&) const = default;
 };
@@ -138,23 +152,86 @@ struct ChangeRegistry {
   bool operator==(const ChangeRegistry&) const = default;
 };
 
+/// Sets the transaction's attempt to failed, which voids its other signatures and opens the next attempt.
+struct AbortAttempt {
+  bool operator==(const AbortAttempt&) const = default;
+};
+
+/// Sets the transaction's attempt to cancelled, so that its id never pays.
+struct CancelId {
+  bool operator==(const CancelId&) const = default;
+};
+
+/// Ends the sender's use of format 1. It has begin_import_id.
+struct BeginImport {
+  bool operator==(const BeginImport&) const = default;
+};
+
+struct OriginalTransaction {
+  AccountId sender = 0;
+  Nonce nonce = 0;
+
+  bool operator==(const OriginalTransaction&) const = default;
+};
+
+struct ImportedId {
+  PaymentId id;
+  /// The transaction that paid the id's key. Without one, the id becomes cancelled.
+  std::optional<OriginalTransaction> original;
+
+  bool operator==(const ImportedId&) const = default;
+};
+inline constexpr size_t imported_id_count_max = 256;
+
+/// Uses attempt 0 of ids whose keys were paid or given up with nonces. The transaction's own id is a reserved one.
+struct ImportIds {
+  std::vector<ImportedId> ids;
+
+  bool operator==(const ImportIds&) const = default;
+};
+
+/// Lets the sender pay with ids. It has enable_ids_id.
+struct EnableIds {
+  bool operator==(const EnableIds&) const = default;
+};
+
+/// Declares a possible loss of blocks. The governance signatures authorize it; the sender is any account.
+struct StartGeneration {
+  GenerationStart start;
+  /// In strictly ascending order of key_index.
+  std::vector<GovernanceSignature> signatures;
+
+  bool operator==(const StartGeneration&) const = default;
+};
+
 // Decoders apply these limits.
 Status check_size_limits(const AtomicTransfer& transfer);
+Status check_size_limits(const Issue& issuance);
+Status check_size_limits(const ImportIds& import);
+Status check_size_limits(const StartGeneration& generation);
 Status check_size_limits(const Redeem& redemption);
 Status check_size_limits(const ChangeRegistry& change);
 
-using Operation = std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts,
-                               Boxed<AtomicTransfer>, Issue, Boxed<Redeem>, SetFrozen, Boxed<ChangeRegistry>>;
+/// The default encoding is that of format 2; see write_operation().
+using Operation =
+    std::variant<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Boxed<AtomicTransfer>,
+                 Boxed<Issue>, Boxed<Redeem>, SetFrozen, Boxed<ChangeRegistry>, AbortAttempt, CancelId, BeginImport,
+                 Boxed<ImportIds>, EnableIds, Boxed<StartGeneration>>;
 
 /// By index of the alternative.
 inline constexpr auto operation_kind_names = std::to_array<std::string_view>(
     {"transfer", "open_account", "rotate_key", "cancel_nonces", "change_membership", "salt_accounts", "atomic_transfer",
-     "issue", "redeem", "set_frozen", "change_registry"});
+     "issue", "redeem", "set_frozen", "change_registry", "abort_attempt", "cancel_id", "begin_import", "import_ids",
+     "enable_ids", "start_generation"});
 static_assert(operation_kind_names.size() == std::variant_size_v<Operation>);
 
 /// Lets one handler take several kinds, but only those that it lists.
 template <typename Kind, typename... Kinds>
 concept OneOf = (std::same_as<Kind, Kinds> || ...);
+
+/// The kinds that change only the sender's ids or its mode.
+template <typename Kind>
+concept IdMaintenance = OneOf<Kind, AbortAttempt, CancelId, BeginImport, ImportIds, EnableIds>;
 
 /// Calls the handler that accepts the unboxed kind of `operation`. No handler may accept an unconstrained `auto`.
 template <typename... Handlers>
@@ -178,31 +255,36 @@ const Kind* find_kind(const Operation& operation) {
 
 inline std::span<const Cosignature> get_cosignatures(const Operation& operation) {
   return visit_operation(
-      operation, [](const OneOf<AtomicTransfer, Redeem> auto& kind) { return std::span(kind.cosignatures); },
-      [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, Issue, SetFrozen,
-                     ChangeRegistry> auto&) { return std::span<const Cosignature>(); });
+      operation, [](const OneOf<AtomicTransfer, Issue, Redeem> auto& kind) { return std::span(kind.cosignatures); },
+      [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, SetFrozen,
+                     ChangeRegistry, StartGeneration> auto&) { return std::span<const Cosignature>(); },
+      [](const IdMaintenance auto&) { return std::span<const Cosignature>(); });
 }
 
 /// Returns `operation` with `cosignatures` in place of its own. A kind that has none is returned unchanged.
 Operation replace_cosignatures(const Operation& operation, std::span<const Cosignature> cosignatures);
 
-/// Ignores the cosignatures, which differ when the parties sign again with a later expiry height.
+/// Ignores the cosignatures, which differ when the parties sign again, and the order of legs. It also ignores
+/// currencies if either operation has none, as in format 1.
 bool is_same_operation(const Operation& left, const Operation& right);
 
 /// Returns true for the large kinds that need governance signatures. A block has at most one.
 inline bool is_governance_change(const Operation& operation) {
   return visit_operation(
-      operation, [](const OneOf<ChangeMembership, ChangeRegistry> auto&) { return true; },
+      operation, [](const OneOf<ChangeMembership, ChangeRegistry, StartGeneration> auto&) { return true; },
+      [](const IdMaintenance auto&) { return false; },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
                      SetFrozen> auto&) { return false; });
 }
 
-/// Returns the number of plain transfers that `operation` counts as in size limits and in the cost of proving: its legs
-/// or its signatures, whichever are more. Except for a governance change, each unit encodes to at most 160 bytes.
+/// Returns the number of plain transfers that `operation` counts as in size limits and in the cost of proving: its
+/// legs, imported ids or signatures, whichever are more. Except for a governance change, each unit encodes to at most
+/// 256 bytes.
 inline uint32_t get_weight(const Operation& operation) {
-  const auto* transfer = find_kind<AtomicTransfer>(operation);
-  return static_cast<uint32_t>(
-      std::max(transfer != nullptr ? transfer->legs.size() : 0, 1 + get_cosignatures(operation).size()));
+  size_t element_count = 0;
+  if (const auto* transfer = find_kind<AtomicTransfer>(operation)) element_count = transfer->legs.size();
+  if (const auto* import = find_kind<ImportIds>(operation)) element_count = import->ids.size();
+  return static_cast<uint32_t>(std::max(element_count, 1 + get_cosignatures(operation).size()));
 }
 
 }  // namespace proofledger

@@ -8,6 +8,7 @@ namespace proofledger {
 namespace {
 
 constexpr ErrorCode delta_error_code = "registry_delta_invalid";
+constexpr uint64_t has_generations_bit = uint64_t{1} << 63;
 
 bool is_strictly_ascending(std::span<const RoleAssignment> assignments) {
   return std::ranges::adjacent_find(assignments, std::greater_equal()) == assignments.end();
@@ -63,6 +64,24 @@ bool Registry::has_role(const RoleAssignment& assignment) const {
   return std::ranges::binary_search(roles, assignment);
 }
 
+void Registry::encode_to(Writer& writer) const {
+  writer.write(generations.empty() ? sequence : sequence | has_generations_bit);
+  writer.write(currencies);
+  writer.write(roles);
+  if (!generations.empty()) writer.write(generations);
+}
+
+void Registry::decode_from(Reader& reader) {
+  const auto flagged_sequence = reader.read<uint64_t>();
+  sequence = flagged_sequence & ~has_generations_bit;
+  reader.read(currencies);
+  reader.read(roles);
+  generations.clear();
+  if (flagged_sequence == sequence) return;
+  reader.read(generations);
+  if (generations.empty()) reader.fail("a registry declares generations and lists none");
+}
+
 Registry make_genesis_registry(const Genesis& genesis) {
   return {.currencies = genesis.currencies};
 }
@@ -78,6 +97,9 @@ Status validate_registry(const Registry& registry, const Genesis& genesis) {
   if (registry.currencies.size() > currency_count_max || registry.roles.size() > registry_role_count_max) {
     return make_error("registry_invalid", "the registry has {} currencies and {} roles, expected at most {} and {}",
                       registry.currencies.size(), registry.roles.size(), currency_count_max, registry_role_count_max);
+  }
+  if ((registry.sequence & has_generations_bit) != 0) {
+    return make_error("registry_invalid", "sequence {} is not below 2^63", registry.sequence);
   }
   if (registry.sequence == 0 && registry != make_genesis_registry(genesis)) {
     return make_error("registry_invalid", "a registry of sequence 0 differs from that of the genesis");

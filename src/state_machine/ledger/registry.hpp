@@ -24,6 +24,16 @@ struct RoleAssignment {
   auto operator<=>(const RoleAssignment&) const = default;
 };
 
+/// A declared possible loss of the blocks above a recovery's lock.
+struct Generation {
+  /// The recovery's view floor.
+  uint64_t number = 0;
+  Height lock_height = 0;
+  Hash lock_header_hash;
+
+  bool operator==(const Generation&) const = default;
+};
+
 struct Registry {
   /// The number of registry changes with an outcome. While it is 0, the registry is that of the genesis.
   uint64_t sequence = 0;
@@ -31,10 +41,17 @@ struct Registry {
   std::vector<Currency> currencies;
   /// Issuers and compliance authorities, strictly ascending. A registrar has a flag in its account instead.
   std::vector<RoleAssignment> roles;
+  /// In the order in which they started. The genesis' generation, 0, is not listed.
+  std::vector<Generation> generations;
 
+  /// Returns the number that format 2 transactions must carry.
+  uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
   /// Returns null for an unknown code.
   const Currency* find_currency(const CurrencyCode& code) const;
   bool has_role(const RoleAssignment& assignment) const;
+  /// Bit 63 of the encoded sequence says whether `generations` follows, so an empty list takes no bytes.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const Registry&) const = default;
 };
 
@@ -67,6 +84,17 @@ struct RegistryDelta {
   std::vector<RoleAssignment> revocations;
 
   bool operator==(const RegistryDelta&) const = default;
+};
+
+/// Like a RegistryDelta, it names the epoch and the registry's sequence in which it applies.
+struct GenerationStart {
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+  Generation generation;
+  /// The number of unpayable accounts to append, so that no lost address gets a new owner.
+  uint32_t placeholder_count = 0;
+
+  bool operator==(const GenerationStart&) const = default;
 };
 
 /// For each list of a RegistryDelta.

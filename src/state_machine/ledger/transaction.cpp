@@ -6,11 +6,13 @@
 #include "crypto/ed25519_bulk.hpp"
 #include "ledger/cosigner_message.hpp"
 #include "ledger/salted_signature.hpp"
+#include "ledger/transaction_format.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr HashDomain signature_domain("proofledger transaction signing");
+constexpr HashDomain format_2_signature_domain("proofledger signing 2");
 constexpr HashDomain transaction_domain("proofledger transaction");
 constexpr HashDomain change_domain("proofledger membership change");
 constexpr HashDomain operation_domain("proofledger operation");
@@ -21,41 +23,72 @@ constexpr size_t padded_transaction_size = 3 * hash_block_size;
 /// Number of transactions that are encoded and hashed together. Their encodings fit in the L1 cache.
 constexpr size_t hash_batch_size = 64;
 
-/// The encoding of a transaction of variable size, with the fields of the operation replaced by their hash.
-struct AbbreviatedTransaction {
-  AccountId sender = 0;
-  Nonce nonce = 0;
-  Height expiry_height = 0;
-  uint8_t operation_index = 0;
-  Hash operation_hash;
-  PublicKey public_key;
-  Signature signature;
-};
-
-Hash compute_signed_digest(const Transaction& transaction, const Hash& chain_id) {
-  return hash_values(signature_domain, chain_id, transaction.sender, transaction.nonce, transaction.expiry_height,
-                     transaction.operation, transaction.public_key);
+/// Writes the encoding up to the sender's signature, with `operation` in place of the transaction's own.
+void write_signed_fields(Writer& writer, const Transaction& transaction, const Operation& operation) {
+  write_transaction_prefix(writer, transaction);
+  write_operation(writer, operation, transaction.format);
+  write_transaction_signer(writer, transaction);
 }
 
-/// Returns nothing for a kind that fits in padded_transaction_size.
-std::optional<Hash> hash_large_operation(const Operation& operation) {
-  return visit_operation(
-      operation, [](const ChangeMembership& kind) { return std::optional(hash_values(change_domain, *kind.change)); },
-      [](const OneOf<AtomicTransfer, Redeem, ChangeRegistry> auto& kind) {
-        return std::optional(hash_values(operation_domain, kind));
-      },
-      [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, Issue, SetFrozen> auto&) {
-        return std::optional<Hash>();
-      });
+/// Writes what each signature of a format 2 transaction covers.
+void write_unsigned_transaction(Writer& writer, const Transaction& transaction) {
+  const std::span<const Cosignature> existing = get_cosignatures(transaction.operation);
+  if (existing.empty()) return write_signed_fields(writer, transaction, transaction.operation);
+  std::vector<Cosignature> cosignatures(existing.begin(), existing.end());
+  for (Cosignature& cosignature : cosignatures) cosignature.signature = {};
+  write_signed_fields(writer, transaction, replace_cosignatures(transaction.operation, cosignatures));
+}
+
+Hash compute_format_2_message(const Transaction& transaction, const Hash& chain_id, AccountId signer) {
+  Writer writer;
+  writer.write(chain_id);
+  writer.write(signer);
+  write_unsigned_transaction(writer, transaction);
+  return hash_bytes(format_2_signature_domain, writer.get_bytes());
+}
+
+Hash compute_signed_digest(const Transaction& transaction, const Hash& chain_id) {
+  if (transaction.format == TransactionFormat::version_2) {
+    return compute_format_2_message(transaction, chain_id, transaction.sender);
+  }
+  Writer writer;
+  writer.write(chain_id);
+  write_signed_fields(writer, transaction, transaction.operation);
+  return hash_bytes(signature_domain, writer.get_bytes());
+}
+
+/// Unlike compute_signed_message(), it never gives a format 1 cosignature the message of the sender.
+Hash compute_cosignature_message(const Transaction& transaction, const Hash& chain_id, AccountId account_id) {
+  if (transaction.format == TransactionFormat::version_2) {
+    return compute_format_2_message(transaction, chain_id, account_id);
+  }
+  return compute_cosigner_message(compute_cosigned_digest(transaction, chain_id), account_id);
+}
+
+/// Returns nothing for a kind whose fields are hashed in place, within padded_transaction_size.
+std::optional<Hash> hash_large_operation(const Operation& operation, TransactionFormat format) {
+  if (std::holds_alternative<Transfer>(operation)) return std::nullopt;
+  if (format == TransactionFormat::version_1) {
+    if (const auto* kind = find_kind<ChangeMembership>(operation)) return hash_values(change_domain, *kind->change);
+    if (find_kind<AtomicTransfer>(operation) == nullptr && find_kind<Redeem>(operation) == nullptr &&
+        find_kind<ChangeRegistry>(operation) == nullptr) {
+      return std::nullopt;
+    }
+  }
+  Writer writer;
+  write_operation_fields(writer, operation, format);
+  return hash_bytes(operation_domain, writer.get_bytes());
 }
 
 void write_padded_transaction(Writer& writer, const Transaction& transaction) {
   static constexpr std::array<uint8_t, padded_transaction_size> padding{};
   const size_t start_offset = writer.get_bytes().size();
-  if (const std::optional<Hash> operation_hash = hash_large_operation(transaction.operation)) {
-    writer.write(AbbreviatedTransaction{transaction.sender, transaction.nonce, transaction.expiry_height,
-                                        static_cast<uint8_t>(transaction.operation.index()), *operation_hash,
-                                        transaction.public_key, transaction.signature});
+  if (const std::optional<Hash> operation_hash = hash_large_operation(transaction.operation, transaction.format)) {
+    write_transaction_prefix(writer, transaction);
+    writer.write(static_cast<uint8_t>(transaction.operation.index()));
+    writer.write(*operation_hash);
+    write_transaction_signer(writer, transaction);
+    writer.write(transaction.signature);
   } else {
     writer.write(transaction);
   }
@@ -73,19 +106,43 @@ uint64_t sum_weights(std::span<const Transaction> transactions) {
 }
 
 Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id) {
-  return hash_values(cosignature_domain, chain_id, transaction.sender, transaction.nonce, transaction.expiry_height,
-                     replace_cosignatures(transaction.operation, {}));
+  Writer writer;
+  writer.write(chain_id);
+  if (transaction.format == TransactionFormat::version_2) {
+    write_unsigned_transaction(writer, transaction);
+  } else {
+    write_transaction_prefix(writer, transaction);
+    write_operation(writer, replace_cosignatures(transaction.operation, {}), transaction.format);
+  }
+  return hash_bytes(cosignature_domain, writer.get_bytes());
+}
+
+Hash compute_signed_message(const Transaction& transaction, const Hash& chain_id, AccountId signer) {
+  if (transaction.format == TransactionFormat::version_1) {
+    return signer == transaction.sender ? compute_signed_digest(transaction, chain_id)
+                                        : compute_cosignature_message(transaction, chain_id, signer);
+  }
+  return compute_format_2_message(transaction, chain_id, signer);
+}
+
+void set_cosignature(Transaction& transaction, const Cosignature& cosignature) {
+  if (transaction.format == TransactionFormat::version_1 && find_kind<Issue>(transaction.operation) != nullptr) return;
+  const std::span<const Cosignature> existing = get_cosignatures(transaction.operation);
+  std::vector<Cosignature> cosignatures(existing.begin(), existing.end());
+  std::erase_if(cosignatures, [&](const Cosignature& entry) { return entry.account_id == cosignature.account_id; });
+  cosignatures.push_back(cosignature);
+  std::ranges::sort(cosignatures, {}, &Cosignature::account_id);
+  transaction.operation = replace_cosignatures(transaction.operation, cosignatures);
 }
 
 void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountId account_id, const SigningKey& key) {
-  const std::span<const Cosignature> existing = get_cosignatures(transaction.operation);
-  std::vector<Cosignature> cosignatures(existing.begin(), existing.end());
-  std::erase_if(cosignatures, [&](const Cosignature& cosignature) { return cosignature.account_id == account_id; });
-  cosignatures.push_back(
-      {account_id, key.get_public_key(),
-       key.sign(compute_cosigner_message(compute_cosigned_digest(transaction, chain_id), account_id).bytes)});
-  std::ranges::sort(cosignatures, {}, &Cosignature::account_id);
-  transaction.operation = replace_cosignatures(transaction.operation, cosignatures);
+  Cosignature cosignature{.account_id = account_id, .public_key = key.get_public_key()};
+  for (const Cosignature& existing : get_cosignatures(transaction.operation)) {
+    if (existing.account_id == account_id) cosignature.payment = existing.payment;
+  }
+  set_cosignature(transaction, cosignature);
+  cosignature.signature = key.sign(compute_cosignature_message(transaction, chain_id, account_id).bytes);
+  set_cosignature(transaction, cosignature);
 }
 
 void sign_transaction(Transaction& transaction, const Hash& chain_id, const SigningKey& key) {
@@ -125,11 +182,9 @@ std::vector<uint32_t> find_invalid_signatures(std::span<const Transaction> trans
   for (uint32_t index = 0; index < transactions.size(); ++index) {
     const Transaction& transaction = transactions[index];
     digests.push_back({transaction.public_key, compute_signed_digest(transaction, chain_id), transaction.signature});
-    if (const std::span<const Cosignature> cosignatures = get_cosignatures(transaction.operation);
-        !cosignatures.empty()) {
-      const Hash digest = compute_cosigned_digest(transaction, chain_id);
-      for (const Cosignature& entry : cosignatures)
-        digests.push_back({entry.public_key, compute_cosigner_message(digest, entry.account_id), entry.signature});
+    for (const Cosignature& entry : get_cosignatures(transaction.operation)) {
+      digests.push_back(
+          {entry.public_key, compute_cosignature_message(transaction, chain_id, entry.account_id), entry.signature});
     }
     transaction_indexes.resize(digests.size(), index);
   }

@@ -4,8 +4,14 @@
 
 namespace proofledger {
 
+enum class TransactionFormat : uint8_t { version_1, version_2 };
+constexpr TransactionFormat get_last_enumerator(TransactionFormat) {
+  return TransactionFormat::version_2;
+}
+
 struct Transaction {
   AccountId sender = 0;
+  /// no_nonce if the transaction has a `payment`.
   Nonce nonce = 0;
   /// The highest block that may execute the transaction.
   Height expiry_height = 0;
@@ -13,7 +19,16 @@ struct Transaction {
   /// The signature check needs no state; execution compares this key with the account's.
   PublicKey public_key;
   Signature signature;
+  /// Format 1 has none of the later fields.
+  TransactionFormat format = TransactionFormat::version_1;
+  /// The attempt that the transaction uses instead of a nonce.
+  std::optional<PaymentAttempt> payment;
+  uint64_t generation = 0;
+  /// The latest block timestamp that may execute the transaction, or 0 for any.
+  uint64_t expiry_time_ms = 0;
 
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
   bool operator==(const Transaction&) const = default;
 };
 
@@ -36,12 +51,19 @@ inline const MembershipChange* find_membership_change(const Transaction& transac
 
 uint64_t sum_weights(std::span<const Transaction> transactions);
 
-/// Returns the digest that each cosigner signs with its account id. It covers all fields but keys and signatures.
+/// Returns the digest that identifies a draft. It covers all fields but signatures, and in format 1 no key either.
 Hash compute_cosigned_digest(const Transaction& transaction, const Hash& chain_id);
-/// Adds or replaces the cosignature of `account_id`. Cosigners sign in any order, and the sender last.
+/// Returns the Ed25519 message of the sender or a cosigner.
+Hash compute_signed_message(const Transaction& transaction, const Hash& chain_id, AccountId signer);
+/// Adds or replaces the cosignature of cosignature.account_id, and keeps the list ascending. It does nothing if the
+/// kind has no cosignatures in the transaction's format.
+void set_cosignature(Transaction& transaction, const Cosignature& cosignature);
+/// Signs for `account_id`, whose cosignature keeps its payment or is added. In format 1 the sender signs last. In
+/// format 2 the order is free, but every signer's public key and payment must be set before the first signs.
 void cosign_transaction(Transaction& transaction, const Hash& chain_id, AccountId account_id, const SigningKey& key);
 
-/// Sets public_key and signature. The signature covers the chain id and all other fields, cosignatures included.
+/// Sets public_key and signature. The signature covers the chain id and all other fields, except for the cosigners'
+/// signatures in format 2.
 void sign_transaction(Transaction& transaction, const Hash& chain_id, const SigningKey& key);
 /// The same with SigningKey::sign_randomized(), so the signer can tell its transaction from another with equal fields.
 void sign_transaction_randomized(Transaction& transaction, const Hash& chain_id, const SigningKey& key);

@@ -22,6 +22,7 @@ bool has_required_cosigners(const Transaction& transaction) {
 
 bool has_valid_fields(const Transaction& transaction, const TransitionContext& context, const AccountRecord& sender,
                       const NonceTable& nonce_table) {
+  if (transaction.format != TransactionFormat::version_1) return false;
   const NonceRange range = get_nonce_range(transaction);
   if (range.last < range.first || range.last > nonce_max || !has_valid_amounts(transaction)) return false;
   return visit_operation(
@@ -31,6 +32,7 @@ bool has_valid_fields(const Transaction& transaction, const TransitionContext& c
                salting.last_account < context.account_count;
       },
       [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && has_required_cosigners(transaction); },
+      [](const IdMaintenance auto&) { return false; }, [](const StartGeneration&) { return false; },
       [&](const Redeem&) { return has_required_cosigners(transaction); },
       [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, Issue, SetFrozen, ChangeRegistry> auto&) {
         return true;
@@ -147,7 +149,9 @@ Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionConte
 
 bool reads_registry(const Operation& operation) {
   return visit_operation(
-      operation, [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry> auto&) { return true; },
+      operation,
+      [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry, StartGeneration> auto&) { return true; },
+      [](const IdMaintenance auto&) { return false; },
       [](const OneOf<Transfer, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer> auto&) {
         return false;
       });
@@ -172,7 +176,8 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       [&](const ChangeMembership& operation) { return check_membership_change(*operation.change, context); },
       [&](const ChangeRegistry& change) { return check_registry_change(change, context, state); },
       [](const OneOf<Transfer, OpenAccount, RotateKey, CancelNonces, SaltAccounts, AtomicTransfer, Issue, Redeem,
-                     SetFrozen> auto&) { return std::optional<SkipReason>(); });
+                     SetFrozen, StartGeneration> auto&) { return std::optional<SkipReason>(); },
+      [](const IdMaintenance auto&) { return std::optional<SkipReason>(); });
 }
 
 [[gnu::flatten]] ExecutionResult evaluate_transaction(const Transaction& transaction, const TransitionContext& context,
@@ -184,7 +189,10 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
       [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context); },
-      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts> auto&) { return Outcome::applied; });
+      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, StartGeneration> auto&) {
+        return Outcome::applied;
+      },
+      [](const IdMaintenance auto&) { return Outcome::applied; });
 }
 
 uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id) {

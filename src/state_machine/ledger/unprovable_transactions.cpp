@@ -11,7 +11,8 @@ bool assigns_unusable_key(const Operation& operation) {
       operation, [](const OpenAccount& opening) { return !is_valid_public_key(opening.owner_key); },
       [](const RotateKey& rotation) { return !is_valid_public_key(rotation.new_key); },
       [](const OneOf<Transfer, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer, Issue, Redeem, SetFrozen,
-                     ChangeRegistry> auto&) { return false; });
+                     ChangeRegistry, StartGeneration> auto&) { return false; },
+      [](const IdMaintenance auto&) { return false; });
 }
 
 std::vector<uint32_t> find_unprovable_transactions(std::span<const Transaction> transactions, const Hash& chain_id) {

@@ -35,7 +35,7 @@ Transaction TransferSigner::make_transfer(const PlannedTransfer& transfer, uint6
 }
 
 void TransferSigner::convert_to_exchange(Transaction& transfer) {
-  const auto [recipient, amount, reference] = std::get<Transfer>(transfer.operation);
+  const auto [recipient, amount, reference, currency] = std::get<Transfer>(transfer.operation);
   const AccountId sender = transfer.sender;
   transfer.operation = AtomicTransfer{
       {{sender, provider_wallet, amount}, {provider_wallet, recipient, amount}, {sender, fee_wallet, 1}}, reference};

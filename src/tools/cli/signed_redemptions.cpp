@@ -5,6 +5,7 @@
 #include "base/hex.hpp"
 #include "files/directory_lock.hpp"
 #include "files/text_file.hpp"
+#include "ledger/transaction_format.hpp"
 #include "net/host.hpp"
 #include "wallet/deal_nonce.hpp"
 
@@ -43,8 +44,11 @@ Status record_signed_redemption(const ConnectionOptions& options, const WalletCo
   PROOFLEDGER_RETURN_IF_ERROR(directory);
   get_native_file_system().create_directories(*directory);
   const DirectoryLock lock(*directory);
-  const fs::path path = *directory / format_hex(hash_values(HashDomain("proofledger signed redemption"), chain_id,
-                                                            normalize_deal(transaction.operation)));
+  Writer writer;
+  writer.write(chain_id);
+  write_operation(writer, normalize_deal(transaction.operation), TransactionFormat::version_1);
+  const fs::path path =
+      *directory / format_hex(hash_bytes(HashDomain("proofledger signed redemption"), writer.get_bytes()));
   // One line for each signature, with its issuer and nonce.
   const Result<std::string> text = fs::exists(path) ? read_text_file(path) : std::string();
   PROOFLEDGER_RETURN_IF_ERROR(text);
