@@ -13,14 +13,20 @@ import signal
 import sys
 import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/cluster"))
-harness = importlib.import_module("harness")
-failure_case = importlib.import_module("failure_case")
-membership_case = importlib.import_module("membership_case")
-degradation_scenarios = importlib.import_module("degradation_scenarios")
+harness: Any = importlib.import_module("harness")
+failure_case: Any = importlib.import_module("failure_case")
+degradation_scenarios: Any = importlib.import_module("degradation_scenarios")
+MembershipTestCase: Any = importlib.import_module("membership_case").MembershipTestCase
+FailureTestCase: Any = failure_case.FailureTestCase
+RollingRestartTest: Any = importlib.import_module("test_rolling_restart").RollingRestartTest
+
+StatusFetcher = Callable[[], Any]
 
 FULL_SCALE = failure_case.Scale(
     wallet_count=1_000_000, validator_count=32, link_profile="home", rate=20_000, load_seconds=15,
@@ -36,10 +42,10 @@ TARGETS = {"MembershipGapTest": FAULT_TARGETS, "DegradationTest": FAULT_TARGETS 
            "RelayFaultTest": {"producer_connections": (0, 64), "producer_mbit_per_second": (0, 20)}}
 
 
-class MembershipGapTest(membership_case.MembershipTestCase):
+class MembershipGapTest(MembershipTestCase):
     """Measures membership changes under load; test_membership.py checks their effects."""
 
-    def measure_change(self, apply_change):
+    def measure_change(self, apply_change: Callable[[], object]) -> None:
         self.start_cluster()
         self.start_load(self.scale.rate, self.scale.load_seconds)
         apply_change()
@@ -47,7 +53,7 @@ class MembershipGapTest(membership_case.MembershipTestCase):
         self.finish_load()
         self.assert_audit_passes(self.cluster)
 
-    def kill_leader_during_change(self, wait_for_boundary):
+    def kill_leader_during_change(self, wait_for_boundary: Callable[[StatusFetcher], None]) -> None:
         leader = self.cluster.wait_for_leader()
         submission = self.start_submission(self.create_signed_change(remove="validator-1"))
         wait_for_boundary(lambda: self.cluster.fetch_node_status(leader))
@@ -55,23 +61,23 @@ class MembershipGapTest(membership_case.MembershipTestCase):
         self.cluster.send_signal(leader, signal.SIGKILL)
         submission.wait_for_json()
 
-    def test_nothing_changes(self):
+    def test_nothing_changes(self) -> None:
         self.measure_change(lambda: None)
 
-    def test_validator_joins(self):
+    def test_validator_joins(self) -> None:
         self.measure_change(lambda: self.add_node("validator"))
 
-    def test_relay_leaves(self):
+    def test_relay_leaves(self) -> None:
         self.measure_change(lambda: self.remove_node("validator-0"))
 
-    def test_leader_leaves(self):
+    def test_leader_leaves(self) -> None:
         self.measure_change(lambda: self.remove_node(self.cluster.wait_for_leader()))
 
-    def test_prover_is_replaced(self):
+    def test_prover_is_replaced(self) -> None:
         self.measure_change(lambda: (self.add_node("prover"), self.remove_node("prover-0")))
 
-    def test_leader_dies_before_handover(self):
-        def wait_for_last_block(fetch_status):
+    def test_leader_dies_before_handover(self) -> None:
+        def wait_for_last_block(fetch_status: StatusFetcher) -> None:
             """Under load, ordering pauses for two block intervals only after the last block of an epoch."""
             height, change_time = 0, time.monotonic()
             while (status := fetch_status())["epoch"] == 0:
@@ -83,18 +89,18 @@ class MembershipGapTest(membership_case.MembershipTestCase):
 
         self.measure_change(lambda: self.kill_leader_during_change(wait_for_last_block))
 
-    def test_leader_dies_after_handover(self):
-        def wait_for_new_epoch(fetch_status):
+    def test_leader_dies_after_handover(self) -> None:
+        def wait_for_new_epoch(fetch_status: StatusFetcher) -> None:
             while fetch_status()["epoch"] == 0:
                 time.sleep(0.002)
 
         self.measure_change(lambda: self.kill_leader_during_change(wait_for_new_epoch))
 
 
-class OutageTest(failure_case.FailureTestCase):
+class OutageTest(FailureTestCase):
     """Measures the clients' retries while the backlog of an outage drains."""
 
-    def test_all_producers_are_killed(self):
+    def test_all_producers_are_killed(self) -> None:
         outage_seconds = 10
         # The lanes must be as small against the backlog as they are at full size.
         self.start_cluster(settings=[f"producer.unproven_transfers_max={2 * self.scale.rate}"])
@@ -108,17 +114,17 @@ class OutageTest(failure_case.FailureTestCase):
         self.assert_audit_passes(self.cluster)
 
 
-class RestartTest(importlib.import_module("test_rolling_restart").RollingRestartTest):
+class RestartTest(RollingRestartTest):
     """Adds the baseline of the graceful restarts."""
 
     # It has no figures.
     test_stop_ends_while_validators_are_paused = None
 
-    def test_killing_restarts(self):
+    def test_killing_restarts(self) -> None:
         self.restart_all_nodes(is_graceful=False)
 
 
-def list_scenarios():
+def list_scenarios() -> dict[str, tuple[Any, str]]:
     classes = [degradation_scenarios.LeaderDegradationTest, degradation_scenarios.FollowerDegradationTest,
                MembershipGapTest, OutageTest, RestartTest,
                importlib.import_module("test_withholding").WithholdingTest,
@@ -128,7 +134,7 @@ def list_scenarios():
             for test_class in classes for name in unittest.defaultTestLoader.getTestCaseNames(test_class)}
 
 
-def run_scenario(name, scenario):
+def run_scenario(name: str, scenario: Any) -> bool:
     result = unittest.TestResult()
     scenario.run(result)
     for _, traceback in result.failures + result.errors:
@@ -143,7 +149,7 @@ def run_scenario(name, scenario):
     return is_ok
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("patterns", nargs="*", default=[""], help="run the scenarios whose name contains one of these")
     parser.add_argument("--list", action="store_true", help="print the names of the scenarios")
@@ -155,7 +161,7 @@ def parse_options():
     return parser.parse_args()
 
 
-def main():
+def main() -> None:
     options = parse_options()
     scenarios = {name: scenario for name, scenario in list_scenarios().items()
                  if any(pattern in name for pattern in options.patterns)}
@@ -165,7 +171,7 @@ def main():
         print("\n".join(scenarios))
         return
     sizes = {name: value for name, value in vars(options).items() if hasattr(FULL_SCALE, name)}
-    failure_case.FailureTestCase.scale = failure_case.Scale(**sizes, settings=tuple(options.set))
+    FailureTestCase.scale = failure_case.Scale(**sizes, settings=tuple(options.set))
     harness.TIMEOUT_SECONDS = 900
     results = [run_scenario(name, test_class(method_name))
                for name, (test_class, method_name) in scenarios.items() for _ in range(options.repeats)]

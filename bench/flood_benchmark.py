@@ -21,18 +21,18 @@ FLOOD_MARGIN_SECONDS = 3
 BULK_ROW_COUNT = 1000
 
 
-def read_thread_cpu_seconds(pid: int) -> Counter[str]:
-    seconds: Counter[str] = Counter()
+def read_thread_cpu_ticks(pid: int) -> Counter[str]:
+    tick_counts: Counter[str] = Counter()
     for task in Path(f"/proc/{pid}/task").iterdir():
         name = "protocol" if task.name == str(pid) else (task / "comm").read_text().strip()
         ticks = (task / "stat").read_text().rpartition(")")[2].split()[11:13]
-        seconds[name] += sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
-    return seconds
+        tick_counts[name] += sum(map(int, ticks))
+    return tick_counts
 
 
 def count_signature_checks(producer: JsonObject) -> int:
     with urlopen(producer["url"] + "/v1/status") as response:
-        return json.load(response)["ingress_signature_checks_total"]
+        return int(json.load(response)["ingress_signature_checks_total"])
 
 
 def run_flood(options: argparse.Namespace, client_options: list[object], url: str, protocol: str) -> JsonObject:
@@ -42,13 +42,15 @@ def run_flood(options: argparse.Namespace, client_options: list[object], url: st
                  "--seconds", options.seconds + FLOOD_MARGIN_SECONDS]
     if protocol != "binary":
         arguments += ["--https", url.removeprefix("http://"), "--rows", BULK_ROW_COUNT if protocol == "bulk" else 1]
-    return json.loads(subprocess.run(list(map(str, arguments)), stdout=subprocess.PIPE, check=False).stdout)
+    result = subprocess.run(list(map(str, arguments)), stdout=subprocess.PIPE, check=False)
+    report: JsonObject = json.loads(result.stdout)
+    return report
 
 
 def measure_run(options: argparse.Namespace, cluster: Path, token_file: Path, protocol: str) -> JsonObject:
     producer = json.loads((cluster / "cluster.json").read_text())["nodes"][0]
     client_options = ["--cluster", cluster, "--token-file", token_file]
-    initial_cpu_seconds = read_thread_cpu_seconds(producer["pid"])
+    initial_cpu_ticks = read_thread_cpu_ticks(producer["pid"])
     initial_check_count = count_signature_checks(producer)
     start_time = time.monotonic()
     with ThreadPoolExecutor() as pool:
@@ -56,12 +58,12 @@ def measure_run(options: argparse.Namespace, cluster: Path, token_file: Path, pr
         report = run_command("bench", *client_options, "--rate", options.rate, "--seconds", options.seconds,
                              "--failure-domain", 0)
     elapsed_seconds = time.monotonic() - start_time
-    cpu_seconds = read_thread_cpu_seconds(producer["pid"]) - initial_cpu_seconds
+    cpu_ticks = read_thread_cpu_ticks(producer["pid"]) - initial_cpu_ticks
     return {"protocol": protocol, "flood": flood.result(),
             **{name: report[name] for name in ("finalized", "unresolved", "latency_ms", "refusals", "resends")},
             "signature_checks": count_signature_checks(producer) - initial_check_count,
-            "producer_cores": {name: round(seconds / elapsed_seconds, 2)
-                               for name, seconds in cpu_seconds.most_common(6)},
+            "producer_cores": {name: round(tick_count / os.sysconf("SC_CLK_TCK") / elapsed_seconds, 2)
+                               for name, tick_count in cpu_ticks.most_common(6)},
             "load_average": round(os.getloadavg()[0], 1)}
 
 

@@ -12,6 +12,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -61,7 +62,7 @@ def select_victims(cluster: Path, victims: str) -> list[JsonObject]:
         statuses = [status for status in executor.map(fetch_status, producers) if status.get("leader")]
     if not statuses:
         raise ValueError("no producer reports a leader")
-    leader_index = [node["name"] for node in producers].index(max(statuses, key=lambda entry: entry["view"])["leader"])
+    leader_index = [node["name"] for node in producers].index(max(statuses, key=itemgetter("view"))["leader"])
     victim_index = (leader_index + (0 if victims.startswith("leader") else 2)) % len(producers)
     names = list_domain(cluster, victim_index) if victims.endswith("domain") else [f"producer-{victim_index}"]
     return [node for node in list_local_nodes(cluster, None) if node["name"] in names]

@@ -4,6 +4,7 @@
 import argparse
 import json
 import math
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +33,7 @@ def plot_throughput(axes: Any, report: JsonObject, group_size: int) -> None:
 
 
 def plot_latency(figure: Figure, reports: list[JsonObject]) -> None:
-    reports = sorted(reports, key=lambda report: report["rate"])
+    reports = sorted(reports, key=itemgetter("rate"))
     axes = figure.subplots()
     for name in ("p50", "p99", "p999"):
         latencies = replace_nulls([report["latency_ms"][name] for report in reports])

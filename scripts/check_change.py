@@ -20,9 +20,10 @@ JOB_COUNT = int(os.environ["JOBS"])
 STEP_KINDS = ["lint", "build", "test", "cluster", "tidy"]
 # The inputs of the stages of test.sh that Ninja does not know, as (kind of step, patterns) by stage.
 QUICK_STAGES = {
-    "scripts": ("lint", ["*.py", "*.sh", ".ci/*", "packaging/*.in"]),
+    "scripts": ("lint", ["*.py", "*.sh", ".ci/*", "packaging/*.in", "mypy.ini"]),
     "links": ("lint", ["*"]),
-    "sdk": ("test", ["sdk/*", "src/full_node/explorer/page/*", "docs/openapi.yaml", "docs/test-vectors.json"]),
+    "sdk": ("test", ["sdk/*", "src/*/explorer/page/*", "src/*/explorer/*js*",
+                     "docs/openapi.yaml", "docs/test-vectors.json"]),
     "checker": ("test", ["checker/*", "docs/test-vectors.json"]),
 }
 DEPENDENT_STAGES = {

@@ -15,10 +15,15 @@ case "${1:-}" in
     npm --prefix checker run --silent format
     npm --prefix sdk run --silent format
     ;;
-  checker | sdk) npm --prefix "$1" run --silent lint ;;
+  checker) npm --prefix checker run --silent lint ;;
+  sdk)
+    npm --prefix sdk run --silent lint
+    env --chdir=src/full_node/explorer "$PWD/sdk/node_modules/.bin/eslint" page
+    ;;
   scripts)
     shellcheck --external-sources --source-path=SCRIPTDIR .ci/run scripts/*.sh spec/*.sh packaging/{postinst,prerm,postrm}.in
     flake8 --max-line-length 120 scripts "${source_directories[@]}"
+    mypy
     ;;
   links) scripts/check_links.py ;;
   tidy)

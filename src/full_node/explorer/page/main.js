@@ -87,14 +87,16 @@ document.addEventListener("submit", (event) => {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
   if (!lookups.has(form.name)) return;
-  const route = formatRoute([form.name, ...[...new FormData(form).values()].map((value) => String(value).trim())]);
+  const values = /** @type {string[]} */ ([...new FormData(form).values()]);
+  const route = formatRoute([form.name, ...values.map((value) => value.trim())]);
   if (route === location.hash) void renderRoute();
   else location.hash = route;
 });
 
 tokenForm.addEventListener("submit", () => {
   try {
-    setToken(String(new FormData(tokenForm).get("token")).trim());
+    const token = /** @type {string} */ (new FormData(tokenForm).get("token"));
+    setToken(token.trim());
     tokenForm.reset();
     void renderRoute();
   } catch (error) {
@@ -102,6 +104,6 @@ tokenForm.addEventListener("submit", () => {
   }
 });
 
-window.addEventListener("hashchange", renderRoute);
+window.addEventListener("hashchange", () => void renderRoute());
 void renderRoute();
 void runDashboard();
