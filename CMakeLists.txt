@@ -10,7 +10,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # The client library and the modules that it links. Another project that includes this one gets only these.
-set(client_modules base crypto runtime chain proof storage membership net files ledger ordering api client)
+set(client_modules base crypto runtime chain proof storage membership net files ids ledger ordering api client)
 
 # Adds the modules ARGN of src/<group>, and appends the directories of the client modules to client_module_directories.
 function(add_module_group group)
@@ -29,7 +29,7 @@ endfunction()
 set(client_module_directories "")
 add_module_group(foundations base crypto runtime)
 add_module_group(light_node chain proof storage membership overlay consensus net files node validator)
-add_module_group(state_machine ledger ordering execution api)
+add_module_group(state_machine ids ledger ordering execution api)
 add_module_group(full_node history availability recovery backup prover proving
   access sessions queries admission ingress http_api diagnosis explorer producer)
 add_module_group(clients client csv wallet payout)

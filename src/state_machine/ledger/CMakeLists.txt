@@ -1,1 +1,1 @@
-add_module(ledger proofledger_proof)
+add_module(ledger proofledger_proof proofledger_ids)

@@ -3,13 +3,12 @@
 // The ids that wallets derive from idempotency keys. docs/formats.md has the derivation.
 
 #include "chain/outcome.hpp"
+#include "ids/id_entry.hpp"
 
 namespace proofledger {
 
 /// A time prefix (4 bytes, big-endian), a digest (20) and a number (4, little-endian).
 using PaymentId = FixedBytes<28, struct PaymentIdTag>;
-/// Locates the entry that has the states of 64 consecutive numbers in one attempt.
-using IdSlot = FixedBytes<24, struct IdSlotTag>;
 
 /// The size of the time prefix and the digest, which the keys of one series share.
 inline constexpr size_t payment_id_stem_size = 24;

@@ -1,0 +1,1 @@
+add_module(ids proofledger_chain proofledger_runtime)

@@ -1,0 +1,114 @@
+#pragma once
+
+// The entries of an account's id trie, and the trie's hashes. docs/formats.md specifies both.
+
+#include "crypto/hash.hpp"
+
+namespace proofledger {
+
+/// Locates the entry that has the states of 64 consecutive numbers in one attempt.
+using IdSlot = FixedBytes<24, struct IdSlotTag>;
+
+inline constexpr uint32_t slot_bit_count = 8 * sizeof(IdSlot);
+/// A subtree with more entries is a branch.
+inline constexpr size_t id_leaf_entry_count_max = 8;
+
+/// Only `unused` changes.
+enum class AttemptState : uint8_t { unused, applied, failed, cancelled };
+constexpr AttemptState get_last_enumerator(AttemptState /*state*/) {
+  return AttemptState::cancelled;
+}
+
+/// 64 states of two bits. Each `index` is below 64.
+struct AttemptStates {
+  std::array<uint64_t, 2> words{};
+
+  AttemptState get_state(uint32_t index) const {
+    return static_cast<AttemptState>((words[index / 32] >> (index % 32 * 2)) & 3);
+  }
+  void set_state(uint32_t index, AttemptState state) {
+    uint64_t& word = words[index / 32];
+    word = (word & ~(uint64_t{3} << (index % 32 * 2))) | (uint64_t{static_cast<uint8_t>(state)} << (index % 32 * 2));
+  }
+  /// A state that both objects use must be equal in both.
+  void add_states(const AttemptStates& other) { words = {words[0] | other.words[0], words[1] | other.words[1]}; }
+  bool is_unused() const { return (words[0] | words[1]) == 0; }
+
+  bool operator==(const AttemptStates&) const = default;
+};
+
+/// Its memory is its encoding. In a trie, at least one state is used.
+struct IdEntry {
+  IdSlot slot;
+  AttemptStates states;
+
+  bool operator==(const IdEntry&) const = default;
+};
+static_assert(sizeof(IdEntry) == 40);
+
+/// Ascending by slot, without duplicates.
+using IdEntries = std::vector<IdEntry>;
+using IdEntrySpan = std::span<const IdEntry>;
+
+/// Bit 0 is the most significant bit of the first byte.
+inline bool get_slot_bit(const IdSlot& slot, uint32_t bit_index) {
+  return ((slot.bytes[bit_index / 8] >> (7 - bit_index % 8)) & 1) != 0;
+}
+
+/// The first `length` bits of a slot. The other bits of `bits` are zero.
+struct IdPrefix {
+  IdSlot bits;
+  uint8_t length = 0;
+
+  static IdPrefix from_slot(const IdSlot& slot, uint32_t length = slot_bit_count);
+  /// Returns the longest prefix of this one that `slot` matches.
+  IdPrefix truncate_to_match(const IdSlot& slot) const;
+  bool matches(const IdSlot& slot) const { return truncate_to_match(slot).length == length; }
+  /// Returns the prefix of the slots in one child of a branch with this prefix.
+  IdPrefix append_bit(bool bit) const;
+  bool starts_with(const IdPrefix& other) const { return length >= other.length && other.matches(bits); }
+  bool is_valid() const { return length <= slot_bit_count && *this == from_slot(bits, length); }
+
+  bool operator==(const IdPrefix&) const = default;
+};
+
+/// `entries` must not be empty.
+IdPrefix compute_common_prefix(IdEntrySpan entries);
+
+inline IdSlot get_slot(const IdSlot& slot) {
+  return slot;
+}
+inline IdSlot get_slot(const IdEntry& entry) {
+  return entry.slot;
+}
+
+/// Returns those of the ascending slots or entries that match `prefix`.
+template <typename Element>
+std::span<const Element> select_by_prefix(std::span<const Element> elements, const IdPrefix& prefix) {
+  const auto begin =
+      std::ranges::partition_point(elements, [&](const Element& element) { return get_slot(element) < prefix.bits; });
+  return {begin, std::partition_point(begin, elements.end(),
+                                      [&](const Element& element) { return prefix.matches(get_slot(element)); })};
+}
+
+/// Returns the entries of the two children of a branch with `prefix`, which all `entries` must match.
+std::array<IdEntrySpan, 2> split_entries(IdEntrySpan entries, const IdPrefix& prefix);
+
+/// Returns true if the slots ascend strictly and each entry has a used state.
+bool are_valid_entries(IdEntrySpan entries);
+
+/// Returns unused states if `entries` lack `slot`.
+AttemptStates find_states(IdEntrySpan entries, const IdSlot& slot);
+
+/// Returns the union of the used states. A state that both arguments use must be equal in both.
+IdEntries merge_entries(IdEntrySpan left, IdEntrySpan right);
+
+/// Sorts `entries`, and merges those with equal slots.
+IdEntries normalize_entries(std::vector<IdEntry> entries);
+
+Hash hash_id_branch(const IdPrefix& prefix, const Hash& left_hash, const Hash& right_hash);
+
+/// Returns the root of the trie of `entries`, which must not be empty.
+Hash hash_id_subtree(IdEntrySpan entries);
+
+}  // namespace proofledger

@@ -1,0 +1,1 @@
+add_module_tests(ids proofledger_ids)
