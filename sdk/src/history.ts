@@ -321,7 +321,10 @@ function matchesOutcome(entry: OutcomeEntry, outcome: FinalOutcome): boolean {
 
 function involvesAccount({ transaction, outcome, openedAccount }: FinalOutcome, account?: number): boolean {
   const ledgerOutcome = outcome === "cancelled" ? "applied" : outcome;
-  return account === undefined || listStatementAccounts(transaction, ledgerOutcome, openedAccount).includes(account);
+  return (
+    account === undefined ||
+    listStatementAccounts({ ...transaction, outcome: ledgerOutcome, opened_account: openedAccount }).includes(account)
+  );
 }
 
 function comparePositions(left: Position, right: Position): number {

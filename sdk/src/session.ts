@@ -1,6 +1,7 @@
 import { LedgerError, toError, VerificationError } from "./errors.js";
 import { type FinalityProof, hashHeader, type Header } from "./format/chain.js";
-import { getLastNonce, type NonceRange, type Transaction } from "./format/ledger.js";
+import type { NonceRange } from "./format/account.js";
+import { getRecordedNonces, type Transaction } from "./format/transaction.js";
 import { registryProofCodec } from "./format/registry.js";
 import { formatAmount } from "./format/text.js";
 import { PageLimit } from "./transport/page-limit.js";
@@ -46,7 +47,8 @@ export interface RecentAccount {
 
 export interface NonceKey {
   sender: number;
-  nonce: string;
+  /** Absent for an outcome with a payment id. */
+  nonce?: string;
 }
 
 interface ReceiptOptions {
@@ -648,8 +650,10 @@ export class Session {
 }
 
 function consumesNonce(transaction: Transaction, { sender, nonce }: NonceKey): boolean {
-  const range = { first: transaction.nonce, last: getLastNonce(transaction) };
-  return transaction.sender === sender && containsNonce(range, BigInt(nonce));
+  return (
+    transaction.sender === sender &&
+    (nonce === undefined || containsNonce(getRecordedNonces(transaction), BigInt(nonce)))
+  );
 }
 
 function containsNonce({ first, last }: NonceRange, nonce: bigint): boolean {

@@ -5,7 +5,7 @@ import { promisify } from "node:util";
 import { LedgerError } from "./errors.js";
 import { encodeValue, uint32 } from "./format/codec.js";
 import { hashBytes } from "./format/hash.js";
-import type { UnsignedTransaction } from "./format/ledger.js";
+import type { UnsignedTransaction } from "./format/transaction.js";
 import { type AccountName, parseAccountName } from "./format/text.js";
 
 /** An Ed25519 key, which may be in a hardware module or a remote service. */

@@ -1,10 +1,12 @@
 import { VerificationError } from "./errors.js";
-import { genesisCodec, type Handover, handoverCodec } from "./format/chain.js";
+import { genesisCodec, handoverCodec } from "./format/chain.js";
 import { defineList, parseFile } from "./format/codec.js";
 import { type FieldTypes, validateFields } from "./format/fields.js";
-import { accountProofCodec, receiptCodec } from "./format/ledger.js";
+import { accountProofCodec, idProofCodec } from "./format/account.js";
+import { receiptCodec } from "./format/receipt.js";
 import { registryProofCodec } from "./format/registry.js";
 import { ChainVerifier, type HandoverSource } from "./verification/chain-verifier.js";
+import { type FinalIds, verifyIdProof } from "./verification/id-proof.js";
 import { type FinalAccount, type FinalOutcome, VerifiedRecords, verifyAccountProof } from "./verification/proofs.js";
 import { type FinalRegistry, verifyRegistryProof } from "./verification/registry.js";
 
@@ -48,18 +50,24 @@ export class Verifier {
 
   /** `handovers` lead from epoch 0 to that of the proof's certificate. */
   async verifyAccountProof(proof: JsonInput, handovers: object[] = []): Promise<FinalAccount> {
-    const source = await this.#addHandovers(defineList(handoverCodec).parse(handovers, "handovers"));
+    const source = await this.#addHandovers(handovers);
     return verifyAccountProof(this.#chain, parseFile(accountProofCodec, proof, "account_proof"), source);
+  }
+
+  async verifyIdProof(proof: JsonInput, handovers: object[] = []): Promise<FinalIds> {
+    const source = await this.#addHandovers(handovers);
+    return verifyIdProof(this.#chain, parseFile(idProofCodec, proof, "id_proof"), source);
   }
 
   /** Call it before verifying an account whose currency is not in the genesis. */
   async verifyRegistryProof(proof: JsonInput, handovers: object[] = []): Promise<FinalRegistry> {
-    const source = await this.#addHandovers(defineList(handoverCodec).parse(handovers, "handovers"));
+    const source = await this.#addHandovers(handovers);
     return verifyRegistryProof(this.#chain, parseFile(registryProofCodec, proof, "registry_proof"), source);
   }
 
   /** Verifies all of them, because one that the proof does not need may show that its epoch had ended. */
-  async #addHandovers(handovers: Handover[]): Promise<HandoverSource> {
+  async #addHandovers(json: object[]): Promise<HandoverSource> {
+    const handovers = defineList(handoverCodec).parse(json, "handovers");
     const source = (firstEpoch: number) => Promise.resolve(handovers.slice(firstEpoch));
     await this.#chain.followHandovers(handovers.length, source);
     return source;

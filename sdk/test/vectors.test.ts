@@ -1,12 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { hashTransaction, transactionCodec } from "../src/format/ledger.js";
+import { encodeValue } from "../src/format/codec.js";
+import { listCosignatures } from "../src/format/operation.js";
+import { locateAttempt } from "../src/format/payment-id.js";
+import { hashTransaction, transactionCodec } from "../src/format/transaction.js";
 import {
   Client,
   createSigner,
+  derivePaymentId,
   formatAddress,
   formatAmount,
+  getCosigningMessage,
   getSigningMessage,
   LedgerError,
   parseAccountName,
@@ -30,6 +35,56 @@ test("transactions have the published signatures and hashes", async () => {
     assert.equal(Buffer.from(signer.publicKey).toString("hex"), transaction.public_key);
     assert.equal(Buffer.from(await signer.sign(message, transaction)).toString("hex"), transaction.signature);
     assert.equal(hashTransaction(transaction), vector.hash);
+  }
+});
+
+test("transactions of format 2 have the published bytes, hashes and signatures of each party", async () => {
+  for (const vector of vectors.format_2_transactions) {
+    const transaction = transactionCodec.parse(vector.transaction, "transaction");
+    assert.deepEqual(transaction, vector.transaction);
+    assert.equal(encodeValue(transactionCodec, transaction).toString("hex"), vector.bytes);
+    assert.equal(hashTransaction(transaction), vector.hash);
+    const signAs = async (accountId: number, message: Buffer) => {
+      const signer = createSigner(Buffer.from(vector.seeds[accountId] ?? "", "hex"));
+      return Buffer.from(await signer.sign(message, transaction)).toString("hex");
+    };
+    const message = getSigningMessage(vectors.chain_id, transaction);
+    assert.equal(await signAs(transaction.sender, message), transaction.signature);
+    for (const { account_id: accountId, signature } of listCosignatures(transaction.operation)) {
+      assert.equal(await signAs(accountId, getCosigningMessage(vectors.chain_id, transaction, accountId)), signature);
+    }
+  }
+});
+
+test("a transaction with a field that its format does not sign is rejected", () => {
+  const format1 = vectors.transactions[0]?.transaction ?? assert.fail();
+  const format2 = vectors.format_2_transactions[1]?.transaction ?? assert.fail();
+  for (const [transaction, expected] of [
+    [{ ...format1, operation: { ...format1.operation, currency: "USD" } }, /currency is not a field of this format/],
+    [{ ...format1, operation: { kind: "cancel_id" } }, /kind is not one of/],
+    [{ ...format1, payment: format2.payment }, /payment is not a known field/],
+    [{ ...format2, nonce: "1" }, /exactly one of nonce and payment/],
+    [{ ...format2, payment: undefined }, /exactly one of nonce and payment/],
+    [{ ...format2, operation: format1.operation }, /currency is not a string/],
+    [{ ...format2, format: 3 }, /format is not 2/],
+  ] as const) {
+    assert.throws(() => transactionCodec.parse(transaction, "transaction"), expected);
+  }
+});
+
+test("idempotency keys have the published ids and slots", () => {
+  for (const { account_id: accountId, key, id, slots } of vectors.keys) {
+    const deriveId = () => derivePaymentId(vectors.chain_id, accountId, key);
+    if (id === undefined) {
+      assert.throws(deriveId, { code: "idempotency_key_invalid" });
+      continue;
+    }
+    assert.equal(deriveId(), id, key);
+    assert.deepEqual(
+      [0, 1].map((attempt) => locateAttempt({ id, attempt }).slot),
+      slots,
+      key,
+    );
   }
 });
 

@@ -31,7 +31,12 @@ export interface Codec<Value> extends Parser<Value> {
 }
 
 export type ValueOf<Type> = Type extends Parser<infer Value> ? Value : never;
-type ValuesOf<Fields> = { [Name in keyof Fields]: ValueOf<Fields[Name]> };
+type OptionalName<Fields> = {
+  [Name in keyof Fields]: undefined extends ValueOf<Fields[Name]> ? Name : never;
+}[keyof Fields];
+type ValuesOf<Fields> = { [Name in Exclude<keyof Fields, OptionalName<Fields>>]: ValueOf<Fields[Name]> } & {
+  [Name in OptionalName<Fields>]?: ValueOf<Fields[Name]>;
+};
 
 export const uint64Max = 2n ** 64n - 1n;
 
@@ -64,6 +69,7 @@ function defineInteger(size: number): Codec<number> {
 }
 
 export const uint8 = defineInteger(1);
+export const uint16 = defineInteger(2);
 export const uint32 = defineInteger(4);
 
 /** A decimal string. A number is accepted only while it is exact. */
@@ -159,6 +165,36 @@ export function defineOptional<Value>(codec: Codec<Value>): Codec<Value | undefi
   };
 }
 
+/** Defines a field that has neither JSON nor bytes. */
+export const absent: Codec<undefined> = {
+  parse(json, path) {
+    if (json !== undefined) throw createJsonError(path, "a field of this format");
+    return undefined;
+  },
+  write: () => undefined,
+};
+
+/** Defines a field that is encoded as `defaultValue` if the JSON omits it. */
+export function defineDefaulted<Value>(codec: Codec<Value>, defaultValue: Value): Codec<Value | undefined> {
+  return {
+    ...defineOptionalParser(codec),
+    write(writer, value) {
+      codec.write(writer, value ?? defaultValue);
+    },
+  };
+}
+
+/** Defines a field whose encoding follows the constant `prefix`, which JSON does not have. */
+export function definePrefixed<Value>(prefix: readonly number[], codec: Codec<Value>): Codec<Value> {
+  return {
+    parse: (json, path) => codec.parse(json, path),
+    write(writer, value) {
+      for (const byte of prefix) uint8.write(writer, byte);
+      codec.write(writer, value);
+    },
+  };
+}
+
 /** Ignores unknown fields, so that the API can add some. For unhashed parts of responses. */
 export function defineResponse<Fields extends Record<string, Parser<unknown>>>(
   fields: Fields,
@@ -168,7 +204,10 @@ export function defineResponse<Fields extends Record<string, Parser<unknown>>>(
     parse(json, path) {
       const object = parseObject(json, path);
       const value: Record<string, unknown> = {};
-      for (const [name, field] of entries) value[name] = field.parse(object[name], `${path}.${name}`);
+      for (const [name, field] of entries) {
+        const fieldValue = field.parse(object[name], `${path}.${name}`);
+        if (fieldValue !== undefined) value[name] = fieldValue;
+      }
       return value as ValuesOf<Fields>;
     },
   };
@@ -186,7 +225,7 @@ export function defineStructure<Fields extends Record<string, Codec<unknown>>>(
       return parser.parse(json, path);
     },
     write(writer, value) {
-      for (const [name, field] of entries) field.write(writer, value[name] as unknown);
+      for (const [name, field] of entries) field.write(writer, (value as Record<string, unknown>)[name]);
     },
   };
 }

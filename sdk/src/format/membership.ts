@@ -43,11 +43,13 @@ export type Membership = ValueOf<typeof membershipCodec>;
 
 export interface SlotUpdate<Member> {
   index: number;
-  member: Member | undefined;
+  member?: Member;
 }
 
 function defineSlotUpdates<Member>(member: Codec<Member>): Codec<SlotUpdate<Member>[]> {
-  return defineList(defineStructure({ index: uint32, member: defineOptional(member) }));
+  return defineList(
+    defineStructure({ index: uint32, member: defineOptional<unknown>(member) }) as Codec<SlotUpdate<Member>>,
+  );
 }
 
 export const membershipDeltaCodec = defineStructure({

@@ -1,9 +1,11 @@
-// The registry of docs/ledger.md: currencies, supplies and roles.
+// The registry of docs/ledger.md: currencies, supplies, roles and generations.
 
+import { VerificationError } from "../errors.js";
 import { currencyCodec, finalityProofCodec } from "./chain.js";
 import {
   bytes32,
   currencyCode,
+  defineDefaulted,
   defineEnumeration,
   defineList,
   defineOptional,
@@ -26,11 +28,16 @@ const assignmentsCodec = defineList(
 );
 export type RoleAssignment = ValueOf<typeof assignmentsCodec>[number];
 
-const registryCodec = defineStructure({
-  sequence: uint64,
-  currencies: defineList(currencyCodec),
-  roles: assignmentsCodec,
-});
+const generationCodec = defineStructure({ number: uint64, lock_height: uint64, lock_header_hash: bytes32 });
+/** A declared possible loss of the blocks above `lock_height`. `number` is the view floor of its recovery. */
+export type Generation = ValueOf<typeof generationCodec>;
+
+const generationsCodec = defineList(generationCodec);
+const registryFields = { sequence: uint64, currencies: defineList(currencyCodec), roles: assignmentsCodec };
+const registryCodec = defineStructure({ ...registryFields, generations: defineDefaulted(generationsCodec, []) });
+const generationlessRegistryCodec = defineStructure(registryFields);
+/** In the encoded sequence, this bit says that the generations follow. */
+const hasGenerationsBit = 1n << 63n;
 
 export const registryChangeCodec = defineStructure({
   delta: defineStructure({
@@ -50,5 +57,9 @@ export const registryProofCodec = defineStructure({
 export type RegistryProof = ValueOf<typeof registryProofCodec>;
 
 export function hashRegistry(registry: ValueOf<typeof registryCodec>): string {
-  return hashBytes("registry", encodeValue(registryCodec, registry));
+  const sequence = BigInt(registry.sequence);
+  if (sequence >= hasGenerationsBit) throw new VerificationError("proof_invalid", "sequence is not below 2^63");
+  if (!registry.generations?.length) return hashBytes("registry", encodeValue(generationlessRegistryCodec, registry));
+  const flaggedSequence = String(sequence | hasGenerationsBit);
+  return hashBytes("registry", encodeValue(registryCodec, { ...registry, sequence: flaggedSequence }));
 }

@@ -1,43 +1,45 @@
-import type { Operation, Outcome, Transaction } from "./ledger.js";
+import { listCosignatures, listPostings, type Operation } from "./operation.js";
+import type { Outcome } from "./receipt.js";
+
+/** The fields of an outcome that determine its effects on accounts. */
+export interface OutcomeSummary {
+  sender: number;
+  operation: Operation;
+  outcome: Outcome;
+  opened_account?: number;
+}
 
 /**
  * Returns the accounts whose statements list an outcome: the sender, those that it opens or modifies other than by a
  * salt, and the cosigners. Ids may repeat.
  */
-export function listStatementAccounts(
-  { sender, operation }: Transaction,
-  outcome: Outcome,
-  openedAccount?: number,
-): number[] {
-  const cosignatures = "cosignatures" in operation ? operation.cosignatures : [];
+export function listStatementAccounts({ sender, operation, outcome, opened_account }: OutcomeSummary): number[] {
   return [
     sender,
-    ...(openedAccount === undefined ? [] : [openedAccount]),
-    ...(outcome === "applied" ? listModifiedAccounts(operation) : []),
-    ...cosignatures.map(({ account_id }) => account_id),
+    ...(opened_account === undefined ? [] : [opened_account]),
+    ...(outcome === "applied" ? listModifiedAccounts(sender, operation) : []),
+    ...listCosignatures(operation).map(({ account_id }) => account_id),
   ];
 }
 
-/** The switch has no default, so a kind without a case does not compile. */
-function listModifiedAccounts(operation: Operation): number[] {
-  switch (operation.kind) {
-    case "transfer":
-    case "issue":
-      return [operation.recipient];
-    case "atomic_transfer":
-      return operation.legs.flatMap(({ sender, recipient }) => [sender, recipient]);
-    case "redeem":
-    case "set_frozen":
-      return [operation.account_id];
-    case "change_registry":
-      return [...operation.delta.grants, ...operation.delta.revocations]
-        .filter(({ role }) => role === "registrar")
-        .map(({ account_id }) => account_id);
-    case "open_account":
-    case "rotate_key":
-    case "cancel_nonces":
-    case "change_membership":
-    case "salt_accounts":
-      return [];
+function listModifiedAccounts(sender: number, operation: Operation): number[] {
+  if (operation.kind === "set_frozen") return [operation.account_id];
+  if (operation.kind === "change_registry") {
+    return [...operation.delta.grants, ...operation.delta.revocations]
+      .filter(({ role }) => role === "registrar")
+      .map(({ account_id }) => account_id);
   }
+  return listPostings(sender, operation)
+    .flatMap(({ debitedAccount, creditedAccount }) => [debitedAccount, creditedAccount])
+    .filter((accountId) => accountId !== undefined);
+}
+
+/** Returns the net effect of an outcome on the balance of `accountId`, in minor units. */
+export function computeBalanceChange({ sender, operation, outcome }: OutcomeSummary, accountId: number): bigint {
+  let change = 0n;
+  for (const posting of outcome === "applied" ? listPostings(sender, operation) : []) {
+    if (posting.creditedAccount === accountId) change += posting.minorUnits;
+    if (posting.debitedAccount === accountId) change -= posting.minorUnits;
+  }
+  return change;
 }

@@ -11,19 +11,18 @@ import {
   defineListParser,
   defineOptionalParser,
   defineResponse,
+  parseObject,
   type Parser,
   text,
   uint32,
   uint64,
   type ValueOf,
 } from "../format/codec.js";
-import {
-  accountProofCodec,
-  operationCodec,
-  outcomeCodec,
-  outcomeProofCodec,
-  transactionCodec,
-} from "../format/ledger.js";
+import { accountProofCodec } from "../format/account.js";
+import { paymentAttemptCodec } from "../format/payment-id.js";
+import { format1OperationCodec, format2OperationCodec } from "../format/operation.js";
+import { outcomeCodec, outcomeProofCodec } from "../format/receipt.js";
+import { format2Field, transactionCodec } from "../format/transaction.js";
 import { safeInteger } from "./producer.js";
 
 const signedDecimal: Parser<string> = {
@@ -88,7 +87,7 @@ export const batchResponse = defineResponse({
 });
 export type BatchResponse = ValueOf<typeof batchResponse>;
 
-const outcomeEntry = defineResponse({
+const entryFields = {
   height: safeInteger,
   index: uint32,
   time_ms: timestamp,
@@ -97,12 +96,20 @@ const outcomeEntry = defineResponse({
   latest_time_ms: defineOptionalParser(timestamp),
   transaction_hash: bytes32,
   sender: uint32,
-  nonce: uint64,
-  operation: operationCodec,
+  format: defineOptionalParser(format2Field),
+  /** An entry has either a `nonce` or a `payment`. */
+  nonce: defineOptionalParser(uint64),
+  payment: defineOptionalParser(paymentAttemptCodec),
   outcome: outcomeCodec,
   opened_account: defineOptionalParser(uint32),
-});
-export type OutcomeEntry = ValueOf<typeof outcomeEntry>;
+};
+const format1Entry = defineResponse({ ...entryFields, operation: format1OperationCodec });
+const format2Entry = defineResponse({ ...entryFields, operation: format2OperationCodec });
+export type OutcomeEntry = ValueOf<typeof format2Entry>;
+
+const outcomeEntry: Parser<OutcomeEntry> = {
+  parse: (json, path) => (parseObject(json, path).format === undefined ? format1Entry : format2Entry).parse(json, path),
+};
 
 export const outcomePage = defineResponse({
   outcomes: defineListParser(outcomeEntry),

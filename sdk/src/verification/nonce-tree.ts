@@ -5,7 +5,7 @@ import { isDeepStrictEqual } from "node:util";
 
 import { VerificationError } from "../errors.js";
 import { hashBytes } from "../format/hash.js";
-import type { Account, NonceRange } from "../format/ledger.js";
+import type { Account, NonceRange } from "../format/account.js";
 
 const labelSize = 10;
 const pageSize = 64;

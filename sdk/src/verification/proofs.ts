@@ -1,18 +1,16 @@
 import { VerificationError } from "../errors.js";
 import type { Header } from "../format/chain.js";
 import {
+  type AccountPath,
   type AccountProof,
-  getLastNonce,
-  hashAccount,
-  hashOutcomeRecord,
+  type AccountMode,
+  hashAccountBase,
+  hashAccountLeaf,
   hashStateRoot,
-  hashTransaction,
   type NonceRange,
-  type Outcome,
-  type OutcomeProof,
-  type Receipt,
-  type Transaction,
-} from "../format/ledger.js";
+} from "../format/account.js";
+import { hashOutcomeRecord, type Outcome, type OutcomeProof, type Receipt } from "../format/receipt.js";
+import { getRecordedNonces, hashTransaction, type Transaction } from "../format/transaction.js";
 import { formatAmount } from "../format/text.js";
 import type { ChainVerifier, HandoverSource } from "./chain-verifier.js";
 import { PartialTree } from "./merkle.js";
@@ -43,6 +41,7 @@ export interface FinalAccount {
   publicKey: string;
   isRegistrar: boolean;
   isFrozen: boolean;
+  mode: AccountMode;
   /** The lowest unused nonce. */
   nextNonce: bigint;
   /** The used ranges above `nextNonce`. */
@@ -75,11 +74,12 @@ export class VerifiedRecords {
   /** Checks that the record at `recordIndex` is that of `transaction`. */
   extractOutcome(recordIndex: number, transaction: Transaction): FinalOutcome {
     const record = this.proof.records[recordIndex];
+    const nonces = getRecordedNonces(transaction);
     if (
       record?.transaction_hash !== hashTransaction(transaction) ||
       record.sender !== transaction.sender ||
-      record.first_nonce !== transaction.nonce ||
-      record.last_nonce !== getLastNonce(transaction)
+      record.first_nonce !== nonces.first ||
+      record.last_nonce !== nonces.last
     ) {
       throw new VerificationError(
         "proof_invalid",
@@ -107,12 +107,10 @@ export async function verifyAccountProof(
   accountProof: AccountProof,
   source: HandoverSource,
 ): Promise<FinalAccount> {
-  const { account_id: accountId, account, account_count: accountCount, siblings } = accountProof.proof;
+  const { account_id: accountId, account } = accountProof.proof;
   const header = await chain.verifyFinality(accountProof.finality, source);
-  const tree = new PartialTree(accountCount, [accountId], [hashAccount(account, verifyNonceTree(account))], siblings);
-  if (hashStateRoot(accountCount, tree.root, accountProof.proof.registry_hash) !== header.state_root) {
-    throw new VerificationError("proof_invalid", `the account is not in the state of block ${header.height}`);
-  }
+  const leaf = hashAccountLeaf(hashAccountBase(account, verifyNonceTree(account)), account.sections);
+  verifyAccountLeaf(accountProof.proof, leaf, header);
   return {
     accountId,
     height: Number(header.height),
@@ -122,11 +120,19 @@ export async function verifyAccountProof(
     publicKey: account.key,
     isRegistrar: account.is_registrar,
     isFrozen: account.is_frozen ?? false,
+    mode: account.mode ?? "legacy",
     nextNonce: BigInt(account.next_nonce),
     usedNonces: account.used_nonces,
     omittedNonces: account.omitted_nonces ?? [],
     proof: accountProof,
   };
+}
+
+export function verifyAccountLeaf(path: AccountPath, leaf: string, header: Header): void {
+  const tree = new PartialTree(path.account_count, [path.account_id], [leaf], path.siblings);
+  if (hashStateRoot(path.account_count, tree.root, path.registry_hash) !== header.state_root) {
+    throw new VerificationError("proof_invalid", `the account is not in the state of block ${header.height}`);
+  }
 }
 
 export function findDecimalCount(chain: ChainVerifier, currencyCode: string): number | undefined {

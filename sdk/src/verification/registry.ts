@@ -1,6 +1,6 @@
 import { VerificationError } from "../errors.js";
-import { hashStateRoot } from "../format/ledger.js";
-import { hashRegistry, type RegistryProof, type RoleAssignment } from "../format/registry.js";
+import { hashStateRoot } from "../format/account.js";
+import { type Generation, hashRegistry, type RegistryProof, type RoleAssignment } from "../format/registry.js";
 import { formatAmount } from "../format/text.js";
 import type { ChainVerifier, HandoverSource } from "./chain-verifier.js";
 
@@ -11,6 +11,8 @@ export interface FinalRegistry {
   currencies: { code: string; decimalCount: number; supply: string; supplyMinorUnits: bigint }[];
   /** Issuers and compliance authorities. */
   roles: RoleAssignment[];
+  /** The declared possible losses of blocks, from the oldest. */
+  generations: Generation[];
   proof: RegistryProof;
 }
 
@@ -31,5 +33,11 @@ export async function verifyRegistryProof(
     chain.addedDecimalCounts.set(code, decimalCount);
     return { code, decimalCount, supply: formatAmount(BigInt(supply), decimalCount), supplyMinorUnits: BigInt(supply) };
   });
-  return { height: Number(header.height), currencies, roles: registry.roles, proof };
+  return {
+    height: Number(header.height),
+    currencies,
+    roles: registry.roles,
+    generations: registry.generations ?? [],
+    proof,
+  };
 }

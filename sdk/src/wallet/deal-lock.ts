@@ -2,7 +2,7 @@
 
 import { LedgerError } from "../errors.js";
 import { hashBytes } from "../format/hash.js";
-import type { Transaction } from "../format/ledger.js";
+import type { Transaction } from "../format/transaction.js";
 import type { Session } from "../session.js";
 import { isOwnDeal } from "./deal-search.js";
 import { getOperationKey } from "./external-index.js";

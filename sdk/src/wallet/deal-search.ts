@@ -1,5 +1,5 @@
 import { LedgerError } from "../errors.js";
-import type { Operation } from "../format/ledger.js";
+import type { Operation } from "../format/operation.js";
 import { fetchStreamPage, type Position } from "../history.js";
 import type { NonceKey, Session } from "../session.js";
 import { PageLimit } from "../transport/page-limit.js";
@@ -157,8 +157,8 @@ export class DealSearch {
       for (const { sender, nonce, operation, outcome, height } of page.outcomes) {
         const isDeal =
           "cosignatures" in operation &&
-          (sender !== this.accountId || isOwnDeal(operation, operation.cosignatures.length));
-        if (!isDeal || outcome !== "applied") continue;
+          (sender !== this.accountId || isOwnDeal(operation, operation.cosignatures?.length ?? 0));
+        if (!isDeal || outcome !== "applied" || nonce === undefined) continue;
         const key = getOperationKey(operation);
         if (height < (index.deals.get(key)?.height ?? Infinity)) index.deals.set(key, { sender, nonce, height });
       }

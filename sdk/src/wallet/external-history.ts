@@ -1,5 +1,5 @@
 import { LedgerError } from "../errors.js";
-import { encodeOperation, getLastNonce } from "../format/ledger.js";
+import { encodeOperation, getLastNonce } from "../format/transaction.js";
 import { type Session, statusRowCountMax } from "../session.js";
 import { isHistoryUnavailable } from "../transport/retry.js";
 import type { FinalAccount, FinalOutcome } from "../verification/proofs.js";

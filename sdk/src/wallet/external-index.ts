@@ -1,7 +1,8 @@
 // The index of the wallet's final transactions that the store did not send. It is kept as the reservations of another
 // `walletId`, which are an insert-if-absent map.
 
-import { encodeOperation, type Operation } from "../format/ledger.js";
+import type { Operation } from "../format/operation.js";
+import { encodeOperation } from "../format/transaction.js";
 import type { FinalOutcome } from "../verification/proofs.js";
 import { encodeTaggedOperation, getKeyTag, hasAmbiguousHash, type Intent, matchesStoredOperation } from "./intent.js";
 import { deriveReference } from "./requests.js";
@@ -18,7 +19,7 @@ export interface ExternalTransaction {
 const nonceDigitCount = 16;
 
 /** Whether a `Wallet` method sends the kind under an idempotency key. */
-const isKeyedKind: Record<Operation["kind"], boolean> = {
+const isKeyedKind: Partial<Record<Operation["kind"], boolean>> = {
   transfer: true,
   open_account: true,
   rotate_key: true,

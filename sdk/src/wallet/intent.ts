@@ -2,7 +2,8 @@
 // store or tool can send one, and then two callers would report one payment as their own.
 
 import { hashBytes } from "../format/hash.js";
-import { encodeOperation, type Operation, type Transaction } from "../format/ledger.js";
+import type { Operation } from "../format/operation.js";
+import { encodeOperation, type Transaction } from "../format/transaction.js";
 import type { Signer } from "../signer.js";
 
 export interface Intent {

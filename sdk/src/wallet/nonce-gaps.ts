@@ -1,4 +1,4 @@
-import type { NonceRange } from "../format/ledger.js";
+import type { NonceRange } from "../format/account.js";
 import type { Session } from "../session.js";
 import type { FinalAccount } from "../verification/proofs.js";
 

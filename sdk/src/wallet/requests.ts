@@ -5,7 +5,7 @@ import { ed25519 } from "@noble/curves/ed25519";
 import { LedgerError } from "../errors.js";
 import { copyRequest, type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
 import { hashBytes } from "../format/hash.js";
-import type { Operation } from "../format/ledger.js";
+import type { Operation } from "../format/operation.js";
 import { encodeReference } from "../format/reference.js";
 import { type AccountName, amountMax, createArgumentError, parseAccountName, parseAmount } from "../format/text.js";
 import { deriveKeyTag, hasAmbiguousHash, type Intent } from "./intent.js";

@@ -3,7 +3,7 @@
 
 import { randomBytes } from "node:crypto";
 
-import { hashTransaction, type Transaction } from "../format/ledger.js";
+import { hashTransaction, type Transaction } from "../format/transaction.js";
 import { clipRanges, listNonces, mergeRanges, type UsedRange } from "./nonce-gaps.js";
 import type { StoreView } from "./store-view.js";
 import type { Reservation } from "./store.js";

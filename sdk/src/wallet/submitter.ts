@@ -6,7 +6,7 @@ import {
   getSigningMessage,
   type Transaction,
   type UnsignedTransaction,
-} from "../format/ledger.js";
+} from "../format/transaction.js";
 import type { Session } from "../session.js";
 import type { Signer } from "../signer.js";
 import { Hedger } from "../transport/hedger.js";

@@ -1,6 +1,6 @@
 import { LedgerError, toError, UnresolvedError } from "../errors.js";
 import { type FieldTypes, parsedSeparately, validateFields } from "../format/fields.js";
-import { encodeOperation, type Transaction } from "../format/ledger.js";
+import { encodeOperation, type Transaction } from "../format/transaction.js";
 import { type AccountName, createArgumentError, parseAccountName } from "../format/text.js";
 import { type AccountState, type Session, type TransactionStatus } from "../session.js";
 import type { Signer } from "../signer.js";

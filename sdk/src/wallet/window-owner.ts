@@ -9,7 +9,7 @@ import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { LedgerError } from "../errors.js";
-import { getLastNonce } from "../format/ledger.js";
+import { getLastNonce } from "../format/transaction.js";
 import type { Session } from "../session.js";
 import type { RetryState } from "../transport/retry.js";
 import type { FinalOutcome } from "../verification/proofs.js";

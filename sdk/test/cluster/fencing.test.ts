@@ -3,7 +3,7 @@ import { copyFileSync, mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { encodeOperation } from "../../src/format/ledger.js";
+import { encodeOperation } from "../../src/format/transaction.js";
 import { FileStore, readDevelopmentKey, type Signer, type WalletOptions } from "../../src/index.js";
 import { deriveKeyTag } from "../../src/wallet/intent.js";
 import { createTransfer } from "../../src/wallet/requests.js";

@@ -227,7 +227,7 @@ class Scenario {
     const client = this.cluster.createClient({ urls: this.cluster.listUrls().slice(0, 1) });
     const nonces = new Map<bigint | undefined, string[]>();
     for await (const outcome of client.streamOutcomes({ account: this.account, follow: false, verify: false })) {
-      nonces.set(getHiddenId(outcome), [...(nonces.get(getHiddenId(outcome)) ?? []), outcome.nonce]);
+      nonces.set(getHiddenId(outcome), [...(nonces.get(getHiddenId(outcome)) ?? []), String(outcome.nonce)]);
     }
     for (const { request, reportedNonces } of this.#obligations) {
       const executed = nonces.get(request.minorUnits) ?? [];

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 
+import { listCosignatures } from "../../src/format/operation.js";
 import {
   type Client,
   createSigner,
@@ -100,12 +101,10 @@ void describe("verified streams and negative answers", () => {
 
   test("a forged cosigner is not streamed", async (context) => {
     const lie = modifyEntries(({ operation }) => {
-      if ("cosignatures" in operation) for (const cosignature of operation.cosignatures) cosignature.account_id = 777;
+      for (const cosignature of listCosignatures(operation)) cosignature.account_id = 777;
     });
     const outcomes = await readStream(await createDeceivedClient(context, lie), { account: 1 });
-    const cosignatures = outcomes.flatMap(({ operation }) =>
-      "cosignatures" in operation ? operation.cosignatures : [],
-    );
+    const cosignatures = outcomes.flatMap(({ operation }) => listCosignatures(operation));
     assert.deepEqual(
       cosignatures.map(({ account_id }) => account_id),
       Array(4).fill(account),

@@ -15,6 +15,8 @@ export const vectors = JSON.parse(readFileSync(join(packageDirectory, "../docs/t
   genesis: object;
   chain_id: string;
   transactions: { seed: string; hash: string; transaction: Transaction }[];
+  format_2_transactions: { seeds: Record<string, string>; hash: string; bytes: string; transaction: Transaction }[];
+  keys: { account_id: number; key: string; id?: string; slots?: string[] }[];
   addresses: { text: string; account_id?: number; canonical?: string }[];
   amounts: { text: string; decimal_count: number; minor_units?: string; canonical?: string }[];
   registry_proofs: (ProofVector & { registry_proof: object })[];
