@@ -9,6 +9,7 @@
 
 #include "base/boxed.hpp"
 #include "base/codec.hpp"
+#include "ledger/transaction_format.hpp"
 #include "runtime/runtime.hpp"
 
 namespace proofledger {
@@ -81,6 +82,11 @@ class ValueMutator {
     visit_children(value, [&](auto& child) {
       if (remaining_count-- == 0) this->mutate_value(child);
     });
+    if constexpr (requires { check_operation_format(value.operation, value.format); }) {
+      if (!check_operation_format(value.operation, TransactionFormat::version_1)) {
+        value.format = TransactionFormat::version_2;
+      }
+    }
   }
 
  private:
