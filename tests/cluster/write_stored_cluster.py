@@ -11,9 +11,10 @@ import os
 import shutil
 import sys
 import tarfile
+import tempfile
 from pathlib import Path
 
-from harness import Workspace, wait_until
+from harness import Workspace, run_command, wait_until, write_csv
 
 ARCHIVE = Path(__file__).parents[1] / "fixtures/stored-cluster.tar.xz"
 # The genesis fixes the addresses. Other tests choose their ports from 10,240 up.
@@ -55,5 +56,21 @@ def write_archive(archive_path, extend_chain=lambda cluster: None):
     print(f"wrote {archive_path.stat().st_size} bytes to {archive_path}")
 
 
+def use_other_kinds(cluster):
+    """Adds a currency, and stores an opening, an issuance, an exchange, a redemption, a freeze and a new key."""
+    with tempfile.TemporaryDirectory() as directory:
+        key_file, legs = Path(directory, "owner.key"), Path(directory, "legs.csv")
+        run_command("key", "create", key_file)
+        cluster.run_command("registry", "apply", add_currency="KWD:3")
+        first, second = (cluster.run_command("wallet", "open", registrar=0, owner_key_file=key_file,
+                                             currency="KWD")["wallet"] for _ in range(2))
+        cluster.run_command("supply", "issue", wallet=first, amount="100")
+        write_csv(legs, ["sender", "recipient", "amount"], [[3, 4, "1"], [first, second, "56"]])
+        cluster.run_command("transfer", legs=legs, key_file=key_file)
+        cluster.run_command("supply", "redeem", wallet=second, amount="6", key_file=key_file)
+        cluster.run_command("wallet", "freeze", wallet=second)
+        cluster.run_command("key", "rotate", wallet=first, key_file=key_file, new_key_file=Path(directory, "new.key"))
+
+
 if __name__ == "__main__":
-    write_archive(Path(sys.argv[1]))
+    write_archive(Path(sys.argv[1]), use_other_kinds)
