@@ -46,6 +46,20 @@ TEST_F(HandoverStoreTest, AppendedEpochsSurviveAPowerLoss) {
   EXPECT_EQ(store->read_handovers(1, 0).size(), 1);
 }
 
+TEST_F(HandoverStoreTest, EpochAfterAFailedSyncSurvivesAPowerLoss) {
+  const auto failing_store = open_store();
+  ASSERT_TRUE(failing_store->append(std::span(handovers).first(1)));
+  // The record and its padding are written, and the sync fails.
+  disk.arm_io_error(2);
+  EXPECT_THROW(std::ignore = failing_store->append(std::span(handovers).subspan(1, 1)), IoError);
+  ASSERT_EQ(disk.copy_image().files["/data/handovers"].size(), 2 * RecordLog::page_size);
+  disk.crash_after_failed_sync();
+  const Epoch reported_epoch = open_store()->get_chain()->membership.epoch;
+  EXPECT_GE(reported_epoch, 1);
+  disk.lose_power(PowerLossMode::drop_all);
+  EXPECT_EQ(open_store()->get_chain()->membership.epoch, reported_epoch);
+}
+
 TEST_F(HandoverStoreTest, BatchWithAnInvalidHandoverStoresNothing) {
   handovers[1].finality.certificate.aggregate = handovers[2].finality.certificate.aggregate;
   EXPECT_FALSE(open_store()->append(handovers));

@@ -59,6 +59,8 @@ struct SimulatedFileSystem::Inode {
   Bytes contents;
   Bytes durable_contents;
   std::vector<FileChange> unsynced_changes;
+  /// `contents` has bytes of a failed sync, which no later sync writes.
+  bool has_abandoned_writes = false;
 
   void change(uint64_t offset, ByteSpan bytes) {
     apply_file_change(offset, bytes, contents);
@@ -70,7 +72,22 @@ struct SimulatedFileSystem::Inode {
     unsynced_changes.clear();
   }
 
+  void abandon_writes() {
+    has_abandoned_writes |= !unsynced_changes.empty();
+    unsynced_changes.clear();
+  }
+
+  /// The file keeps its size, with zeros where nothing was written.
+  void evict_abandoned_writes() {
+    if (!std::exchange(has_abandoned_writes, false)) return;
+    const size_t size = contents.size();
+    contents = durable_contents;
+    for (const auto& [offset, bytes] : unsynced_changes) apply_file_change(offset, bytes, contents);
+    contents.resize(size);
+  }
+
   void lose_power(PowerLossMode mode, SeededRandom& random) {
+    evict_abandoned_writes();
     if (unsynced_changes.empty()) return;
     if (mode == PowerLossMode::seeded && random.draw_chance(75)) {
       (random.draw_chance(50) ? apply_random_prefix : apply_random_sectors)(unsynced_changes, random, durable_contents);
@@ -135,6 +152,8 @@ class SimulatedFileSystem::OpenFile final : public File {
     ++disk_.sync_count_;
     inode_->sync();
   }
+
+  void evict_from_cache(uint64_t /*offset*/, uint64_t /*size*/) override { inode_->evict_abandoned_writes(); }
 
  private:
   void check_open() const {
@@ -234,6 +253,11 @@ void SimulatedFileSystem::crash_process() {
   ++process_generation_;
   has_crashed_ = false;
   disarm_fault();
+}
+
+void SimulatedFileSystem::crash_after_failed_sync() {
+  crash_process();
+  for (const auto& [path, inode] : entries_) inode->abandon_writes();
 }
 
 void SimulatedFileSystem::lose_power(PowerLossMode mode) {

@@ -49,6 +49,9 @@ class SimulatedFileSystem final : public FileSystem {
 
   /// Invalidates open files and disarms faults. Unsynced changes stay visible, and stay unsynced.
   void crash_process();
+  /// As crash_process(), but as after a failed sync on Linux: unsynced writes stay visible until they are evicted from
+  /// the cache, and no later sync makes them durable.
+  void crash_after_failed_sync();
   /// As crash_process(), but unsynced changes are dropped or torn.
   void lose_power(PowerLossMode mode = PowerLossMode::seeded);
 

@@ -113,6 +113,18 @@ class HeaderStoreTest : public testing::Test {
   std::map<Height, FinalityProof> proofs;
 };
 
+TEST_F(HeaderStoreTest, HeightAfterAFailedSyncSurvivesAPowerLoss) {
+  add_proofs({1});
+  write_store();
+  add_proofs({2});
+  append_missing_proofs(*open_store(disk));
+  disk.crash_after_failed_sync();
+  const Height reported_height = open_store(disk)->get_last_header().height;
+  EXPECT_GE(reported_height, 1);
+  disk.lose_power(PowerLossMode::drop_all);
+  EXPECT_EQ(open_store(disk)->get_last_header().height, reported_height);
+}
+
 TEST_F(HeaderStoreTest, EmptyStoreHasOnlyTheGenesis) {
   const auto store = open_store(disk);
   EXPECT_EQ(store->get_last_header(), headers[0]);

@@ -63,6 +63,7 @@ Status HandoverStore::scrub_next_record() {
 
 // Signatures were verified before the records were written. The last header binds the result of all deltas.
 Status HandoverStore::load_records() {
+  log_->evict_from_cache(0);
   Membership membership = genesis_chain_->membership;
   std::optional<BlockHeader> base_header;
   uint64_t end_offset = RecordLog::first_record_offset;

@@ -94,7 +94,7 @@ class NativeFile final : public File {
   }
 
   void evict_from_cache(uint64_t offset, uint64_t size) override {
-    // The advice affects only speed, so its failure is ignored.
+    // For an open regular file and a valid range, the call cannot fail.
     ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
   }
 

@@ -18,6 +18,8 @@ HeaderSegment::HeaderSegment(const SegmentDirectory& directory, Height first_hei
       certificates_(std::move(certificates)) {}
 
 std::optional<Height> HeaderSegment::recover() {
+  headers_.evict_from_cache(0);
+  certificates_.evict_from_cache(0);
   std::optional<Height> last_height;
   Height end_height = first_height_;
   bool is_prefix_intact = true;

@@ -71,8 +71,9 @@ class RecordLog {
   void truncate(uint64_t end_offset);
   /// Also evicts all but the end of a long log from the page cache.
   void sync();
-  /// Makes the next reads of synced records at or after `offset` go to the disk.
-  void evict_from_cache(uint64_t offset) { file_->evict_from_cache(offset, end_offset_ - offset); }
+  /// Makes the next reads at or after `offset` go to the disk, except for writes that the next sync() makes durable.
+  /// After a failed sync, Linux keeps writes in its cache that it will never make durable.
+  void evict_from_cache(uint64_t offset) { file_->evict_from_cache(offset, INT64_MAX - offset); }
   /// Makes the records durable whose writes have returned. Unlike sync(), it may run concurrently with any call.
   void sync_written_records() const { file_->sync(); }
 

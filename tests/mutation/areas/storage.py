@@ -13,4 +13,10 @@ MUTATIONS = [
     Mutation("header-rewritten-without-redo-file", "src/light_node/storage/header_store.cpp",
              "write_pending_records(file_system_, path_, chain_id_, records);", "",
              [Test("storage_tests", "HeaderStoreTest.CrashWhileCertificatesAreAddedKeepsEveryHeader")]),
+    Mutation("headers-read-from-cache", "src/light_node/storage/header_segment.cpp",
+             "headers_.evict_from_cache(0);\n  certificates_.evict_from_cache(0);", "",
+             [Test("storage_tests", "HeaderStoreTest.HeightAfterAFailedSyncSurvivesAPowerLoss")]),
+    Mutation("handovers-read-from-cache", "src/light_node/membership/handover_store.cpp",
+             "log_->evict_from_cache(0);", "",
+             [Test("membership_tests", "HandoverStoreTest.EpochAfterAFailedSyncSurvivesAPowerLoss")]),
 ]
