@@ -37,7 +37,7 @@ if(NOT PROJECT_IS_TOP_LEVEL)
   return()
 endif()
 
-set(PROOFLEDGER_TESTED_MODULES "" CACHE STRING "If not empty, ctest and test_programs cover only these modules")
+set(PROOFLEDGER_EXCLUDED_TESTS "" CACHE STRING "The names of add_module_tests that ctest and test_programs omit")
 add_custom_target(test_programs)
 
 # Builds every source of the current directory into the GoogleTest program <name>_tests.
@@ -47,7 +47,7 @@ function(add_module_tests name)
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE GTest::gmock_main rapidcheck ${ARGN})
-  if(PROOFLEDGER_TESTED_MODULES AND NOT name IN_LIST PROOFLEDGER_TESTED_MODULES)
+  if(name IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
     return()
   endif()
   add_dependencies(test_programs ${name}_tests)

@@ -36,3 +36,9 @@ the files that the preprocessor reads. Failures are not cached, because their te
 The signed genesis of a stored cluster fixes its ports, so they cannot be moved. A network namespace for each test needs privileges that a
 container may lack. A lock on an abstract socket name has the scope of the ports and ends with its process. Two concurrent runs of
 `test_account_salts` passed in 2.7 s and 4.4 s.
+
+## ThreadSanitizer
+
+A list of included modules had missed each module that gained threads later. It is now a list of exclusions, which a test checks.
+Unit tests alone would still miss the producer, because the simulator runs its jobs on one thread, so one real cluster runs too.
+Neither found a race. The 614 added unit tests took 922 s in sum on a shared machine, and the longest 148 s; the cluster took 9 s.

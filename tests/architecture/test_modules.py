@@ -1,5 +1,6 @@
 """Compares the includes and links of src/ with the module table of docs/architecture.md."""
 
+import json
 import re
 import unittest
 from collections import defaultdict
@@ -12,6 +13,7 @@ MODULE_DIRECTORIES = [path for path in SOURCE_DIRECTORY.glob("*/*") if path.is_d
 MODULES = {path.name: path for path in MODULE_DIRECTORIES}
 # These headers define only data, so a module may include them without linking theirs.
 DATA_HEADER_PATTERN = re.compile(r"\w+/settings\.hpp|prover/messages\.hpp")
+THREAD_PATTERN = re.compile(r"std::(j?thread|async|\w*mutex|atomic)\b|base/parallel\.hpp")
 
 
 def read_table_directories():
@@ -66,6 +68,13 @@ class ModuleTest(unittest.TestCase):
         for module in MODULES:
             included = {owner for _, _, owner in list_includes(module)}
             self.assertEqual(read_direct_links(module) - included, set(), f"unused links of {module}")
+
+    def test_modules_that_thread_sanitizer_omits_use_no_threads(self):
+        presets = json.loads((ROOT / "CMakePresets.json").read_text())["configurePresets"]
+        variables = next(preset["cacheVariables"] for preset in presets if preset["name"] == "tsan")
+        paths = [path for module in variables["PROOFLEDGER_EXCLUDED_TESTS"].split(";") if module in MODULES
+                 for path in MODULES[module].rglob("*.[ch]pp") if THREAD_PATTERN.search(path.read_text())]
+        self.assertEqual(paths, [], "remove their modules from PROOFLEDGER_EXCLUDED_TESTS in CMakePresets.json")
 
     def test_type_names_are_unique(self):
         """All modules share one namespace, and the linker does not report two definitions of a type."""

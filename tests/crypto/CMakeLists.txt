@@ -12,7 +12,7 @@ foreach(backend ${backends})
   add_subdirectory(field field_${backend})
 endforeach()
 
-if(NOT PROOFLEDGER_TESTED_MODULES)
+if(NOT "crypto" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
   foreach(limit portable avx2 sse9)
     add_test(NAME InstructionSetLimit.${limit} COMMAND crypto_tests --gtest_filter=Hash*:InstructionSetTest.*)
     set_tests_properties(InstructionSetLimit.${limit} PROPERTIES

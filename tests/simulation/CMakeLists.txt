@@ -10,7 +10,7 @@ target_include_directories(fast_crypto PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(proofledger-simulate simulate/main.cpp)
 target_link_libraries(proofledger-simulate PRIVATE fast_crypto simulation CLI11::CLI11)
-if(NOT PROOFLEDGER_TESTED_MODULES OR "simulation" IN_LIST PROOFLEDGER_TESTED_MODULES)
+if(NOT "simulation" IN_LIST PROOFLEDGER_EXCLUDED_TESTS)
   add_dependencies(test_programs proofledger-simulate)
   add_test(NAME RandomScenarios.FixedSeeds COMMAND proofledger-simulate --seeds 1..24 --jobs 2)
 endif()
