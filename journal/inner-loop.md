@@ -24,12 +24,14 @@ select nothing. `clang-scan-deps` reads the 836 units of Ninja's compilation dat
 
 Every test program links `base`, and nearly all link `ledger`, through `test_support`. The link graph alone selected all 40 programs for a
 change of `base/parallel.cpp`. The default is therefore the module's tests and those that directly include the header: 14 tests, and 11 s
-for the whole command. The summary names what was left out, and `--dependents` runs it.
+for the whole command. The summary names what was left out, and `--dependents` runs it. A change of `storage/header_store.cpp` took 44 s,
+with a load average of 29 on 32 cores. Both figures are single runs with five jobs.
 
 ## The cache of clang-tidy
 
 The first plan hashed preprocessed text. That lacks `NOLINT` comments and macro names, which change the findings, so the key hashes
 the files that the preprocessor reads. Failures are not cached, because their text has the checkout's paths.
+With five jobs, 18 sources took 20.6 s at first and 0.3 s from the cache, without the scan of dependencies.
 
 ## Ports
 
