@@ -79,6 +79,23 @@ TEST_F(CreationTest, RestoresIdenticalGenesisAccounts) {
   EXPECT_EQ(read_text_file(path).value(), original);
 }
 
+TEST_F(CreationTest, AccountModeIsPartOfTheGenesis) {
+  for (const AccountMode mode : {AccountMode::legacy, AccountMode::ids}) {
+    fs::remove_all(get_path("cluster"));
+    const Cluster cluster = open({.account_mode = mode}).value().cluster;
+    fs::remove(cluster.layout.get_genesis_accounts_file());
+    ASSERT_TRUE(restore_genesis_accounts(load_cluster(cluster.layout.root).value(), ignore_progress));
+    std::vector<Account> accounts;
+    ASSERT_TRUE(read_snapshot(get_native_file_system(), cluster.layout.get_genesis_accounts_file(),
+                              [&](auto chunk) { std::ranges::copy(chunk, std::back_inserter(accounts)); }));
+    EXPECT_EQ(std::ranges::count(accounts, mode, &Account::mode), 300);
+    EXPECT_EQ(compute_test_state_root(accounts),
+              load_genesis_file(cluster.layout.get_genesis_file()).value()->genesis.state_root);
+  }
+  EXPECT_THAT(get_error_message(open({.account_mode = AccountMode::legacy})),
+              HasSubstr("--account-mode is legacy, but the cluster has ids"));
+}
+
 TEST_F(CreationTest, ReopensWithMatchingOptionsOnly) {
   const ClusterRequest request{.balances_file = write_file("in.csv", "wallet,balance\n9,7\n"),
                                .proof_profile = "reference",

@@ -2,6 +2,7 @@
 
 #include "fuzz/targets.hpp"
 #include "governance/registry_change.hpp"
+#include "ledger/partial_ids.hpp"
 #include "support/test_ledger.hpp"
 #include "wallet/transaction_draft.hpp"
 
@@ -42,6 +43,29 @@ std::vector<Transaction> make_transactions() {
   return transactions;
 }
 
+std::vector<Transaction> make_format_2_transactions() {
+  const auto make_attempt = [](uint8_t stem, uint16_t attempt = 0) {
+    return PaymentAttempt{PaymentId{{stem}}, attempt};
+  };
+  const std::vector<Cosignature> cosignatures{{.account_id = 0, .payment = make_attempt(4)}};
+  const std::vector<std::tuple<AccountId, PaymentAttempt, Operation>> operations{
+      {0, {enable_ids_id}, EnableIds()},
+      {1, {begin_import_id}, BeginImport()},
+      {1, {replace_payment_number({}, 2)}, ImportIds{{{make_attempt(1).id, OriginalTransaction()}}}},
+      {1, {enable_ids_id}, EnableIds()},
+      {1, make_attempt(2), AbortAttempt()},
+      {1, make_attempt(2, 1), AtomicTransfer{{{1, 2, 3}}, {}, cosignatures}},
+      {0, make_attempt(3), Issue{3, 7}},
+      {0, make_attempt(5), CancelId()}};
+  std::vector<Transaction> transactions;
+  transactions.reserve(operations.size());
+  for (const auto& [sender, payment, operation] : operations) {
+    transactions.push_back(sign_test_format_2(
+        get_chain()->chain_id, {.sender = sender, .expiry_height = 9, .operation = operation, .payment = payment}));
+  }
+  return transactions;
+}
+
 /// Inside a block, a producer may claim any state.
 struct InventedState {
   std::vector<Account> accounts;
@@ -52,7 +76,8 @@ struct InventedState {
 std::vector<InventedState> make_states() {
   const Registry registry{
       1, get_chain()->genesis.currencies, {{Role::issuer, 0, test_currency}, {Role::compliance_authority, 0}}};
-  return {{make_test_accounts(account_count), registry, make_transactions()}};
+  return {{make_test_accounts(account_count), registry, make_transactions()},
+          {make_test_accounts(account_count), registry, make_format_2_transactions()}};
 }
 
 /// Derives all signatures and hashes from `state`, so that a mutated value reaches execution.
@@ -67,12 +92,16 @@ SegmentWitness build_witness(const InventedState& state) {
     if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
       transaction.operation = make_test_registry_change(chain.chain_id, change->delta, 1);
     }
-    witness.transactions.push_back(cosign_test_transaction(chain.chain_id, transaction));
+    witness.transactions.push_back(transaction.format == TransactionFormat::version_1
+                                       ? cosign_test_transaction(chain.chain_id, transaction)
+                                       : sign_test_format_2(chain.chain_id, transaction));
   }
   witness.account_count = static_cast<uint32_t>(state.accounts.size());
   witness.account_ids = list_witness_accounts(witness.transactions, witness.account_count);
   for (const AccountId account_id : witness.account_ids) witness.accounts.push_back(state.accounts[account_id]);
   witness.state_siblings = MerkleTree(std::vector<Hash>(witness.account_count)).create_multiproof(witness.account_ids);
+  witness.id_tries.resize(list_witness_slots(witness.transactions, witness.account_count).size(),
+                          encode(PartialIdTrie()));
   export_witness_registry(state.registry, hash_registry(state.registry), witness);
   return witness;
 }

@@ -20,6 +20,7 @@ struct FuzzTarget {
 std::vector<FuzzTarget> list_message_targets();
 std::vector<FuzzTarget> list_membership_targets();
 std::vector<FuzzTarget> list_registry_targets();
+std::vector<FuzzTarget> list_id_targets();
 std::vector<FuzzTarget> list_text_targets();
 std::vector<FuzzTarget> list_file_targets();
 /// A running cluster that receives a script of signed messages from one lying peer.

@@ -55,7 +55,7 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
   using enum Outcome;
   std::map<std::string_view, std::set<Outcome>> outcomes;
   std::set<SkipReason> skip_reasons;
-  for (uint32_t seed = 0; seed < 100; ++seed) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
     RandomLedger random(seed, 3 + seed % 8);
     for (int block_index = 0; block_index < 30; ++block_index) {
       const ExecutedBlockPtr executed = random.append_random_block();
@@ -77,13 +77,22 @@ TEST(LedgerProperty, GeneratorReachesEveryOutcomeOfEveryKind) {
       {"salt_accounts", {applied}},
       {"atomic_transfer",
        {applied, insufficient_funds, unknown_recipient, currency_mismatch, sender_frozen, recipient_frozen,
-        unknown_account, wrong_cosigner_key}},
-      {"issue", {applied, unknown_recipient, not_issuer, sender_frozen, recipient_frozen, supply_limit_reached}},
-      {"redeem", {applied, insufficient_funds, not_issuer, sender_frozen, unknown_account, wrong_cosigner_key}},
+        unknown_account, wrong_cosigner_key, cosigner_id_used, import_required, format_not_accepted}},
+      {"issue",
+       {applied, unknown_recipient, not_issuer, sender_frozen, recipient_frozen, supply_limit_reached,
+        currency_mismatch, unknown_account, wrong_cosigner_key, cosigner_id_used, import_required}},
+      {"redeem",
+       {applied, insufficient_funds, not_issuer, sender_frozen, unknown_account, wrong_cosigner_key, currency_mismatch,
+        cosigner_id_used, import_required, format_not_accepted}},
       {"set_frozen", {applied, not_compliance_authority, unknown_account, unchanged}},
-      {"change_registry", {applied, unknown_account}}};
+      {"change_registry", {applied, unknown_account}},
+      {"abort_attempt", {aborted}},
+      {"cancel_id", {cancelled}},
+      {"begin_import", {applied, unchanged}},
+      {"import_ids", {applied}},
+      {"enable_ids", {applied, unchanged}}};
   EXPECT_EQ(outcomes, expected_outcomes);
-  EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(SkipReason::not_authorized) + 1);
+  EXPECT_EQ(skip_reasons.size(), static_cast<size_t>(get_last_enumerator(SkipReason{})) + 1);
 }
 
 TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {
@@ -97,6 +106,25 @@ TEST(LedgerProperty, ExecutedAndFinalizedAccountsMatchTheModel) {
     for (AccountId account_id = 0; account_id <= executed.get_account_count(); ++account_id) {
       RC_ASSERT(matches_model(executed, account_id, executor.find_executed_account(account_id)));
       RC_ASSERT(matches_model(finalized, account_id, executor.find_finalized_account(account_id)));
+    }
+  });
+}
+
+TEST(LedgerProperty, ExecutedAndFinalizedAttemptsMatchTheModel) {
+  check_random_histories({.account_count_max = 8}, [](RandomLedger& random) {
+    const Executor& executor = *random.get_ledger().executor;
+    const ReferenceModel& executed = random.get_model(executor.get_executed_height());
+    const ReferenceModel& finalized = random.get_model(executor.get_finalized_height());
+    for (int count = 0; count < 100; ++count) {
+      const AccountId account_id = random.draw_account_id(executed.get_account_count());
+      const PaymentAttempt payment{random.draw_id(), random.draw_integer<uint16_t>(0, 1)};
+      const AttemptState state = finalized.get_attempt_state(account_id, payment);
+      NonceState expected_use = state == AttemptState::unused ? NonceState::unused : NonceState::finalized;
+      if (executed.get_attempt_state(account_id, payment) != state) expected_use = NonceState::pending;
+      RC_ASSERT(executor.get_attempt_use(account_id, payment) == expected_use);
+      RC_ASSERT(executor.get_finalized_attempt_state(account_id, payment) == state);
+      RC_ASSERT(executor.find_finalized_id_status(account_id, payment.id) ==
+                finalized.get_id_status(account_id, payment.id));
     }
   });
 }
@@ -150,6 +178,15 @@ void check_account_proof(RandomLedger& random) {
   const AccountProof proof = ledger.committer->prove_finalized_account(account_id, /*first_nonce=*/0);
   RC_ASSERT(model.is_consistent_with(account_id, proof.account));
   RC_ASSERT(verify_account_proof(proof, model.compute_state_root()).has_value());
+
+  RC_ASSERT(proof.account.sections == model.compute_sections(account_id));
+
+  std::vector<PaymentId> ids(random.draw_integer<size_t>(0, 20));
+  for (PaymentId& id : ids) id = random.draw_id();
+  const IdProof id_proof = decode<IdProof>(encode(ledger.committer->prove_finalized_ids(account_id, ids))).value();
+  RC_ASSERT(get_error_code(verify_id_proof(id_proof, model.compute_state_root())) == "ok");
+  for (const PaymentId& id : ids)
+    RC_ASSERT(read_id_status(id_proof, id).value() == model.get_id_status(account_id, id));
 
   RegistryProof registry_proof{model.get_registry(), model.get_account_count(), model.compute_tree_root()};
   const Hash state_root = model.compute_state_root();

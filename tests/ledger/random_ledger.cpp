@@ -2,6 +2,7 @@
 
 #include <rapidcheck.h>
 
+#include "ledger/cosigner_message.hpp"
 #include "ledger/effects.hpp"
 
 namespace proofledger {
@@ -35,9 +36,11 @@ std::vector<Account> RandomLedger::draw_accounts(uint32_t account_count) {
                .balance = draw_integer<Amount>(0, 200),
                .currency = draw_chance(85) ? test_currency : second_currency,
                .is_registrar = draw_chance(70),
-               .salt = draw_chance(50) ? random_() : 0};
+               .salt = draw_chance(50) ? random_() : 0,
+               .mode = draw_chance(60) ? AccountMode::legacy : AccountMode::ids};
     if (draw_chance(10)) account.used_nonces = {{2, 3}, {6, 6}};
   }
+  if (account_count > 3 && draw_chance(20)) accounts.back().mode = AccountMode::placeholder;
   if (account_count > 1 && draw_chance(20)) {
     accounts[1].used_nonces.clear();
     for (Nonce index = 1; index <= nonce_range_count_max; ++index)
@@ -126,20 +129,91 @@ ChangeRegistry RandomLedger::draw_registry_change(const ReferenceModel& model) {
   return change;
 }
 
-void RandomLedger::add_cosignatures(const ReferenceModel& model, Transaction& transaction) {
-  std::vector<AccountId> cosigner_ids = list_cosigners(transaction.sender, transaction.operation);
+PaymentId RandomLedger::draw_id() {
+  if (draw_chance(3)) return replace_payment_number({}, draw_integer<uint32_t>(0, 3));
+  PaymentId id;
+  id.bytes[3] = static_cast<uint8_t>(draw_integer(0, 2));
+  id.bytes[4] = static_cast<uint8_t>(draw_integer(1, 4));
+  return replace_payment_number(id, draw_integer<uint32_t>(60, 67));
+}
+
+PaymentAttempt RandomLedger::draw_payment(const ReferenceModel& model, AccountId account_id) {
+  // Several draws make retries frequent.
+  IdStatus status = model.get_id_status(account_id, draw_id());
+  for (int count = draw_integer(0, 8); count > 0 && status.state != AttemptState::failed; --count) {
+    status = model.get_id_status(account_id, draw_id());
+  }
+  const int offset = draw_chance(12) ? draw_integer(-1, 2) : (status.state == AttemptState::failed ? 1 : 0);
+  return {status.id, static_cast<uint16_t>(status.attempt + offset)};
+}
+
+ImportIds RandomLedger::draw_import() {
+  ImportIds import{std::vector<ImportedId>(draw_integer<size_t>(0, draw_chance(30) ? 12 : 3))};
+  for (ImportedId& imported : import.ids) {
+    imported.id = draw_id();
+    if (draw_chance(70)) imported.original = OriginalTransaction{0, random_()};
+  }
+  return import;
+}
+
+void RandomLedger::draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction) {
+  transaction.format = TransactionFormat::version_2;
+  transaction.generation = model.get_registry().get_generation() + (draw_chance(3) ? 1 : 0);
+  // The timestamp of a test block is its height.
+  if (draw_chance(15)) transaction.expiry_time_ms = get_executed_height() + draw_integer<uint64_t>(0, 2);
+  transaction.operation = add_test_currencies(transaction.sender, transaction.operation, [&](AccountId account_id) {
+    if (draw_chance(1)) return CurrencyCode{'u', 's', 'd'};
+    const bool is_random = account_id >= model.get_account_count() || draw_chance(4);
+    return is_random ? draw_currency() : model.get_account(account_id).currency;
+  });
+  if (draw_chance(mode == AccountMode::ids ? 75 : 20)) transaction.payment = draw_payment(model, transaction.sender);
+  if (draw_chance(8)) transaction.operation = draw_chance(60) ? Operation(AbortAttempt()) : CancelId();
+  if (draw_chance(mode == AccountMode::importing ? 50 : 3)) {
+    transaction.operation = draw_import();
+    transaction.payment = {replace_payment_number({}, draw_integer<uint32_t>(0, 70))};
+  } else if (draw_chance(mode == AccountMode::ids ? 3 : 25)) {
+    const bool is_beginning = draw_chance(60);
+    transaction.operation = is_beginning ? Operation(BeginImport()) : EnableIds();
+    if (draw_chance(90)) transaction.payment = {is_beginning != draw_chance(5) ? begin_import_id : enable_ids_id};
+  }
+  if (transaction.payment) transaction.nonce = no_nonce;
+}
+
+void RandomLedger::add_signatures(const ReferenceModel& model, Transaction& transaction) {
+  const bool is_format_2 = transaction.format == TransactionFormat::version_2;
+  const Operation& operation = transaction.operation;
+  std::vector<AccountId> cosigner_ids = list_cosigners(transaction.sender, operation);
   if (!cosigner_ids.empty() && draw_chance(8)) cosigner_ids.pop_back();
-  const size_t count_max = find_kind<AtomicTransfer>(transaction.operation) != nullptr ? leg_count_max : 1;
-  if (cosigner_ids.size() < count_max && draw_chance(8))
+  const size_t format_1_count_max = find_kind<Issue>(operation) != nullptr ? 0 : 1;
+  const size_t count_max =
+      is_format_2 || find_kind<AtomicTransfer>(operation) != nullptr ? leg_count_max : format_1_count_max;
+  if (cosigner_ids.size() < count_max && draw_chance(is_format_2 ? 35 : 8))
     cosigner_ids.push_back(draw_account_id(model.get_account_count()));
+
+  std::map<AccountId, const SigningKey*> keys;
   for (const AccountId account_id : cosigner_ids) {
-    cosign_transaction(transaction, get_chain().chain_id, account_id, draw_signing_key(model, account_id));
+    keys[account_id] = &draw_signing_key(model, account_id);
+    Cosignature cosignature{account_id, keys[account_id]->get_public_key()};
+    if (is_format_2 && draw_chance(50)) cosignature.payment = draw_payment(model, account_id);
+    set_cosignature(transaction, cosignature);
   }
-  if (draw_chance(3)) {
-    const std::span<const Cosignature> ascending = get_cosignatures(transaction.operation);
-    transaction.operation =
-        replace_cosignatures(transaction.operation, std::vector(ascending.rbegin(), ascending.rend()));
+  std::vector cosignatures(get_cosignatures(operation).begin(), get_cosignatures(operation).end());
+  if (draw_chance(3)) std::ranges::reverse(cosignatures);
+  if (!cosignatures.empty() && cosignatures.size() < count_max && draw_chance(3))
+    cosignatures.push_back(cosignatures.back());
+  transaction.operation = replace_cosignatures(operation, cosignatures);
+
+  const Hash& chain_id = get_chain().chain_id;
+  const SigningKey& sender_key = draw_signing_key(model, transaction.sender);
+  transaction.public_key = sender_key.get_public_key();
+  for (Cosignature& entry : cosignatures) {
+    const Hash message =
+        is_format_2 ? compute_signed_message(transaction, chain_id, entry.account_id)
+                    : compute_cosigner_message(compute_cosigned_digest(transaction, chain_id), entry.account_id);
+    entry.signature = keys.at(entry.account_id)->sign(message.bytes);
   }
+  transaction.operation = replace_cosignatures(operation, cosignatures);
+  sign_transaction(transaction, chain_id, sender_key);
 }
 
 Operation RandomLedger::draw_operation(const ReferenceModel& model, Nonce nonce) {
@@ -170,8 +244,8 @@ Transaction RandomLedger::draw_transaction(const ReferenceModel& model) {
   transaction.nonce = sender.next_nonce + (draw_chance(40) ? 0 : draw_integer<Nonce>(0, 12) - 1);
   transaction.expiry_height = get_executed_height() + (draw_chance(5) ? 0 : 1);
   transaction.operation = draw_operation(model, transaction.nonce);
-  add_cosignatures(model, transaction);
-  sign_transaction(transaction, get_chain().chain_id, draw_signing_key(model, transaction.sender));
+  if (draw_chance(sender.mode == AccountMode::legacy ? 15 : 95)) draw_format_2_fields(model, sender.mode, transaction);
+  add_signatures(model, transaction);
   return transaction;
 }
 
@@ -179,14 +253,16 @@ ExecutedBlockPtr RandomLedger::append_random_block() {
   ReferenceModel model = models_.back();
   std::vector<Transaction> transactions(draw_chance(15) ? 0 : draw_integer<size_t>(1, 24));
   std::vector<ExecutionResult> expected_results;
-  const RulesVersion rules_version = draw_chance(20) ? RulesVersion::version_1 : current_rules_version;
+  const RulesVersion rules_version =
+      draw_chance(20) ? static_cast<RulesVersion>(draw_integer(0, 1)) : current_rules_version;
   const BlockDescriptor descriptor = make_test_block(ledger_.block_keys.back(), {}, 0, rules_version)->descriptor;
   for (Transaction& transaction : transactions) {
     transaction = draw_transaction(model);
     expected_results.push_back(model.execute(transaction, descriptor));
   }
   if (!transactions.empty() && rules_version == current_rules_version) {
-    const std::optional<SkipReason> reason = ledger_.executor->find_skip_reason(transactions.front());
+    const std::optional<SkipReason> reason =
+        ledger_.executor->find_skip_reason(transactions.front(), descriptor.timestamp_ms);
     const auto* expected_reason = std::get_if<SkipReason>(&expected_results.front());
     RC_ASSERT(reason == (expected_reason != nullptr ? std::optional(*expected_reason) : std::nullopt));
   }

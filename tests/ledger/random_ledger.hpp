@@ -21,6 +21,9 @@ class RandomLedger {
   /// Prefers the first and last accounts, so that transactions interact. Some ids do not exist.
   AccountId draw_account_id(uint32_t account_count);
 
+  /// Returns one of about 100 ids, which share 24 slots in each attempt. A few are reserved.
+  PaymentId draw_id();
+
   /// Executes a random block. Fails the property if a result differs from the model's.
   ExecutedBlockPtr append_random_block();
   void roll_back(Height height);
@@ -43,7 +46,10 @@ class RandomLedger {
   std::vector<Leg> draw_legs(const ReferenceModel& model);
   RegistryDelta draw_delta(const ReferenceModel& model);
   ChangeRegistry draw_registry_change(const ReferenceModel& model);
-  void add_cosignatures(const ReferenceModel& model, Transaction& transaction);
+  PaymentAttempt draw_payment(const ReferenceModel& model, AccountId account_id);
+  ImportIds draw_import();
+  void draw_format_2_fields(const ReferenceModel& model, AccountMode mode, Transaction& transaction);
+  void add_signatures(const ReferenceModel& model, Transaction& transaction);
   Operation draw_operation(const ReferenceModel& model, Nonce nonce);
   Transaction draw_transaction(const ReferenceModel& model);
 

@@ -62,7 +62,7 @@ void LedgerChecker::execute_in_model(const Transaction& transaction, Outcome out
                                      uint32_t outcome_index) {
   const std::string_view kind = operation_kind_names.at(transaction.operation.index());
   const auto* change = find_kind<ChangeRegistry>(transaction.operation);
-  PROOFLEDGER_CHECK(model_.has_valid_fields(transaction, descriptor.rules_version) &&
+  PROOFLEDGER_CHECK(!model_.find_skip_reason(transaction, descriptor) &&
                         (change == nullptr || change->delta.sequence == model_.get_registry().sequence),
                     "an invalid {} has an outcome at height {}", kind, descriptor.height);
   const Outcome expected = model_.execute_operation(transaction, descriptor);

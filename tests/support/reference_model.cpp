@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "support/reference_id_trie.hpp"
 #include "support/test_chain.hpp"
 
 namespace proofledger {
@@ -82,6 +83,7 @@ struct ModelPosting {
   std::optional<AccountId> debited_id;
   std::optional<AccountId> credited_id;
   Amount amount = 0;
+  CurrencyCode currency{};
 };
 
 struct ModelPayment {
@@ -93,26 +95,41 @@ struct ModelPayment {
 std::optional<ModelPayment> find_payment(const Transaction& transaction) {
   const Operation& operation = transaction.operation;
   if (const auto* transfer = find_kind<Transfer>(operation)) {
-    return ModelPayment{{{transaction.sender, transfer->recipient, transfer->amount}}};
+    return ModelPayment{{{transaction.sender, transfer->recipient, transfer->amount, transfer->currency}}};
   }
   if (const auto* issue = find_kind<Issue>(operation)) {
-    return ModelPayment{{{std::nullopt, issue->recipient, issue->amount}}};
+    return ModelPayment{{{std::nullopt, issue->recipient, issue->amount, issue->currency}}, issue->cosignatures};
   }
   if (const auto* redemption = find_kind<Redeem>(operation)) {
-    return ModelPayment{{{redemption->account_id, std::nullopt, redemption->amount}}, redemption->cosignatures};
+    return ModelPayment{{{redemption->account_id, std::nullopt, redemption->amount, redemption->currency}},
+                        redemption->cosignatures};
   }
   const auto* transfer = find_kind<AtomicTransfer>(operation);
   if (transfer == nullptr) return std::nullopt;
   ModelPayment payment{.cosignatures = transfer->cosignatures};
-  for (const Leg& leg : transfer->legs) payment.postings.push_back({leg.sender, leg.recipient, leg.amount});
+  for (const Leg& leg : transfer->legs)
+    payment.postings.push_back({leg.sender, leg.recipient, leg.amount, leg.currency});
   return payment;
 }
 
-bool is_well_formed(const ModelPayment& payment, AccountId sender) {
+bool is_reserved(const PaymentId& id) {
+  return std::count(id.bytes.begin(), id.bytes.begin() + 16, 0) == 16;
+}
+
+bool is_uppercase(const CurrencyCode& code) {
+  return std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+}
+
+bool is_well_formed(const ModelPayment& payment, AccountId sender, bool is_format_2) {
   std::set<AccountId> cosigner_ids;
   for (const ModelPosting& posting : payment.postings) {
     if (static_cast<int64_t>(posting.amount) <= 0) return false;
     if (posting.debited_id && posting.debited_id != sender) cosigner_ids.insert(*posting.debited_id);
+    if (is_format_2 && !is_uppercase(posting.currency)) return false;
+  }
+  for (const Cosignature& cosignature : payment.cosignatures) {
+    if (is_format_2 && cosignature.account_id != sender) cosigner_ids.insert(cosignature.account_id);
+    if (cosignature.payment && is_reserved(cosignature.payment->id)) return false;
   }
   return !payment.postings.empty() &&
          std::ranges::equal(payment.cosignatures, cosigner_ids, {}, &Cosignature::account_id);
@@ -120,13 +137,14 @@ bool is_well_formed(const ModelPayment& payment, AccountId sender) {
 
 }  // namespace
 
-Hash ReferenceModel::hash_leaf(AccountId account_id) const {
+Hash ReferenceModel::hash_base(AccountId account_id) const {
   const Wallet& wallet = wallets_.at(account_id);
   const Account account = get_account(account_id);
   Bytes bytes;
   append_values(bytes, wallet.key, wallet.balance, wallet.has_tree ? 0 : account.next_nonce, wallet.currency,
-                static_cast<uint8_t>((wallet.is_registrar ? 1 : 0) + (wallet.is_frozen ? 2 : 0)), uint32_t{0},
-                wallet.salt);
+                static_cast<uint8_t>((wallet.is_registrar ? 1 : 0) + (wallet.is_frozen ? 2 : 0) +
+                                     (4 * static_cast<int>(wallet.mode))),
+                uint32_t{0}, wallet.salt);
   if (wallet.has_tree) {
     append_values(bytes,
                   hash_bytes(HashDomain("proofledger nonce root"), build_nonce_tree(wallet.used_nonces).reference));
@@ -138,7 +156,12 @@ Hash ReferenceModel::hash_leaf(AccountId account_id) const {
 
 Hash ReferenceModel::hash_subtree(AccountId first_id, uint32_t account_count) const {
   if (account_count == 0) return {};
-  if (account_count == 1) return hash_leaf(first_id);
+  if (account_count == 1) {
+    const AccountSections sections = compute_sections(first_id);
+    if (sections.empty()) return hash_base(first_id);
+    return hash_values(HashDomain("proofledger extended account"), hash_base(first_id),
+                       hash_values(HashDomain("proofledger account sections"), uint8_t{0}, sections.front().hash));
+  }
   const uint32_t left_count = std::bit_floor(account_count - 1);
   return hash_values(HashDomain("proofledger merkle node"), hash_subtree(first_id, left_count),
                      hash_subtree(first_id + left_count, account_count - left_count));
@@ -150,6 +173,7 @@ ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainCon
       governance_threshold_(chain.membership.governance_threshold) {
   for (const Account& account : accounts) {
     Wallet wallet{account.key, account.balance, account.currency, account.is_registrar, account.salt};
+    wallet.mode = account.mode;
     for (Nonce nonce = 0; nonce < account.next_nonce; ++nonce) wallet.used_nonces.insert(nonce);
     for (const NonceRange& range : account.used_nonces) {
       for (Nonce nonce = range.first; nonce <= range.last; ++nonce) wallet.used_nonces.insert(nonce);
@@ -158,16 +182,77 @@ ReferenceModel::ReferenceModel(std::span<const Account> accounts, const ChainCon
   }
 }
 
-ExecutionResult ReferenceModel::execute(const Transaction& transaction, const BlockDescriptor& descriptor) {
-  if (!has_account(transaction.sender)) return SkipReason::unknown_sender;
-  Wallet& sender = wallets_.at(transaction.sender);
-  if (sender.used_nonces.contains(transaction.nonce)) return SkipReason::nonce_used;
-  if (descriptor.height > transaction.expiry_height) return SkipReason::expired;
-  if (sender.key != transaction.public_key) return SkipReason::wrong_key;
-  if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+AttemptState ReferenceModel::get_attempt_state(AccountId account_id, const PaymentAttempt& payment) const {
+  const bool is_used = has_account(account_id) && wallets_[account_id].attempts.contains(payment);
+  return is_used ? wallets_[account_id].attempts.at(payment) : AttemptState::unused;
+}
 
+IdStatus ReferenceModel::get_id_status(AccountId account_id, const PaymentId& id) const {
+  IdStatus status{id};
+  for (PaymentAttempt payment{id}; get_attempt_state(account_id, payment) != AttemptState::unused; ++payment.attempt) {
+    status = {id, payment.attempt, get_attempt_state(account_id, payment)};
+    if (payment.attempt == 65535) break;
+  }
+  return status;
+}
+
+AccountSections ReferenceModel::compute_sections(AccountId account_id) const {
+  const auto& attempts = wallets_.at(account_id).attempts;
+  return attempts.empty() ? AccountSections() : AccountSections{{0, compute_reference_id_root(attempts)}};
+}
+
+bool ReferenceModel::is_open(AccountId account_id, const PaymentAttempt& payment) const {
+  const IdStatus status = get_id_status(account_id, payment.id);
+  if (status.state == AttemptState::unused) return payment.attempt == 0;
+  return status.state == AttemptState::failed && payment.attempt == status.attempt + 1;
+}
+
+bool ReferenceModel::has_valid_ids(const Transaction& transaction) const {
+  const std::string_view kind = operation_kind_names.at(transaction.operation.index());
+  if (kind == "start_generation") return false;
+  if (!transaction.payment) return transaction.operation.index() <= 10;
+  const PaymentId& id = transaction.payment->id;
+  if (!is_reserved(id))
+    return kind != "cancel_nonces" && kind != "begin_import" && kind != "import_ids" && kind != "enable_ids";
+  if (id == PaymentId()) return kind == "begin_import";
+  if (id == replace_payment_number({}, 1)) return kind == "enable_ids";
+  if (kind != "import_ids" || wallets_.at(transaction.sender).mode != AccountMode::importing) return false;
+  std::set<PaymentId> imported_ids;
+  for (const ImportedId& imported : find_kind<ImportIds>(transaction.operation)->ids) {
+    if (is_reserved(imported.id) || !is_open(transaction.sender, {imported.id})) return false;
+    if (!imported_ids.insert(imported.id).second) return false;
+  }
+  return !imported_ids.empty();
+}
+
+std::optional<SkipReason> ReferenceModel::find_skip_reason(const Transaction& transaction,
+                                                           const BlockDescriptor& descriptor) const {
+  if (!has_account(transaction.sender)) return SkipReason::unknown_sender;
+  const Wallet& sender = wallets_.at(transaction.sender);
+  const std::optional<PaymentAttempt>& payment = transaction.payment;
+  const bool is_format_2 = transaction.format == TransactionFormat::version_2;
+  if (payment && sender.attempts.contains(*payment)) return SkipReason::attempt_used;
+  if (payment && !is_open(transaction.sender, *payment)) return SkipReason::attempt_not_open;
+  if (is_format_2 && transaction.generation != registry_.get_generation()) return SkipReason::wrong_generation;
+  if (descriptor.height > transaction.expiry_height) return SkipReason::expired;
+  if (transaction.expiry_time_ms > 0 && descriptor.timestamp_ms > transaction.expiry_time_ms)
+    return SkipReason::expired;
+  if (sender.key != transaction.public_key) return SkipReason::wrong_key;
+  if (!is_format_2 && sender.mode != AccountMode::legacy) return SkipReason::format_not_accepted;
+  if (payment && !is_reserved(payment->id) && sender.mode != AccountMode::ids) return SkipReason::import_required;
+  if (!has_valid_fields(transaction, descriptor.rules_version)) return SkipReason::invalid_fields;
+  return std::nullopt;
+}
+
+ExecutionResult ReferenceModel::execute(const Transaction& transaction, const BlockDescriptor& descriptor) {
+  if (has_account(transaction.sender) && wallets_.at(transaction.sender).used_nonces.contains(transaction.nonce)) {
+    return SkipReason::nonce_used;
+  }
+  if (const auto reason = find_skip_reason(transaction, descriptor)) return *reason;
+
+  Wallet& sender = wallets_.at(transaction.sender);
   std::set<Nonce> used_nonces = sender.used_nonces;
-  used_nonces.insert(transaction.nonce);
+  if (!transaction.payment) used_nonces.insert(transaction.nonce);
   if (const auto* cancellation = std::get_if<CancelNonces>(&transaction.operation)) {
     for (Nonce nonce = transaction.nonce + 1; nonce <= cancellation->last_nonce; ++nonce) {
       if (!used_nonces.insert(nonce).second) return SkipReason::invalid_fields;
@@ -176,7 +261,8 @@ ExecutionResult ReferenceModel::execute(const Transaction& transaction, const Bl
   Account account;
   set_account_nonces(account, used_nonces);
   const bool has_tree =
-      sender.has_tree || (descriptor.rules_version != RulesVersion::version_1 && account.used_nonces.size() > 32);
+      sender.has_tree ||
+      (!transaction.payment && descriptor.rules_version != RulesVersion::version_1 && account.used_nonces.size() > 32);
   if (!has_tree && account.used_nonces.size() > 1024) return SkipReason::nonce_ranges_full;
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
     if (!is_authorized(*change)) return SkipReason::not_authorized;
@@ -188,13 +274,16 @@ ExecutionResult ReferenceModel::execute(const Transaction& transaction, const Bl
 }
 
 bool ReferenceModel::has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const {
-  if (transaction.nonce == UINT64_MAX) return false;
+  const bool is_format_2 = transaction.format == TransactionFormat::version_2;
+  if (is_format_2 && (rules_version == RulesVersion::version_1 || rules_version == RulesVersion::version_2))
+    return false;
+  if ((transaction.nonce == UINT64_MAX && !transaction.payment) || !has_valid_ids(transaction)) return false;
   const Operation& operation = transaction.operation;
-  if (const auto payment = find_payment(transaction)) return is_well_formed(*payment, transaction.sender);
+  if (const auto payment = find_payment(transaction)) return is_well_formed(*payment, transaction.sender, is_format_2);
   if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
     const int64_t account_count = int64_t{salting->last_account} - salting->first_account + 1;
     return rules_version != RulesVersion::version_1 && account_count >= 1 && account_count <= 32 &&
-           has_account(salting->last_account);
+           salting->last_account < get_account_count();
   }
   if (!std::holds_alternative<CancelNonces>(operation)) return true;
   const Nonce last_nonce = std::get<CancelNonces>(operation).last_nonce;
@@ -221,8 +310,7 @@ bool ReferenceModel::is_valid_delta(const RegistryDelta& delta) const {
   std::set<CurrencyCode> codes;
   for (const Currency& currency : registry_.currencies) codes.insert(currency.code);
   for (const auto& [code, decimal_count] : delta.currencies) {
-    const bool is_uppercase = std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
-    if (!is_uppercase || decimal_count > 18 || !codes.insert(code).second) return false;
+    if (!is_uppercase(code) || decimal_count > 18 || !codes.insert(code).second) return false;
   }
   auto role_count = std::ssize(registry_.roles);
   for (const bool is_grant : {true, false}) {
@@ -244,7 +332,7 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
   std::vector<RoleAssignment> toggled = delta.grants;
   toggled.insert(toggled.end(), delta.revocations.begin(), delta.revocations.end());
   for (const RoleAssignment& assignment : toggled) {
-    if (!has_account(assignment.account_id)) return Outcome::unknown_account;
+    if (assignment.account_id >= get_account_count()) return Outcome::unknown_account;
   }
   for (const RoleAssignment& assignment : toggled) {
     if (assignment.role == Role::registrar) {
@@ -260,16 +348,22 @@ Outcome ReferenceModel::apply_delta(const RegistryDelta& delta) {
 
 Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
   const auto [postings, cosignatures] = find_payment(transaction).value();
+  const bool is_format_2 = transaction.format == TransactionFormat::version_2;
   for (const Cosignature& cosignature : cosignatures) {
     if (!has_account(cosignature.account_id)) return Outcome::unknown_account;
     if (wallets_.at(cosignature.account_id).key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+    const AccountMode mode = wallets_.at(cosignature.account_id).mode;
+    if (!is_format_2 && mode != AccountMode::legacy) return Outcome::format_not_accepted;
+    if (cosignature.payment && mode != AccountMode::ids) return Outcome::import_required;
+    if (cosignature.payment && !is_open(cosignature.account_id, *cosignature.payment)) return Outcome::cosigner_id_used;
   }
   // The new value of each balance and supply. They are written only after the last posting.
   std::map<Amount*, Amount> new_values;
   const auto get_new_value = [&](Amount& value) -> Amount& { return new_values.emplace(&value, value).first->second; };
-  for (const auto& [debited_id, credited_id, amount] : postings) {
+  for (const auto& [debited_id, credited_id, amount, signed_code] : postings) {
     if (credited_id && !has_account(*credited_id)) return Outcome::unknown_recipient;
     const CurrencyCode code = wallets_.at(debited_id ? *debited_id : credited_id.value()).currency;
+    if (is_format_2 && signed_code != code) return Outcome::currency_mismatch;
     if (credited_id && wallets_.at(*credited_id).currency != code) return Outcome::currency_mismatch;
     if ((!debited_id || !credited_id) && !has_role({Role::issuer, transaction.sender, code}))
       return Outcome::not_issuer;
@@ -291,15 +385,39 @@ Outcome ReferenceModel::apply_postings(const Transaction& transaction) {
     }
   }
   for (const auto& [address, value] : new_values) *address = value;
+  for (const Cosignature& cosignature : cosignatures) {
+    if (cosignature.payment) wallets_.at(cosignature.account_id).attempts[*cosignature.payment] = AttemptState::applied;
+  }
   return Outcome::applied;
 }
 
 Outcome ReferenceModel::execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
+  const Outcome outcome = apply_operation(transaction, descriptor);
+  if (!transaction.payment) return outcome;
+  AttemptState& state = wallets_.at(transaction.sender).attempts[*transaction.payment];
+  state = transaction.payment->attempt == 65535 ? AttemptState::cancelled : AttemptState::failed;
+  if (outcome == Outcome::cancelled) state = AttemptState::cancelled;
+  if (outcome == Outcome::applied || outcome == Outcome::unchanged) state = AttemptState::applied;
+  return outcome;
+}
+
+Outcome ReferenceModel::apply_operation(const Transaction& transaction, const BlockDescriptor& descriptor) {
   if (find_payment(transaction)) return apply_postings(transaction);
   const Operation& operation = transaction.operation;
   if (const auto* change = find_kind<ChangeRegistry>(operation)) return apply_delta(change->delta);
   Wallet& sender = wallets_.at(transaction.sender);
-  if (const auto* freezing = std::get_if<SetFrozen>(&operation)) {
+  if (std::holds_alternative<AbortAttempt>(operation)) return Outcome::aborted;
+  if (std::holds_alternative<CancelId>(operation)) return Outcome::cancelled;
+  if (std::holds_alternative<BeginImport>(operation)) {
+    if (sender.mode != AccountMode::legacy) return Outcome::unchanged;
+    sender.mode = AccountMode::importing;
+  } else if (std::holds_alternative<EnableIds>(operation)) {
+    if (std::exchange(sender.mode, AccountMode::ids) == AccountMode::ids) return Outcome::unchanged;
+  } else if (const auto* import = find_kind<ImportIds>(operation)) {
+    for (const auto& [id, original] : import->ids) {
+      sender.attempts[{id, 0}] = original ? AttemptState::applied : AttemptState::cancelled;
+    }
+  } else if (const auto* freezing = std::get_if<SetFrozen>(&operation)) {
     if (!has_role({Role::compliance_authority, transaction.sender})) return Outcome::not_compliance_authority;
     if (!has_account(freezing->account_id)) return Outcome::unknown_account;
     const bool was_frozen = std::exchange(wallets_.at(freezing->account_id).is_frozen, freezing->is_frozen);
@@ -311,6 +429,7 @@ Outcome ReferenceModel::execute_operation(const Transaction& transaction, const 
     wallets_.push_back(Wallet{.key = opening->owner_key,
                               .currency = opening->currency,
                               .salt = compute_salt(transaction, descriptor, get_account_count())});
+    if (transaction.format == TransactionFormat::version_2) wallets_.back().mode = AccountMode::ids;
   } else if (const auto* rotation = std::get_if<RotateKey>(&operation)) {
     sender.key = rotation->new_key;
   } else if (const auto* salting = std::get_if<SaltAccounts>(&operation)) {
@@ -326,6 +445,7 @@ Account ReferenceModel::get_account(AccountId account_id) const {
   Account account{wallet.key, wallet.balance, wallet.currency, wallet.is_registrar};
   account.salt = wallet.salt;
   account.is_frozen = wallet.is_frozen;
+  account.mode = wallet.mode;
   set_account_nonces(account, wallet.used_nonces);
   return account;
 }
@@ -341,6 +461,7 @@ bool ReferenceModel::is_consistent_with(AccountId account_id, Account account) c
     if (expected.used_nonces.size() >= 1024) account.omitted_nonces.clear();
   }
   account.nonce_tree.clear();
+  account.sections.clear();
   return account == expected;
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
 // A naive model of docs/ledger.md that shares no logic with src/state_machine/ledger: a list of accounts, a set of
-// every used nonce, and a recursive rebuild of the whole tree for each root. It knows only the genesis membership, with
-// the test governance keys.
+// every used nonce, a map of every used attempt, and a recursive rebuild of the whole tree for each root. It knows only
+// the genesis membership, with the test governance keys.
 
 #include <deque>
 #include <map>
 #include <set>
 
 #include "ledger/account.hpp"
+#include "ledger/attempt.hpp"
 #include "ledger/block.hpp"
 
 namespace proofledger {
@@ -19,16 +20,20 @@ class ReferenceModel {
   ReferenceModel(std::span<const Account> accounts, const ChainContext& chain);
 
   ExecutionResult execute(const Transaction& transaction, const BlockDescriptor& descriptor);
-  bool has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const;
-  /// Executes a transaction that is not skipped, without consuming its nonce.
+  /// Checks neither whether the nonce is used, nor governance signatures.
+  std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const BlockDescriptor& descriptor) const;
+  /// Executes a transaction that is not skipped, and uses its attempts but not its nonce.
   Outcome execute_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
 
   const Registry& get_registry() const { return registry_; }
   bool has_role(const RoleAssignment& assignment) const;
   uint32_t get_account_count() const { return static_cast<uint32_t>(wallets_.size()); }
-  /// Lists all used nonces.
+  AttemptState get_attempt_state(AccountId account_id, const PaymentAttempt& payment) const;
+  IdStatus get_id_status(AccountId account_id, const PaymentId& id) const;
+  AccountSections compute_sections(AccountId account_id) const;
+  /// Lists all used nonces, and no section.
   Account get_account(AccountId account_id) const;
-  /// Returns true if `account` equals get_account(), apart from its tree and from nonces that it has to omit.
+  /// Returns true if `account` equals get_account(), apart from its sections, its tree and nonces that it has to omit.
   bool is_consistent_with(AccountId account_id, Account account) const;
   /// Returns the accounts of a snapshot.
   std::vector<Account> list_accounts() const;
@@ -45,14 +50,22 @@ class ReferenceModel {
     std::set<Nonce> used_nonces;
     bool has_tree = false;
     bool is_frozen = false;
+    AccountMode mode = AccountMode::legacy;
+    std::map<PaymentAttempt, AttemptState> attempts;
   };
 
-  bool has_account(AccountId account_id) const { return account_id < wallets_.size(); }
+  bool has_account(AccountId account_id) const {
+    return account_id < wallets_.size() && wallets_[account_id].mode != AccountMode::placeholder;
+  }
+  bool is_open(AccountId account_id, const PaymentAttempt& payment) const;
+  bool has_valid_fields(const Transaction& transaction, RulesVersion rules_version) const;
+  bool has_valid_ids(const Transaction& transaction) const;
+  Outcome apply_operation(const Transaction& transaction, const BlockDescriptor& descriptor);
   bool is_authorized(const ChangeRegistry& change) const;
   bool is_valid_delta(const RegistryDelta& delta) const;
   Outcome apply_delta(const RegistryDelta& delta);
   Outcome apply_postings(const Transaction& transaction);
-  Hash hash_leaf(AccountId account_id) const;
+  Hash hash_base(AccountId account_id) const;
   Hash hash_subtree(AccountId first_id, uint32_t account_count) const;
 
   std::deque<Wallet> wallets_;

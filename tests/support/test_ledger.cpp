@@ -1,5 +1,8 @@
 #include "support/test_ledger.hpp"
 
+#include <map>
+
+#include "ids/id_store.hpp"
 #include "ledger/effects.hpp"
 #include "ledger/state_hash.hpp"
 
@@ -8,6 +11,11 @@ namespace proofledger {
 SigningKey make_test_wallet_key(AccountId account_id) {
   static constexpr HashDomain wallet_domain("proofledger test wallet");
   return SigningKey(KeySeed{hash_values(wallet_domain, account_id).bytes});
+}
+
+std::vector<Account> set_test_mode(std::vector<Account> accounts, AccountMode mode) {
+  for (Account& account : accounts) account.mode = mode;
+  return accounts;
 }
 
 std::vector<Account> add_test_salts(std::vector<Account> accounts) {
@@ -71,6 +79,44 @@ Transaction make_test_transfer(const Hash& chain_id, const TestTransfer& transfe
                                 .operation = Transfer{.recipient = transfer.recipient, .amount = transfer.amount}});
 }
 
+PaymentAttempt make_test_payment(const Hash& chain_id, AccountId account_id, std::string_view key, uint16_t attempt) {
+  return {derive_payment_id(chain_id, account_id, key).value(), attempt};
+}
+
+Operation add_test_currencies(AccountId sender, const Operation& operation,
+                              const std::function<CurrencyCode(AccountId)>& get_currency) {
+  const auto add_currency = [&](auto kind, AccountId account_id) {
+    if (kind.currency == CurrencyCode()) kind.currency = get_currency(account_id);
+    return kind;
+  };
+  if (const auto* transfer = find_kind<Transfer>(operation)) return add_currency(*transfer, sender);
+  if (const auto* issuance = find_kind<Issue>(operation)) return add_currency(*issuance, issuance->recipient);
+  if (const auto* redemption = find_kind<Redeem>(operation)) return add_currency(*redemption, redemption->account_id);
+  if (find_kind<AtomicTransfer>(operation) == nullptr) return operation;
+  AtomicTransfer transfer = *find_kind<AtomicTransfer>(operation);
+  for (Leg& leg : transfer.legs) leg = add_currency(leg, leg.sender);
+  return transfer;
+}
+
+Transaction sign_test_format_2(const Hash& chain_id, Transaction transaction, SigningKey (*make_key)(AccountId)) {
+  transaction.format = TransactionFormat::version_2;
+  if (transaction.payment) transaction.nonce = no_nonce;
+  transaction.operation =
+      add_test_currencies(transaction.sender, transaction.operation, [](AccountId) { return test_currency; });
+  transaction.public_key = make_key(transaction.sender).get_public_key();
+  std::map<AccountId, std::optional<PaymentAttempt>> payments;
+  for (const AccountId account_id : list_cosigners(transaction.sender, transaction.operation)) payments[account_id];
+  for (const Cosignature& entry : get_cosignatures(transaction.operation)) payments[entry.account_id] = entry.payment;
+  for (const auto& [account_id, payment] : payments) {
+    set_cosignature(transaction, {account_id, make_key(account_id).get_public_key(), {}, payment});
+  }
+  for (const auto& [account_id, payment] : payments) {
+    cosign_transaction(transaction, chain_id, account_id, make_key(account_id));
+  }
+  sign_transaction(transaction, chain_id, make_key(transaction.sender));
+  return transaction;
+}
+
 BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch,
                          RulesVersion rules_version) {
   auto block = std::make_shared<Block>();
@@ -88,8 +134,9 @@ BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transa
 }
 
 TestLedger::TestLedger(const ChainContext& chain, std::span<const Account> accounts)
-    : executor(Executor::create(chain, 0)),
-      committer(Committer::create()),
+    : id_store(std::make_shared<IdStore>()),
+      executor(Executor::create(chain, 0, id_store)),
+      committer(Committer::create(id_store)),
       block_keys{{0, chain.genesis_header.ordering_id}} {
   executor->append_accounts(accounts);
   committer->append_accounts(accounts);

@@ -15,6 +15,7 @@ SigningKey make_test_wallet_key(AccountId account_id);
 
 /// Returns `count` wallets in test_currency. Wallet 0 is a registrar.
 std::vector<Account> make_test_accounts(uint32_t count, Amount balance = test_wallet_balance);
+std::vector<Account> set_test_mode(std::vector<Account> accounts, AccountMode mode);
 std::vector<Account> add_test_salts(std::vector<Account> accounts);
 
 Hash compute_test_state_root(std::span<const Account> accounts);
@@ -41,6 +42,17 @@ struct TestTransfer {
 /// Returns a signed transfer.
 Transaction make_test_transfer(const Hash& chain_id, const TestTransfer& transfer);
 
+/// Returns the attempt of the valid idempotency `key`.
+PaymentAttempt make_test_payment(const Hash& chain_id, AccountId account_id, std::string_view key,
+                                 uint16_t attempt = 0);
+/// Returns `transaction` in format 2, signed by the wallets of its sender, its cosignatures and its debits. An amount
+/// without a currency gets test_currency.
+Transaction sign_test_format_2(const Hash& chain_id, Transaction transaction,
+                               SigningKey (*make_key)(AccountId) = make_test_wallet_key);
+/// Returns `operation` in which each amount without a currency has that of get_currency(its first account).
+Operation add_test_currencies(AccountId sender, const Operation& operation,
+                              const std::function<CurrencyCode(AccountId)>& get_currency);
+
 /// Returns the child of `parent` with `transactions`. Different values of `branch` give different ordering ids.
 BlockPtr make_test_block(const BlockKey& parent, std::vector<Transaction> transactions, uint64_t branch = 0,
                          RulesVersion rules_version = current_rules_version);
@@ -56,6 +68,7 @@ struct TestLedger {
   /// Commits and finalizes the blocks up to `height`.
   void finalize(Height height);
 
+  std::shared_ptr<IdStore> id_store;
   std::unique_ptr<Executor> executor;
   std::unique_ptr<Committer> committer;
   /// The genesis and the executed blocks, by height.

@@ -80,7 +80,7 @@ VectorChain::VectorChain()
       ledger(chain.get_context(), accounts),
       transactions(make_transactions(chain.get_context().chain_id)),
       epoch_chains{chain} {
-  ledger.append_block(transactions);
+  ledger.append_block(transactions, RulesVersion::version_2);
   block = ledger.committer->commit_block(1);
   ledger.finalize(1);
   for (const MembershipDelta& delta : make_deltas()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <map>
 
 #include "api/json.hpp"
 #include "support/test_ledger.hpp"
@@ -30,6 +31,8 @@ KeySeed make_vector_wallet_seed(AccountId account_id);
 
 boost::json::array make_key_vectors(const Hash& chain_id);
 boost::json::array make_format_2_vectors(const Hash& chain_id);
+/// Returns the receipts, account proofs and id proofs of a second block, by the names of their sections.
+std::map<std::string, boost::json::array> make_id_vector_sections();
 boost::json::array make_receipt_vectors(const VectorChain& source);
 boost::json::array make_account_proof_vectors(const VectorChain& source);
 boost::json::array make_registry_proof_vectors(const VectorChain& source);

@@ -58,14 +58,15 @@ json::array make_amount_vectors() {
 /// Writes one vector on each line, so that a change has a readable difference.
 std::string format_vector_file(const VectorChain& source) {
   const ChainContext& chain = source.chain.get_context();
-  const std::map<std::string, json::array> sections{{"account_proofs", make_account_proof_vectors(source)},
-                                                    {"addresses", make_address_vectors()},
-                                                    {"amounts", make_amount_vectors()},
-                                                    {"format_2_transactions", make_format_2_vectors(chain.chain_id)},
-                                                    {"keys", make_key_vectors(chain.chain_id)},
-                                                    {"receipts", make_receipt_vectors(source)},
-                                                    {"registry_proofs", make_registry_proof_vectors(source)},
-                                                    {"transactions", make_transaction_vectors(source)}};
+  std::map<std::string, json::array> sections{{"account_proofs", make_account_proof_vectors(source)},
+                                              {"addresses", make_address_vectors()},
+                                              {"amounts", make_amount_vectors()},
+                                              {"format_2_transactions", make_format_2_vectors(chain.chain_id)},
+                                              {"keys", make_key_vectors(chain.chain_id)},
+                                              {"receipts", make_receipt_vectors(source)},
+                                              {"registry_proofs", make_registry_proof_vectors(source)},
+                                              {"transactions", make_transaction_vectors(source)}};
+  sections.merge(make_id_vector_sections());
   std::string text = fmt::format("{{\"chain_id\":\"{}\",\n\"genesis\":{}", format_hex(chain.chain_id),
                                  json::serialize(parse_json(format_genesis_json(chain.genesis)).value()));
   for (const auto& [name, vectors] : sections) {
@@ -97,6 +98,12 @@ class TestVectors : public testing::Test {
     PROOFLEDGER_RETURN_IF_ERROR(verify_finality_linkage(proof));
     PROOFLEDGER_RETURN_IF_ERROR(history.verify_certificate(proof.certificate));
     return history.find_chain(proof.certificate.vote.epoch);
+  }
+
+  json::array join_sections(std::string_view first_name, std::string_view second_name) const {
+    json::array vectors = published.at(first_name).as_array();
+    for (const json::value& vector : published.at(second_name).as_array()) vectors.push_back(vector);
+    return vectors;
   }
 
   std::string published_text = read_text_file(TEST_VECTORS_PATH).value();
@@ -154,7 +161,7 @@ TEST_F(TestVectors, JsonRejectsFieldsThatTheFormatDoesNotSign) {
 }
 
 TEST_F(TestVectors, ReceiptsHaveThePublishedValidity) {
-  for (const json::value& vector : published.at("receipts").as_array()) {
+  for (const json::value& vector : join_sections("receipts", "id_receipts")) {
     const auto [receipt, handovers] = parse_receipt_file(json::serialize(vector.at("receipt"))).value();
     const auto chain = verify_finality(vector, receipt.proof.finality, handovers);
     const bool is_valid = chain && verify_receipt(**chain, receipt);
@@ -164,11 +171,22 @@ TEST_F(TestVectors, ReceiptsHaveThePublishedValidity) {
 
 TEST_F(TestVectors, AccountProofsHaveThePublishedValidity) {
   const std::vector<Handover> handovers = VectorChain().handovers;
-  for (const json::value& vector : published.at("account_proofs").as_array()) {
+  for (const json::value& vector : join_sections("account_proofs", "id_account_proofs")) {
     const auto [proof, finality] = read_account_proof_json(vector.at("account_proof")).value();
     const bool is_valid = verify_finality(vector, finality, handovers) &&
                           verify_account_proof(proof, finality.headers.front().state_root);
     EXPECT_EQ(is_valid, vector.at("valid").as_bool()) << vector.at("name");
+  }
+}
+
+TEST_F(TestVectors, IdProofsHaveThePublishedValidity) {
+  const Hash state_root =
+      read_json<Hash>(published.at_pointer("/id_proofs/0/id_proof/finality/headers/0/state_root"), "").value();
+  for (const json::value& vector : published.at("id_proofs").as_array()) {
+    const IdProof proof = read_id_proof_json(vector.at("id_proof").at("proof")).value();
+    EXPECT_EQ(get_error_code(verify_id_proof(proof, state_root)),
+              vector.at("valid").as_bool() ? "ok" : "id_proof_invalid")
+        << vector.at("name");
   }
 }
 

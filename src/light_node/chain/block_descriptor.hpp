@@ -6,9 +6,9 @@ namespace proofledger {
 
 /// The rules of execution of one block. docs/ledger.md lists the differences. The rules are defined for any sequence of
 /// versions, so a leader gains nothing by ordering a block under an old one, except that some transactions are skipped.
-enum class RulesVersion : uint8_t { version_1, version_2 };
+enum class RulesVersion : uint8_t { version_1, version_2, version_3 };
 constexpr RulesVersion get_last_enumerator(RulesVersion) {
-  return RulesVersion::version_2;
+  return RulesVersion::version_3;
 }
 inline constexpr RulesVersion current_rules_version = get_last_enumerator(RulesVersion());
 

@@ -62,9 +62,19 @@ BOOST_DESCRIBE_STRUCT(Receipt, (), (transaction, proof))
 
 BOOST_DESCRIBE_STRUCT(NonceRange, (), (first, last))
 BOOST_DESCRIBE_STRUCT(AccountProof, (), (account_id, account, account_count, siblings, registry_hash))
+BOOST_DESCRIBE_STRUCT(AccountSection, (), (type, hash))
+BOOST_DESCRIBE_STRUCT(IdStatus, (), (id, attempt, state))
+BOOST_DESCRIBE_STRUCT(IdProof, (),
+                      (account_id, statuses, base_hash, sections, account, id_trie, account_count, siblings,
+                       registry_hash))
 BOOST_DESCRIBE_STRUCT(RegistryProof, (), (registry, account_count, tree_root))
 BOOST_DESCRIBE_STRUCT(RegistryAnswer, (), (proof, finality))
 BOOST_DESCRIBE_STRUCT(AccountProofAnswer, (), (proof, finality))
+
+template <>
+struct JsonCodec<AccountMode> : NamedEnumCodec<AccountMode, get_account_mode_name> {};
+template <>
+struct JsonCodec<AttemptState> : NamedEnumCodec<AttemptState, get_attempt_state_name> {};
 
 /// An Account whose unset fields are absent, as in the proofs of version 1.
 struct AccountJson {
@@ -78,10 +88,12 @@ struct AccountJson {
   std::optional<std::vector<NonceRange>> omitted_nonces;
   std::optional<Bytes> nonce_tree;
   std::optional<bool> is_frozen;
+  std::optional<AccountMode> mode;
+  std::optional<AccountSections> sections;
 };
 BOOST_DESCRIBE_STRUCT(AccountJson, (),
                       (key, balance, currency, is_registrar, next_nonce, used_nonces, salt, omitted_nonces, nonce_tree,
-                       is_frozen))
+                       is_frozen, mode, sections))
 
 template <>
 struct JsonCodec<Account> {
@@ -91,10 +103,10 @@ struct JsonCodec<Account> {
   }
 
   static json::value write(const Account& account) {
-    return write_json(AccountJson{account.key, account.balance, account.currency, account.is_registrar,
-                                  account.next_nonce, account.used_nonces, omit_if_unset(account.salt),
-                                  omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
-                                  omit_if_unset(account.is_frozen)});
+    return write_json(AccountJson{
+        account.key, account.balance, account.currency, account.is_registrar, account.next_nonce, account.used_nonces,
+        omit_if_unset(account.salt), omit_if_unset(account.omitted_nonces), omit_if_unset(account.nonce_tree),
+        omit_if_unset(account.is_frozen), omit_if_unset(account.mode), omit_if_unset(account.sections)});
   }
 
   static Status read(const json::value& value, const std::string& path, Account& account) {
@@ -108,7 +120,9 @@ struct JsonCodec<Account> {
                  fields.salt.value_or(0),
                  fields.omitted_nonces.value_or(std::vector<NonceRange>()),
                  fields.nonce_tree.value_or(Bytes()),
-                 fields.is_frozen.value_or(false)};
+                 fields.is_frozen.value_or(false),
+                 fields.mode.value_or(AccountMode::legacy),
+                 fields.sections.value_or(AccountSections())};
     });
   }
 };
@@ -304,6 +318,10 @@ json::value to_json(const AccountProofAnswer& answer) {
   return write_json(answer);
 }
 
+json::value to_json(const IdProof& proof) {
+  return write_json(proof);
+}
+
 json::value to_json(const RegistryAnswer& answer) {
   return write_json(answer);
 }
@@ -390,6 +408,10 @@ Result<Receipt> read_receipt_json(const json::value& json) {
 
 Result<AccountProofAnswer> read_account_proof_json(const json::value& json) {
   return read_json<AccountProofAnswer>(json, "account_proof");
+}
+
+Result<IdProof> read_id_proof_json(const json::value& json) {
+  return read_json<IdProof>(json, "id_proof");
 }
 
 std::string format_receipt_file(const Receipt& receipt, const std::vector<Handover>& handovers) {

@@ -7,6 +7,7 @@
 
 #include "api/messages.hpp"
 #include "chain/handover.hpp"
+#include "ledger/id_proof.hpp"
 
 namespace proofledger {
 
@@ -14,12 +15,14 @@ boost::json::value to_json(const Transaction& transaction);
 boost::json::value to_json(const Receipt& receipt);
 boost::json::value to_json(const Account& account);
 boost::json::value to_json(const AccountProofAnswer& answer);
+boost::json::value to_json(const IdProof& proof);
 boost::json::value to_json(const RegistryAnswer& answer);
 boost::json::value to_json(const std::vector<Handover>& handovers);
 
 Result<Transaction> parse_transaction_json(std::string_view text);
 Result<Receipt> read_receipt_json(const boost::json::value& json);
 Result<AccountProofAnswer> read_account_proof_json(const boost::json::value& json);
+Result<IdProof> read_id_proof_json(const boost::json::value& json);
 
 /// Verifies against the genesis alone.
 struct ReceiptFile {

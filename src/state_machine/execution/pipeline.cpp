@@ -138,6 +138,14 @@ void Pipeline::prove_finalized_account(AccountId account_id, Nonce first_nonce,
       std::move(on_done));
 }
 
+void Pipeline::prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids,
+                                   std::function<void(IdProof)> on_done) {
+  run_job(
+      commit_queue_,
+      [this, account_id, ids = std::move(ids)] { return committer_->prove_finalized_ids(account_id, ids); },
+      std::move(on_done));
+}
+
 BlockKey Pipeline::get_key(Height height) const {
   if (height == finalized_header_.height) return {height, finalized_header_.ordering_id};
   return get_block(height).get_key();

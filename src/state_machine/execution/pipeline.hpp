@@ -61,6 +61,7 @@ class Pipeline {
   void build_witness(const SegmentRange& range, std::function<void(SegmentWitness)> on_done);
   void compute_checkpoint(Height height, uint32_t transaction_index, std::function<void(Checkpoint)> on_done);
   void prove_finalized_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done);
+  void prove_finalized_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done);
 
   Height get_finalized_height() const { return finalized_header_.height; }
   Height get_committed_height() const { return committed_height_; }

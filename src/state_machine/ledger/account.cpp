@@ -11,11 +11,16 @@ constexpr uint8_t registrar_flag = 1;
 constexpr uint8_t salt_flag = 2;
 constexpr uint8_t nonce_tree_flag = 4;
 constexpr uint8_t frozen_flag = 8;
+/// The mode takes bits 4 and 5.
+constexpr uint8_t mode_unit = 16;
+constexpr uint8_t sections_flag = 64;
 
 uint8_t get_flags(const Account& account) {
   const bool has_tree_fields = !account.omitted_nonces.empty() || !account.nonce_tree.empty();
   return static_cast<uint8_t>((account.is_registrar ? registrar_flag : 0) | (account.salt != 0 ? salt_flag : 0) |
-                              (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0));
+                              (has_tree_fields ? nonce_tree_flag : 0) | (account.is_frozen ? frozen_flag : 0) |
+                              (static_cast<uint8_t>(account.mode) * mode_unit) |
+                              (account.sections.empty() ? 0 : sections_flag));
 }
 
 Status validate_nonce_list(const Account& account) {
@@ -39,6 +44,7 @@ Status validate_stored_account(const Account& account, bool may_omit_subtrees) {
   if (account.balance > amount_max) {
     return make_error("account_invalid", "balance {} exceeds the maximum {}", account.balance, amount_max);
   }
+  PROOFLEDGER_RETURN_IF_ERROR(validate_sections(account.sections));
   if (account.nonce_tree.empty()) return validate_nonce_list(account);
   if (account.next_nonce != 0 || !account.used_nonces.empty() || account.omitted_nonces != std::vector{all_nonces}) {
     return make_error("account_invalid", "an account with a nonce_tree also lists nonces");
@@ -49,15 +55,12 @@ Status validate_stored_account(const Account& account, bool may_omit_subtrees) {
   return make_error("account_invalid", "nonce_tree omits a subtree");
 }
 
-Status validate_proven_account(const Account& account) {
-  if (account.nonce_tree.empty()) return validate_account(account);
-  Account expected = account;
-  PROOFLEDGER_RETURN_IF_ERROR(list_tree_nonces(expected));
-  if (expected == account) return {};
-  return make_error("account_invalid", "next_nonce, used_nonces or omitted_nonces differs from nonce_tree");
-}
-
 }  // namespace
+
+const char* get_account_mode_name(AccountMode mode) {
+  static constexpr std::array names = {"legacy", "importing", "ids", "placeholder"};
+  return names.at(static_cast<size_t>(mode));
+}
 
 bool Account::is_nonce_used(Nonce nonce) const {
   return is_any_nonce_used(next_nonce, used_nonces, {nonce, nonce});
@@ -76,9 +79,11 @@ void Account::encode_to(Writer& writer) const {
   writer.write(next_nonce);
   writer.write(used_nonces);
   if ((flags & salt_flag) != 0) writer.write(salt);
-  if ((flags & nonce_tree_flag) == 0) return;
-  writer.write(omitted_nonces);
-  writer.write(nonce_tree);
+  if ((flags & nonce_tree_flag) != 0) {
+    writer.write(omitted_nonces);
+    writer.write(nonce_tree);
+  }
+  if ((flags & sections_flag) != 0) writer.write(sections);
 }
 
 void Account::decode_from(Reader& reader) {
@@ -89,6 +94,7 @@ void Account::decode_from(Reader& reader) {
   const auto flags = reader.read<uint8_t>();
   is_registrar = (flags & registrar_flag) != 0;
   is_frozen = (flags & frozen_flag) != 0;
+  mode = static_cast<AccountMode>(flags % sections_flag / mode_unit);
   reader.read(next_nonce);
   reader.read(used_nonces);
   if ((flags & salt_flag) != 0) reader.read(salt);
@@ -96,6 +102,7 @@ void Account::decode_from(Reader& reader) {
     reader.read(omitted_nonces);
     reader.read(nonce_tree);
   }
+  if ((flags & sections_flag) != 0) reader.read(sections);
   if (flags != get_flags(*this)) reader.fail("the flags of an account do not match its fields");
 }
 
@@ -105,6 +112,15 @@ Status validate_account(const Account& account) {
 
 Status validate_complete_account(const Account& account) {
   return validate_stored_account(account, false);
+}
+
+Status validate_proven_account(const Account& account) {
+  if (account.nonce_tree.empty()) return validate_account(account);
+  PROOFLEDGER_RETURN_IF_ERROR(validate_sections(account.sections));
+  Account expected = account;
+  PROOFLEDGER_RETURN_IF_ERROR(list_tree_nonces(expected));
+  if (expected == account) return {};
+  return make_error("account_invalid", "next_nonce, used_nonces or omitted_nonces differs from nonce_tree");
 }
 
 Status list_tree_nonces(Account& account) {

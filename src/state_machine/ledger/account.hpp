@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "ledger/account_section.hpp"
 #include "ledger/transaction.hpp"
 
 namespace proofledger {
@@ -22,6 +23,24 @@ inline constexpr NonceRange all_nonces{0, UINT64_MAX};
 /// An account with at most this many ranges is described without omitted_nonces. Version 1 allows no more.
 inline constexpr size_t nonce_range_count_max = 1024;
 
+/// Decides whether an account pays in format 1 or with ids; format 2 with a nonce always works. It only advances.
+enum class AccountMode : uint8_t {
+  /// Accepts format 1.
+  legacy,
+  /// Accepts neither, so that the payments of format 1 can be matched to their keys.
+  importing,
+  /// Accepts ids.
+  ids,
+  /// Occupies the id of an account that may have been lost. The rules treat it as nonexistent, for ever.
+  placeholder,
+};
+constexpr AccountMode get_last_enumerator(AccountMode) {
+  return AccountMode::placeholder;
+}
+
+/// Returns the enumerator's name.
+const char* get_account_mode_name(AccountMode mode);
+
 /// The state of one account, as snapshots, witnesses and clients see it.
 struct Account {
   PublicKey key;
@@ -40,25 +59,31 @@ struct Account {
   /// The encoded NonceTree of an account that has had many gaps. Only proofs, snapshots and witnesses carry it.
   Bytes nonce_tree;
   bool is_frozen = false;
+  AccountMode mode = AccountMode::legacy;
+  /// Only proofs and witnesses carry them.
+  AccountSections sections;
 
   // Exactly one of these holds.
   bool is_nonce_used(Nonce nonce) const;
   bool is_nonce_omitted(Nonce nonce) const;
   bool is_nonce_unused(Nonce nonce) const { return !is_nonce_used(nonce) && !is_nonce_omitted(nonce); }
 
-  /// The last four fields take no bytes if they are unset, which gives the encoding of version 1.
+  /// The last six fields take no bytes if they are unset, which gives the encoding of version 1.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
   bool operator==(const Account&) const = default;
 };
 
-/// Checks an account of a witness: the balance against amount_max, and the form of its nonces.
+/// Checks an account of a witness: the balance against amount_max, and the form of its nonces and sections.
 Status validate_account(const Account& account);
 /// Checks an account of a snapshot, whose nonce_tree must also omit no subtree.
 Status validate_complete_account(const Account& account);
 
 /// Sets next_nonce, used_nonces and omitted_nonces to what nonce_tree shows, if there is one.
 Status list_tree_nonces(Account& account);
+
+/// Checks an account of a proof, whose listed nonces must be those that its nonce_tree shows.
+Status validate_proven_account(const Account& account);
 
 /// Proves the state of an account against a state root.
 struct AccountProof {

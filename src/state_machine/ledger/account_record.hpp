@@ -12,20 +12,29 @@ struct alignas(64) AccountRecord {
   /// nonces, which have no gap.
   uint64_t nonce_value = 0;
   CurrencyCode currency{};
-  /// Bits 0 and 1 of one byte of the leaf.
+  /// Bits 0 to 3 of one byte of the leaf.
   uint8_t is_registrar : 1 = 0;
   uint8_t is_frozen : 1 = 0;
-  uint8_t unused_flags : 6 = 0;
+  /// GCC 12 cannot initialize an aggregate with a bit-field of a scoped enumeration.
+  uint8_t mode_bits : 2 = 0;
+  uint8_t unused_flags : 4 = 0;
   uint32_t has_nonce_set : 1 = 0;
   /// Belongs to VersionLog.
   uint32_t store_value : 31 = 0;
   uint64_t salt = 0;
+
+  AccountMode get_mode() const { return static_cast<AccountMode>(mode_bits); }
+  void set_mode(AccountMode mode) { mode_bits = static_cast<uint8_t>(mode) & 3U; }
 };
 static_assert(sizeof(AccountRecord) == 64);
 
 /// The array's operator== calls memcmp(), whose 32-byte load reaches into the next record and misses the cache.
+inline bool has_currency(const AccountRecord& record, const CurrencyCode& code) {
+  return std::ranges::equal(record.currency, code, [](char first, char second) { return first == second; });
+}
+
 inline bool have_same_currency(const AccountRecord& left, const AccountRecord& right) {
-  return std::ranges::equal(left.currency, right.currency, [](char first, char second) { return first == second; });
+  return has_currency(left, right.currency);
 }
 
 }  // namespace proofledger

@@ -35,12 +35,13 @@ void AccountStore::append_accounts(std::span<const Account> accounts) {
 }
 
 StateReader AccountStore::make_reader() const {
-  return {[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_, registry_};
+  return {[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_, registry_,
+          [this](AccountId account_id, const PaymentAttempt& payment) { return ids_.get_state(account_id, payment); }};
 }
 
 auto AccountStore::make_writer() {
   return StateWriter{[this](AccountId account_id) { return find_record(records_, account_id); }, nonce_table_,
-                     registry_};
+                     registry_, ids_};
 }
 
 std::optional<SkipReason> AccountStore::find_skip_reason(const Transaction& transaction,
@@ -54,6 +55,7 @@ void AccountStore::execute(const Block& block, size_t count, TransitionContext& 
   const std::span<const Transaction> transactions = block.transactions;
   const StateReader reader = make_reader();
   versions_.open_block(block.descriptor, registry_);
+  ids_.select_block(block.descriptor.height);
   results.resize(results.size() + count);
   for (size_t index = results.size() - count; index < results.size(); ++index) {
     prefetch_ahead(transactions, index);
@@ -68,6 +70,7 @@ void AccountStore::execute(const Block& block, size_t count, TransitionContext& 
 
 void AccountStore::apply(ExecutedSpan executed) {
   versions_.open_block(executed.descriptor, registry_);
+  ids_.select_block(executed.descriptor.height);
   for (size_t index = 0; index < executed.transactions.size(); ++index) {
     prefetch_ahead(executed.transactions, index);
     const auto* outcome = std::get_if<Outcome>(&executed.results[index]);
@@ -76,6 +79,7 @@ void AccountStore::apply(ExecutedSpan executed) {
 }
 
 void AccountStore::revert(ExecutedSpan executed) {
+  ids_.select_block(executed.descriptor.height);
   size_t outcome_count = 0;
   for (size_t index = executed.transactions.size(); index-- > 0;) {
     // Going backward, a batch is entered at its last index.
@@ -118,6 +122,8 @@ void AccountStore::prefetch_ahead(std::span<const Transaction> transactions, siz
   prefetch_address(&later);
   prefetch_address(later.public_key.bytes.data());
   prefetch_address(&later.public_key.bytes.back());
+  prefetch_address(&later.format);
+  prefetch_address(&later.expiry_time_ms);
 }
 
 [[gnu::flatten]] void AccountStore::prefetch_records(std::span<const Transaction> transactions) const {

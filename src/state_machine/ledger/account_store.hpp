@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/account_ids.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/transition.hpp"
 #include "ledger/version_log.hpp"
@@ -29,10 +30,13 @@ inline ExecutedSpan get_executed_span(const ExecutedBlock& executed) {
   return {executed.block->descriptor, executed.block->transactions, executed.results.results};
 }
 
-/// All accounts and the registry in two versions: current and finalized. A rollback can stop at any transaction,
-/// because a transaction and its result determine the inverse change.
+/// All accounts, their ids and the registry in two versions: current and finalized. A rollback can stop at any
+/// transaction, because a transaction and its result determine the inverse change.
 class AccountStore {
  public:
+  /// `id_view` must outlive the store.
+  explicit AccountStore(IdView& id_view) : ids_(id_view) {}
+
   /// Appends finalized accounts. There must be no unfinalized transaction.
   void append_accounts(std::span<const Account> accounts);
   /// Sets both versions. There must be no unfinalized transaction.
@@ -49,7 +53,10 @@ class AccountStore {
   /// Undoes the most recently applied transactions, which must be unfinalized.
   void revert(ExecutedSpan executed);
   /// Advances the finalized version through the block at `height`, all of whose transactions must be applied.
-  void finalize(Height height) { versions_.finalize_through(height); }
+  void finalize(Height height) {
+    versions_.finalize_through(height);
+    ids_.finalize(height);
+  }
 
   uint32_t get_account_count() const { return static_cast<uint32_t>(records_.size()); }
   uint32_t get_finalized_account_count() const {
@@ -67,6 +74,7 @@ class AccountStore {
     return state != nullptr ? state->registry : registry_;
   }
   const NonceTable& get_nonce_table() const { return nonce_table_; }
+  const AccountIds& get_ids() const { return ids_; }
   const VersionLog& get_versions() const { return versions_; }
 
  private:
@@ -79,6 +87,7 @@ class AccountStore {
 
   FlatArray<AccountRecord> records_;
   NonceTable nonce_table_;
+  AccountIds ids_;
   Registry registry_;
   VersionLog versions_{records_, nonce_table_};
 };

@@ -3,6 +3,7 @@
 // Changes the state according to an outcome, and back. These are templates, because an indirect call for each record
 // would slow a transfer by a fifth.
 
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 
 #include "base/assert.hpp"
@@ -10,12 +11,14 @@
 
 namespace proofledger {
 
-/// `find_record` maps each id of visit_modified_accounts() to an AccountRecord pointer.
-template <typename Finder>
+/// `find_record` maps each id of visit_modified_accounts() to an AccountRecord pointer. `Ids` is AccountIds or
+/// PartialIds.
+template <typename Finder, typename Ids>
 struct StateWriter {
   Finder find_record;
   NonceTable& nonce_table;
   Registry& registry;
+  Ids& ids;
 };
 
 namespace application_detail {
@@ -37,8 +40,8 @@ inline void add_amount(Amount& total, Amount amount) {
   total += amount;
 }
 
-template <typename Finder>
-void apply_posting(const Posting& posting, const StateWriter<Finder>& state) {
+template <typename Finder, typename Ids>
+void apply_posting(const Posting& posting, const StateWriter<Finder, Ids>& state) {
   AccountRecord* debited = posting.debited_account ? state.find_record(*posting.debited_account) : nullptr;
   AccountRecord* credited = posting.credited_account ? state.find_record(*posting.credited_account) : nullptr;
   if (debited != nullptr) {
@@ -52,9 +55,20 @@ void apply_posting(const Posting& posting, const StateWriter<Finder>& state) {
   }
 }
 
-template <typename Finder>
+/// Returns the sender's mode after an applied begin_import or enable_ids, or before it.
+template <typename Ids>
+AccountMode derive_mode(const Transaction& transaction, bool is_previous, Ids& ids) {
+  if (std::holds_alternative<BeginImport>(transaction.operation)) {
+    return is_previous ? AccountMode::legacy : AccountMode::importing;
+  }
+  if (!is_previous) return AccountMode::ids;
+  const bool has_begun_import = ids.get_state(transaction.sender, {begin_import_id}) != AttemptState::unused;
+  return has_begun_import ? AccountMode::importing : AccountMode::legacy;
+}
+
+template <typename Finder, typename Ids>
 void change_attributes(const Transaction& transaction, const BlockDescriptor& descriptor, bool is_reverting,
-                       const StateWriter<Finder>& state) {
+                       const StateWriter<Finder, Ids>& state) {
   visit_attribute_changes(transaction, [&](AccountId account_id, Attribute attribute) {
     AccountRecord& record = *state.find_record(account_id);
     switch (attribute) {
@@ -71,6 +85,9 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
       case Attribute::registrar_flag:
         record.is_registrar ^= 1;
         return;
+      case Attribute::mode:
+        record.set_mode(derive_mode(transaction, is_reverting, state.ids));
+        return;
     }
   });
 }
@@ -79,11 +96,17 @@ void change_attributes(const Transaction& transaction, const BlockDescriptor& de
 
 /// Applies the `outcome` that evaluate_transaction() returned, in the block of `descriptor`. If opens_account() holds,
 /// the caller also appends make_opened_record().
-template <typename Finder>
+template <typename Finder, typename Ids>
 void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
-                   const StateWriter<Finder>& state) {
-  state.nonce_table.consume_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction),
-                                   descriptor.rules_version);
+                   const StateWriter<Finder, Ids>& state) {
+  if (!transaction.payment) {
+    state.nonce_table.consume_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction),
+                                     descriptor.rules_version);
+  }
+  visit_used_attempts(transaction, outcome,
+                      [&](AccountId account_id, const PaymentAttempt& payment, AttemptState used) {
+                        state.ids.set_state(account_id, payment, used);
+                      });
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
     // A failed change also consumes its sequence. Otherwise anybody could replay it once its accounts exist.
     apply_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
@@ -95,10 +118,19 @@ void apply_outcome(const Transaction& transaction, Outcome outcome, const BlockD
 }
 
 /// Undoes apply_outcome(), which must have been the last change of what it modified.
-template <typename Finder>
+template <typename Finder, typename Ids>
 void revert_outcome(const Transaction& transaction, Outcome outcome, const BlockDescriptor& descriptor,
-                    const StateWriter<Finder>& state) {
-  state.nonce_table.restore_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction));
+                    const StateWriter<Finder, Ids>& state) {
+  if (!transaction.payment) {
+    state.nonce_table.restore_nonces(*state.find_record(transaction.sender), get_nonce_range(transaction));
+  }
+  boost::container::small_vector<std::pair<AccountId, PaymentAttempt>, 1> used_attempts;
+  visit_used_attempts(transaction, outcome, [&](AccountId account_id, const PaymentAttempt& payment, AttemptState) {
+    used_attempts.emplace_back(account_id, payment);
+  });
+  for (; !used_attempts.empty(); used_attempts.pop_back()) {
+    state.ids.unset_state(used_attempts.back().first, used_attempts.back().second);
+  }
   if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
     revert_registry_delta(state.registry, outcome == Outcome::applied ? change->delta : RegistryDelta());
   }

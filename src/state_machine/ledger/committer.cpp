@@ -6,6 +6,7 @@
 #include "base/assert.hpp"
 #include "ledger/block_progress.hpp"
 #include "ledger/finalized_tree.hpp"
+#include "ledger/partial_ids.hpp"
 
 namespace proofledger {
 namespace {
@@ -31,6 +32,8 @@ struct TailBlock {
 /// Moves its own copy of the accounts through the executor's results, and hashes only when a call needs a root.
 class CursorCommitter final : public Committer {
  public:
+  explicit CursorCommitter(std::shared_ptr<IdStore> id_store) : ids_(std::move(id_store)) {}
+
   void append_accounts(std::span<const Account> accounts) override {
     store_.append_accounts(accounts);
     initial_root_.reset();
@@ -112,6 +115,12 @@ class CursorCommitter final : public Committer {
     witness.accounts = export_witness_accounts(
         witness, store_.get_nonce_table(),
         [this](AccountId account_id) -> const AccountRecord& { return store_.get_record(account_id); });
+    for (size_t index = 0; index < witness.accounts.size(); ++index) {
+      witness.accounts[index].sections = make_sections(ids_.compute_root(witness.account_ids[index]));
+    }
+    for (const auto& [account_id, slots] : list_witness_slots(witness.transactions, witness.account_count)) {
+      witness.id_tries.push_back(encode(ids_.extract_paths(account_id, slots)));
+    }
     export_witness_registry(store_.get_registry(), hash_registry(store_.get_registry()), witness);
     return witness;
   }
@@ -129,10 +138,20 @@ class CursorCommitter final : public Committer {
     const uint32_t account_count = store_.get_finalized_account_count();
     PROOFLEDGER_ASSERT(account_id < account_count, "account {} is not among {} finalized accounts", account_id,
                        account_count);
-    return {account_id,
-            store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce),
-            account_count, finalized_tree_.create_proof(store_, account_id),
+    Account account =
+        store_.get_nonce_table().export_proven_account(store_.get_finalized_record(account_id), first_nonce);
+    account.sections = make_sections(ids_.get_finalized_root(account_id));
+    return {account_id, std::move(account), account_count, finalized_tree_.create_proof(store_, ids_, account_id),
             hash_registry(store_.get_finalized_registry())};
+  }
+
+  IdProof prove_finalized_ids(AccountId account_id, std::span<const PaymentId> ids) const override {
+    std::vector<IdStatus> statuses;
+    statuses.reserve(ids.size());
+    for (const PaymentId& id : ids) statuses.push_back(store_.get_ids().find_finalized_status(account_id, id));
+    Bytes id_trie = encode(ids_.extract_finalized_paths(account_id, list_proven_slots(statuses)));
+    // From the last nonce on, a nonce tree reveals the fewest ranges.
+    return make_id_proof(prove_finalized_account(account_id, nonce_max), std::move(statuses), std::move(id_trie));
   }
 
  private:
@@ -215,15 +234,19 @@ class CursorCommitter final : public Committer {
     executed.visit_outcomes([this](const Transaction& transaction, Outcome outcome) {
       visit_modified_accounts(transaction, outcome,
                               [this](AccountId account_id) { tree_.invalidate_account(account_id); });
+      visit_used_attempts(transaction, outcome, [this](AccountId account_id, const PaymentAttempt&, AttemptState) {
+        tree_.invalidate_sections(account_id);
+      });
     });
     const uint32_t account_count = store_.get_account_count();
     if (account_count < old_account_count) tree_.invalidate_account(account_count - 1);
     for (AccountId opened = old_account_count; opened < account_count; ++opened) tree_.invalidate_account(opened);
   }
 
+  IdTrieView ids_;
   /// Its current version is the state at cursor_.
-  AccountStore store_;
-  StateTree tree_{store_};
+  AccountStore store_{ids_};
+  StateTree tree_{store_, ids_};
   FinalizedTree finalized_tree_;
   WorkerPool workers_{2};
   std::optional<Hash> initial_root_;
@@ -238,7 +261,11 @@ class CursorCommitter final : public Committer {
 }  // namespace
 
 std::unique_ptr<Committer> Committer::create() {
-  return std::make_unique<CursorCommitter>();
+  return create(std::make_shared<IdStore>());
+}
+
+std::unique_ptr<Committer> Committer::create(std::shared_ptr<IdStore> id_store) {
+  return std::make_unique<CursorCommitter>(std::move(id_store));
 }
 
 }  // namespace proofledger

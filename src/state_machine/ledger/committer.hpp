@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/executor.hpp"
+#include "ledger/id_proof.hpp"
 #include "ledger/segment.hpp"
 
 namespace proofledger {
@@ -24,8 +25,10 @@ struct SegmentRange {
 /// the distance. Heights in calls are above the finalized height and at most the last appended one. Not thread-safe.
 class Committer {
  public:
-  /// Creates a committer without accounts.
+  /// Creates a committer without accounts or ids.
   static std::unique_ptr<Committer> create();
+  /// `id_store` has the ids of the initial state. The committer adds those of the blocks that it finalizes.
+  static std::unique_ptr<Committer> create(std::shared_ptr<IdStore> id_store);
   virtual ~Committer() = default;
 
   /// Loads the next accounts of the initial state.
@@ -54,6 +57,8 @@ class Committer {
   /// Proves an account against the finalized state root, without moving the cursor. It must exist in that state.
   /// If it has too many nonce ranges to list, those from `first_nonce` on are listed.
   virtual AccountProof prove_finalized_account(AccountId account_id, Nonce first_nonce) const = 0;
+  /// Likewise proves the status of each of `ids`, in their order.
+  virtual IdProof prove_finalized_ids(AccountId account_id, std::span<const PaymentId> ids) const = 0;
 };
 
 }  // namespace proofledger

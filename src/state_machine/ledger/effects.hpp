@@ -37,8 +37,8 @@ void visit_postings(AccountId sender, const Operation& operation, const Visitor&
       [](const IdMaintenance auto&) {});
 }
 
-/// A field of an account other than its balance and nonces.
-enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag };
+/// A field of an account other than its balance, nonces and ids.
+enum class Attribute : uint8_t { key, salt, frozen_flag, registrar_flag, mode };
 
 inline bool is_account_range_valid(const SaltAccounts& salting) {
   return salting.first_account <= salting.last_account &&
@@ -64,9 +64,9 @@ void visit_attribute_changes(const Transaction& transaction, const Visitor& visi
           }
         }
       },
-      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem,
-                     StartGeneration> auto&) {},
-      [](const IdMaintenance auto&) {});
+      [&](const OneOf<BeginImport, EnableIds> auto&) { visit(transaction.sender, Attribute::mode); },
+      [](const OneOf<Transfer, OpenAccount, CancelNonces, ChangeMembership, AtomicTransfer, Issue, Redeem, AbortAttempt,
+                     CancelId, ImportIds, StartGeneration> auto&) {});
 }
 
 /// Calls `visit` with the id of each account that executing `transaction` may read or write. Ids may repeat, and the
@@ -79,6 +79,7 @@ void visit_named_accounts(const Transaction& transaction, const Visitor& visit) 
     if (posting.credited_account) visit(*posting.credited_account);
   });
   visit_attribute_changes(transaction, [&](AccountId account_id, Attribute) { visit(account_id); });
+  for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) visit(cosignature.account_id);
 }
 
 /// Calls `visit` with the id of each existing account that `outcome` modifies. Ids may repeat.

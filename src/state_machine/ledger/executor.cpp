@@ -32,10 +32,11 @@ void record_membership_change(ExecutedBlock& executed) {
 
 class SequentialExecutor final : public Executor {
  public:
-  SequentialExecutor(const ChainContext& chain, Height height)
+  SequentialExecutor(const ChainContext& chain, Height height, std::shared_ptr<const IdStore> id_store)
       : chain_id_(chain.chain_id),
         finalized_membership_(
             std::make_shared<HashedMembership>(HashedMembership{chain.membership, chain.membership_hash})),
+        ids_(std::move(id_store)),
         finalized_height_(height) {
     SequentialExecutor::set_registry(make_genesis_registry(chain.genesis));
   }
@@ -70,6 +71,7 @@ class SequentialExecutor final : public Executor {
     running_ = std::make_shared<RunningBlock>(
         RunningBlock{std::make_shared<ExecutedBlock>(), make_next_context(), store_.get_registry()});
     running_->context.rules_version = block->descriptor.rules_version;
+    running_->context.timestamp_ms = block->descriptor.timestamp_ms;
     ExecutedBlock& executed = *running_->executed;
     executed.results.initial_account_count = store_.get_account_count();
     executed.results.results.reserve(block->transactions.size());
@@ -132,10 +134,46 @@ class SequentialExecutor final : public Executor {
 
   Epoch get_next_epoch() const override { return get_next_membership()->membership.epoch; }
 
-  std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const override {
+  std::optional<SkipReason> find_skip_reason(const Transaction& transaction, uint64_t timestamp_ms) const override {
     const auto pause = pause_execution();
     TransitionContext context = make_next_context();
+    context.timestamp_ms = timestamp_ms;
     return store_.find_skip_reason(transaction, context);
+  }
+
+  NonceState get_attempt_use(AccountId account_id, const PaymentAttempt& payment) const override {
+    const auto pause = pause_execution();
+    if (store_.get_ids().get_state(account_id, payment) == AttemptState::unused) return NonceState::unused;
+    const bool is_finalized = store_.get_ids().get_finalized_state(account_id, payment) != AttemptState::unused;
+    return is_finalized ? NonceState::finalized : NonceState::pending;
+  }
+
+  AttemptState get_finalized_attempt_state(AccountId account_id, const PaymentAttempt& payment) const override {
+    const auto pause = pause_execution();
+    return store_.get_ids().get_finalized_state(account_id, payment);
+  }
+
+  IdStatus find_finalized_id_status(AccountId account_id, const PaymentId& id) const override {
+    const auto pause = pause_execution();
+    return store_.get_ids().find_finalized_status(account_id, id);
+  }
+
+  std::optional<AccountMode> find_executed_mode(AccountId account_id) const override {
+    const auto pause = pause_execution();
+    if (account_id >= store_.get_account_count()) return std::nullopt;
+    return store_.get_record(account_id).get_mode();
+  }
+
+  std::optional<AccountMode> find_finalized_mode(AccountId account_id) const override {
+    const auto pause = pause_execution();
+    if (account_id >= store_.get_finalized_account_count()) return std::nullopt;
+    return store_.get_finalized_record(account_id).get_mode();
+  }
+
+  std::optional<CurrencyCode> find_currency(AccountId account_id) const override {
+    const auto pause = pause_execution();
+    if (account_id >= store_.get_account_count()) return std::nullopt;
+    return store_.get_record(account_id).currency;
   }
 
   NonceState get_nonce_state(AccountId account_id, Nonce nonce) const override {
@@ -239,7 +277,8 @@ class SequentialExecutor final : public Executor {
   Hash chain_id_;
   /// The membership of the block after the finalized one.
   HashedMembershipPtr finalized_membership_;
-  AccountStore store_;
+  IdOverlayView ids_;
+  AccountStore store_{ids_};
   CurrencyTotals initial_totals_;
   Registry initial_registry_;
   Height finalized_height_;
@@ -254,7 +293,12 @@ class SequentialExecutor final : public Executor {
 }  // namespace
 
 std::unique_ptr<Executor> Executor::create(const ChainContext& chain, Height height) {
-  return std::make_unique<SequentialExecutor>(chain, height);
+  return create(chain, height, std::make_shared<IdStore>());
+}
+
+std::unique_ptr<Executor> Executor::create(const ChainContext& chain, Height height,
+                                           std::shared_ptr<const IdStore> id_store) {
+  return std::make_unique<SequentialExecutor>(chain, height, std::move(id_store));
 }
 
 }  // namespace proofledger

@@ -5,10 +5,13 @@
 #include <optional>
 
 #include "ledger/account.hpp"
+#include "ledger/attempt.hpp"
 #include "ledger/block.hpp"
 #include "ledger/step_mutex.hpp"
 
 namespace proofledger {
+
+class IdStore;
 
 struct HashedMembership {
   Membership membership;
@@ -38,12 +41,16 @@ using ExecutionStep = std::function<bool()>;
 enum class NonceState : uint8_t { unused, pending, finalized };
 
 /// The accounts after the last executed block and after the finalized block. It keeps the blocks in between, to undo
-/// them. Except for a governance change, it hashes nothing and checks no signature. One thread makes all calls.
+/// them. Except for a governance change, it hashes only slots and checks no signature. One thread makes all calls.
 class Executor {
  public:
   /// Creates an executor without accounts, whose executed and finalized height is `height`. `chain` is the
   /// context of the block after `height`. The executor derives all later memberships from the blocks.
   static std::unique_ptr<Executor> create(const ChainContext& chain, Height height);
+  /// `id_store` has the ids of the initial state. The executor keeps later ones in memory until a committer of the same
+  /// blocks has added them to it.
+  static std::unique_ptr<Executor> create(const ChainContext& chain, Height height,
+                                          std::shared_ptr<const IdStore> id_store);
   virtual ~Executor() = default;
 
   /// Loads the next accounts of the initial state. Only before the first execute_block().
@@ -75,8 +82,24 @@ class Executor {
   virtual const Registry& get_finalized_registry() const = 0;
   /// Returns the epoch of the block after the last executed one.
   virtual Epoch get_next_epoch() const = 0;
-  /// Returns why the next block would skip `transaction`, or nothing if it would consume its nonce.
-  virtual std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const = 0;
+  /// Returns why the next block would skip `transaction`, or nothing if it would have an outcome.
+  virtual std::optional<SkipReason> find_skip_reason(const Transaction& transaction, uint64_t timestamp_ms) const = 0;
+  /// Ignores expiry_time_ms.
+  std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const {
+    return find_skip_reason(transaction, 0);
+  }
+  // The next three find no used attempt if the account does not exist.
+  virtual NonceState get_attempt_use(AccountId account_id, const PaymentAttempt& payment) const = 0;
+  virtual AttemptState get_finalized_attempt_state(AccountId account_id, const PaymentAttempt& payment) const = 0;
+  virtual IdStatus find_finalized_id_status(AccountId account_id, const PaymentId& id) const = 0;
+  std::optional<uint16_t> find_last_finalized_attempt(AccountId account_id, const PaymentId& id) const {
+    const IdStatus status = find_finalized_id_status(account_id, id);
+    return status.state != AttemptState::unused ? std::optional(status.attempt) : std::nullopt;
+  }
+  // The next three return nothing if the account does not exist. The currency is that of the executed state.
+  virtual std::optional<AccountMode> find_executed_mode(AccountId account_id) const = 0;
+  virtual std::optional<AccountMode> find_finalized_mode(AccountId account_id) const = 0;
+  virtual std::optional<CurrencyCode> find_currency(AccountId account_id) const = 0;
   /// Returns `unused` if the account does not exist.
   virtual NonceState get_nonce_state(AccountId account_id, Nonce nonce) const = 0;
   /// Returns the sum of count_nonce_leaves() over all accounts.

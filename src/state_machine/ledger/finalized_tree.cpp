@@ -48,7 +48,8 @@ void FinalizedTree::apply_update(const Update& update) {
   for (const auto& [index, root] : update.changed_roots) subtree_roots_[index] = root;
 }
 
-std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, AccountId account_id) const {
+std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, const IdTrieView& ids,
+                                              AccountId account_id) const {
   const uint32_t leaf_index = account_id % subtree_account_count;
   const AccountId first_id = account_id - leaf_index;
   std::vector<const AccountRecord*> records(
@@ -57,6 +58,9 @@ std::vector<Hash> FinalizedTree::create_proof(const AccountStore& store, Account
     records[index] = &store.get_finalized_record(first_id + index);
   std::vector<Hash> leaves(records.size());
   hash_account_records(records, store.get_nonce_table(), leaves);
+  for (uint32_t index = 0; index < leaves.size(); ++index) {
+    leaves[index] = hash_leaf(leaves[index], make_sections(ids.get_finalized_root(first_id + index)));
+  }
 
   std::vector<Hash> siblings;
   append_siblings(std::move(leaves), leaf_index, siblings);

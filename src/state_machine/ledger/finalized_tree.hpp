@@ -23,7 +23,7 @@ class FinalizedTree {
   void reset_roots(const StateTree& tree);
   void apply_update(const Update& update);
   /// Returns the siblings of `account_id`. The finalized version of `store` is the state of the last applied update.
-  std::vector<Hash> create_proof(const AccountStore& store, AccountId account_id) const;
+  std::vector<Hash> create_proof(const AccountStore& store, const IdTrieView& ids, AccountId account_id) const;
 
  private:
   std::vector<Hash> subtree_roots_;

@@ -29,7 +29,8 @@ Account export_fields(const AccountRecord& record, const UsedNonces* set) {
           .next_nonce = set != nullptr ? set->next_nonce : record.nonce_value,
           .used_nonces = set != nullptr ? set->ranges : std::vector<NonceRange>(),
           .salt = record.salt,
-          .is_frozen = record.is_frozen != 0};
+          .is_frozen = record.is_frozen != 0,
+          .mode = record.get_mode()};
 }
 
 }  // namespace
@@ -108,6 +109,7 @@ AccountRecord NonceTable::create_record(const Account& account) {
                        .is_registrar = account.is_registrar,
                        .is_frozen = account.is_frozen,
                        .salt = account.salt};
+  record.set_mode(account.mode);
   if (!account.nonce_tree.empty()) {
     acquire_set(record) = {.tree = NonceTree::decode_nodes(account.nonce_tree).value()};
   } else if (!account.used_nonces.empty()) {

@@ -9,6 +9,7 @@
 #include "ledger/block_progress.hpp"
 #include "ledger/currency_totals.hpp"
 #include "ledger/packed_transactions.hpp"
+#include "ledger/partial_ids.hpp"
 #include "ledger/partial_tree.hpp"
 #include "ledger/state_hash.hpp"
 #include "ledger/unprovable_transactions.hpp"
@@ -19,10 +20,11 @@ namespace {
 /// The part of the state that a witness contains, and the accounts that its segment opens.
 class PartialState {
  public:
-  /// `witness` must have passed check_state(), and must outlive this object.
-  explicit PartialState(const SegmentWitness& witness)
+  /// `witness` must have passed check_witness(), and must outlive this object.
+  PartialState(const SegmentWitness& witness, PartialIds ids)
       : account_count_(witness.account_count),
         account_ids_(witness.account_ids),
+        ids_(std::move(ids)),
         siblings_(witness.state_siblings),
         registry_(witness.registry.value_or(Registry())),
         omitted_registry_hash_(witness.registry ? std::nullopt : witness.registry_hash) {
@@ -33,9 +35,13 @@ class PartialState {
                           TransitionContext context) {
     context.account_count = account_count_;
     const auto find = [this](AccountId account_id) { return find_record(account_id); };
-    const ExecutionResult result = evaluate_transaction(transaction, context, {find, nonce_table_, registry_});
+    const auto get_state = [this](AccountId account_id, const PaymentAttempt& payment) {
+      return ids_.get_state(account_id, payment);
+    };
+    const ExecutionResult result =
+        evaluate_transaction(transaction, context, {find, nonce_table_, registry_, get_state});
     if (const auto* outcome = std::get_if<Outcome>(&result)) {
-      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_});
+      apply_outcome(transaction, *outcome, descriptor, StateWriter{find, nonce_table_, registry_, ids_});
       if (opens_account(transaction, *outcome)) {
         records_.push_back(make_opened_record(transaction, descriptor, account_count_));
         account_ids_.push_back(account_count_++);
@@ -48,21 +54,21 @@ class PartialState {
   bool are_nonces_revealed(const Transaction& transaction) {
     const AccountRecord* sender = find_record(transaction.sender);
     const UsedNonces* set = sender != nullptr ? nonce_table_.find_set(*sender) : nullptr;
-    return set == nullptr ||
+    return set == nullptr || transaction.payment ||
            (set->tree.is_nonce_revealed(transaction.nonce) && set->tree.is_nonce_revealed(get_last_nonce(transaction)));
   }
 
   /// Appending accounts does not change the siblings, because the old last account is among the known leaves.
   Result<Hash> compute_root() const {
     if (account_count_ == 0 && siblings_.empty()) return hash_state_root(0, Hash(), compute_registry_hash());
-    const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
+    const std::vector<Hash> leaves = compute_leaves();
     const std::optional<Hash> tree_root = compute_multiproof_root({account_count_, account_ids_, leaves, siblings_});
     if (!tree_root) return make_multiproof_error();
     return hash_state_root(account_count_, *tree_root, compute_registry_hash());
   }
 
   Result<PartialTree> create_tree() const {
-    const std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
+    const std::vector<Hash> leaves = compute_leaves();
     std::optional<PartialTree> tree = PartialTree::create({account_count_, account_ids_, leaves, siblings_});
     if (!tree) return make_multiproof_error();
     return std::move(*tree);
@@ -76,6 +82,7 @@ class PartialState {
     segment.accounts = export_witness_accounts(
         segment, nonce_table_,
         [this](AccountId account_id) -> const AccountRecord& { return *find_record(account_id); });
+    ids_.export_ids(segment);
     export_witness_registry(registry_, compute_registry_hash(), segment);
   }
 
@@ -88,6 +95,7 @@ class PartialState {
     for (const AccountId account_id : account_ids) records.push_back(find_record(account_id));
     std::vector<Hash> leaves(records.size());
     hash_account_records(records, nonce_table_, leaves);
+    extend_leaves(account_ids, leaves);
     tree.update_leaves(account_ids, leaves);
   }
 
@@ -101,6 +109,19 @@ class PartialState {
   const Registry& get_registry() const { return registry_; }
 
  private:
+  std::vector<Hash> compute_leaves() const {
+    std::vector<Hash> leaves = hash_account_records(records_, nonce_table_);
+    extend_leaves(account_ids_, leaves);
+    return leaves;
+  }
+
+  /// Replaces the base hashes of the accounts by their leaves.
+  void extend_leaves(std::span<const AccountId> account_ids, std::span<Hash> leaves) const {
+    for (size_t index = 0; index < leaves.size(); ++index) {
+      leaves[index] = hash_leaf(leaves[index], ids_.get_sections(account_ids[index]));
+    }
+  }
+
   std::optional<Hash> compute_registry_hash() const {
     return omitted_registry_hash_ ? omitted_registry_hash_ : hash_registry(registry_);
   }
@@ -123,6 +144,7 @@ class PartialState {
   std::vector<AccountId> account_ids_;
   std::vector<AccountRecord> records_;
   NonceTable nonce_table_;
+  PartialIds ids_;
   std::span<const Hash> siblings_;
   Registry registry_;
   std::optional<Hash> omitted_registry_hash_;
@@ -177,7 +199,7 @@ Status check_accounts(const SegmentWitness& witness) {
 }
 
 bool needs_registry(const SegmentWitness& witness) {
-  return std::ranges::any_of(witness.transactions, reads_registry, &Transaction::operation);
+  return std::ranges::any_of(witness.transactions, reads_registry);
 }
 
 Status check_state(const ChainContext& chain, const SegmentWitness& witness) {
@@ -191,6 +213,14 @@ Status check_state(const ChainContext& chain, const SegmentWitness& witness) {
     return make_error("witness_invalid", "registry is malformed, or does not match registry_hash");
   }
   return {};
+}
+
+/// Checks all of `witness` that needs no state root.
+Result<PartialIds> check_witness(const ChainContext& chain, const SegmentWitness& witness) {
+  PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
+  PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
+  PROOFLEDGER_RETURN_IF_ERROR(check_state(chain, witness));
+  return PartialIds::create(witness);
 }
 
 Result<BlockProgress> derive_initial_progress(const SegmentWitness& witness, const PartialState& state) {
@@ -237,6 +267,7 @@ Status execute_segment(const ChainContext& chain, const SegmentWitness& witness,
   const bool exceeds_supply = expected_totals.exceeds_supply(initial_registry);
   BlockResults results{.initial_account_count = witness.account_count};
   TransitionContext context{.height = witness.descriptor.height,
+                            .timestamp_ms = witness.descriptor.timestamp_ms,
                             .chain_id = chain.chain_id,
                             .rules_version = witness.descriptor.rules_version};
   for (const Transaction& transaction : witness.transactions) {
@@ -307,7 +338,8 @@ std::vector<Account> export_witness_accounts(const SegmentWitness& witness, cons
                                              const std::function<const AccountRecord&(AccountId)>& get_record) {
   std::map<AccountId, std::vector<NonceRange>> revealed_nonces;
   for (const Transaction& transaction : witness.transactions) {
-    if (transaction.sender >= witness.account_count || !get_record(transaction.sender).has_nonce_set) continue;
+    if (transaction.payment || transaction.sender >= witness.account_count) continue;
+    if (!get_record(transaction.sender).has_nonce_set) continue;
     std::vector<NonceRange>& ranges = revealed_nonces[transaction.sender];
     ranges.push_back({transaction.nonce, transaction.nonce});
     if (const Nonce last = get_last_nonce(transaction); last != transaction.nonce) ranges.push_back({last, last});
@@ -332,6 +364,7 @@ size_t estimate_witness_size(const SegmentWitness& witness) {
   size_t size = sum_weights(witness.transactions) * sizeof(Transaction) + witness.state_siblings.size() * sizeof(Hash);
   for (const Account& account : witness.accounts)
     size += sizeof(Account) + account.used_nonces.size() * sizeof(NonceRange) + account.nonce_tree.size();
+  for (const Bytes& id_trie : witness.id_tries) size += id_trie.size();
   if (witness.registry)
     size += std::span(witness.registry->currencies).size_bytes() + std::span(witness.registry->roles).size_bytes();
   return size;
@@ -339,10 +372,9 @@ size_t estimate_witness_size(const SegmentWitness& witness) {
 
 Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, const SegmentWitness& witness,
                                                   uint32_t segment_count) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
-  PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
-  PROOFLEDGER_RETURN_IF_ERROR(check_state(chain, witness));
-  PartialState state(witness);
+  Result<PartialIds> ids = check_witness(chain, witness);
+  PROOFLEDGER_RETURN_IF_ERROR(ids);
+  PartialState state(witness, std::move(*ids));
   PROOFLEDGER_RETURN_IF_ERROR(check_revealed_nonces(witness, state));
   Result<PartialTree> tree = state.create_tree();
   PROOFLEDGER_RETURN_IF_ERROR(tree);
@@ -369,10 +401,9 @@ Result<std::vector<SegmentWitness>> split_witness(const ChainContext& chain, con
 }
 
 Result<Statement> replay_segment(const ChainContext& chain, const SegmentWitness& witness) {
-  PROOFLEDGER_RETURN_IF_ERROR(check_parent(chain, witness.parent_header, witness.descriptor));
-  PROOFLEDGER_RETURN_IF_ERROR(check_position(witness));
-  PROOFLEDGER_RETURN_IF_ERROR(check_state(chain, witness));
-  PartialState state(witness);
+  Result<PartialIds> ids = check_witness(chain, witness);
+  PROOFLEDGER_RETURN_IF_ERROR(ids);
+  PartialState state(witness, std::move(*ids));
   Result<BlockProgress> progress = derive_initial_progress(witness, state);
   PROOFLEDGER_RETURN_IF_ERROR(progress);
   PROOFLEDGER_RETURN_IF_ERROR(check_signatures(chain, witness));

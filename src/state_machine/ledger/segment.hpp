@@ -31,6 +31,8 @@ struct SegmentWitness {
   /// hash_registry() of that state, and the registry itself exactly if a transaction reads it.
   std::optional<Hash> registry_hash;
   std::optional<Registry> registry;
+  /// An encoded PartialIdTrie for each account of list_witness_slots(), which reveals those slots.
+  std::vector<Bytes> id_tries;
 
   /// The transactions are packed.
   void encode_to(Writer& writer) const;
@@ -42,11 +44,12 @@ struct SegmentWitness {
 /// there is no transaction. The last account's path holds every sibling that appended leaves need.
 std::vector<AccountId> list_witness_accounts(std::span<const Transaction> transactions, uint32_t account_count);
 
-/// Returns the accounts with witness.account_ids, whose nonce trees reveal what witness.transactions read.
+/// Returns the accounts with witness.account_ids, without sections. Their nonce trees reveal what witness.transactions
+/// read.
 std::vector<Account> export_witness_accounts(const SegmentWitness& witness, const NonceTable& nonce_table,
                                              const std::function<const AccountRecord&(AccountId)>& get_record);
 
-/// Sets the last two fields of `witness`, which has its transactions.
+/// Sets registry_hash and registry of `witness`, which has its transactions.
 void export_witness_registry(const Registry& registry, const std::optional<Hash>& registry_hash,
                              SegmentWitness& witness);
 

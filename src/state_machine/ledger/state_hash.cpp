@@ -65,7 +65,11 @@ std::vector<Hash> hash_accounts(std::span<const Account> accounts) {
   std::vector<AccountRecord> records;
   records.reserve(accounts.size());
   for (const Account& account : accounts) records.push_back(nonce_table.create_record(account));
-  return hash_account_records(records, nonce_table);
+  std::vector<Hash> leaves = hash_account_records(records, nonce_table);
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    leaves[index] = hash_leaf(leaves[index], accounts[index].sections);
+  }
+  return leaves;
 }
 
 Hash hash_state_root(uint32_t account_count, const Hash& tree_root, const std::optional<Hash>& registry_hash) {

@@ -7,11 +7,12 @@
 
 namespace proofledger {
 
-/// Sets leaves[i] to the leaf hash of *records[i].
+/// Sets leaves[i] to the base hash of *records[i], which is its leaf unless the account has a section.
 void hash_account_records(std::span<const AccountRecord* const> records, const NonceTable& nonce_table,
                           std::span<Hash> leaves);
 
 std::vector<Hash> hash_account_records(std::span<const AccountRecord> records, const NonceTable& nonce_table);
+/// Returns the leaves, with the sections.
 std::vector<Hash> hash_accounts(std::span<const Account> accounts);
 
 Hash hash_state_root(uint32_t account_count, const Hash& tree_root, const std::optional<Hash>& registry_hash);

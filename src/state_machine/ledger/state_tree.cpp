@@ -40,7 +40,7 @@ class BucketNodes {
  public:
   /// `buckets` are strictly ascending. Only the last bucket of the store can be incomplete, so the levels of the
   /// concatenated buckets pair and promote nodes exactly as the whole tree does.
-  void compute_nodes(const AccountStore& store, std::span<const uint32_t> buckets) {
+  void compute_nodes(const AccountStore& store, const SectionTable& sections, std::span<const uint32_t> buckets) {
     records_.clear();
     for (const size_t bucket : buckets) {
       const size_t end = std::min<size_t>((bucket + 1) * bucket_account_count, store.get_account_count());
@@ -50,6 +50,10 @@ class BucketNodes {
     }
     levels_[0].resize(records_.size());
     hash_account_records(records_, store.get_nonce_table(), levels_[0]);
+    for (uint32_t index = 0; !sections.is_empty() && index < records_.size(); ++index) {
+      const uint32_t bucket = buckets[index / bucket_account_count];
+      sections.extend_leaf((bucket << bucket_level) + (index % bucket_account_count), levels_[0][index]);
+    }
     for (uint32_t level = 1; level <= bucket_level; ++level) {
       levels_[level].resize(get_level_width(records_.size(), level));
       hash_merkle_level(levels_[level - 1], levels_[level]);
@@ -78,15 +82,28 @@ void prefetch_buckets(const AccountStore& store, std::span<const uint32_t> bucke
 
 }  // namespace
 
-StateTree::StateTree(const AccountStore& store)
-    : store_(store), workers_(std::min(get_core_count(), thread_count_max)) {}
+StateTree::StateTree(const AccountStore& store, const IdTrieView& ids)
+    : store_(store), ids_(ids), workers_(std::min(get_core_count(), thread_count_max)) {}
 
 void StateTree::invalidate_all_accounts() {
   dirty_buckets_.resize(get_level_width(store_.get_account_count(), bucket_level));
   std::iota(dirty_buckets_.begin(), dirty_buckets_.end(), 0);
+  for (AccountId account_id = 0; account_id < store_.get_account_count(); ++account_id) {
+    sections_.set_sections(account_id, make_sections(ids_.compute_root(account_id)));
+  }
+}
+
+void StateTree::update_sections() {
+  std::vector<AccountId> account_ids = std::exchange(dirty_section_accounts_, {});
+  sort_by_integer_key(std::span(account_ids), std::identity());
+  remove_adjacent_duplicates(account_ids);
+  for (const AccountId account_id : account_ids) {
+    sections_.set_sections(account_id, make_sections(ids_.compute_root(account_id)));
+  }
 }
 
 Hash StateTree::update_root() {
+  update_sections();
   const uint32_t account_count = store_.get_account_count();
   for (uint32_t level = bucket_level; level <= root_level; ++level) {
     levels_[level].resize(get_level_width(account_count, level));
@@ -135,7 +152,7 @@ void StateTree::update_buckets(std::span<const uint32_t> buckets) {
     const auto batch = get_batch(buckets, offset, bucket_batch_size);
     prefetch_buckets(store_, get_batch(buckets, offset + bucket_batch_size, bucket_batch_size));
     for (const uint32_t bucket : batch) prefetch_address(&roots[bucket]);
-    nodes.compute_nodes(store_, batch);
+    nodes.compute_nodes(store_, sections_, batch);
     for (size_t index = 0; index < batch.size(); ++index) {
       roots[batch[index]] = nodes.get_node(index, {bucket_level, batch[index]});
     }
@@ -174,7 +191,7 @@ std::vector<Hash> StateTree::create_multiproof(std::span<const AccountId> accoun
   remove_adjacent_duplicates(buckets);
   prefetch_buckets(store_, buckets);
   BucketNodes nodes;
-  nodes.compute_nodes(store_, buckets);
+  nodes.compute_nodes(store_, sections_, buckets);
 
   const std::vector<MerklePosition> positions = list_sibling_positions(store_.get_account_count(), account_ids);
   std::vector<Hash> siblings(positions.size());

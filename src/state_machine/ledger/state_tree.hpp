@@ -2,6 +2,7 @@
 
 #include "base/parallel.hpp"
 #include "ledger/account_store.hpp"
+#include "ledger/section_table.hpp"
 
 namespace proofledger {
 
@@ -13,11 +14,13 @@ class StateTree {
   /// Unpaired nodes are promoted, so this level holds the root for every account count.
   static constexpr uint32_t root_level = 32;
 
-  /// `store` must outlive the tree.
-  explicit StateTree(const AccountStore& store);
+  /// `store` and its view `ids` must outlive the tree.
+  StateTree(const AccountStore& store, const IdTrieView& ids);
 
   /// Records that an account changed, was appended, or became the last one by a removal.
   void invalidate_account(AccountId account_id) { dirty_buckets_.push_back(account_id >> bucket_level); }
+  /// Must accompany invalidate_account() if a section changed, also by the removal of the account.
+  void invalidate_sections(AccountId account_id) { dirty_section_accounts_.push_back(account_id); }
   void invalidate_all_accounts();
   /// Rehashes the paths of the invalidated accounts, and returns the state root.
   Hash update_root();
@@ -30,6 +33,7 @@ class StateTree {
   std::span<const Hash> get_level(uint32_t level) const { return levels_[level].get_span(); }
 
  private:
+  void update_sections();
   /// Rehashes the paths of the unsorted buckets `indexes` up to `top_level`, and leaves there the indexes at that
   /// level.
   void update_paths(std::vector<uint32_t>& indexes, uint32_t top_level);
@@ -41,10 +45,13 @@ class StateTree {
   void update_nodes(uint32_t level, std::span<const uint32_t> indexes);
 
   const AccountStore& store_;
+  const IdTrieView& ids_;
   /// The levels below bucket_level are empty.
   std::array<FlatArray<Hash>, root_level + 1> levels_;
-  /// Unsorted, with duplicates.
+  SectionTable sections_;
+  /// Both are unsorted, with duplicates.
   std::vector<uint32_t> dirty_buckets_;
+  std::vector<AccountId> dirty_section_accounts_;
   WorkerPool workers_;
 };
 

@@ -4,39 +4,70 @@
 
 #include "base/assert.hpp"
 #include "chain/copy_guarantee.hpp"
+#include "ledger/id_rules.hpp"
 
 namespace proofledger {
 namespace {
 
-bool has_valid_amounts(const Transaction& transaction) {
+/// A receipt's JSON could not represent other bytes.
+bool is_currency_code(const CurrencyCode& code) {
+  return std::ranges::all_of(code, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+}
+
+bool has_valid_postings(const Transaction& transaction) {
   bool is_valid = true;
-  visit_postings(transaction.sender, transaction.operation,
-                 [&](const Posting& posting) { is_valid &= posting.amount != 0 && posting.amount <= amount_max; });
+  visit_postings(transaction.sender, transaction.operation, [&](const Posting& posting) {
+    is_valid &= posting.amount != 0 && posting.amount <= amount_max;
+    is_valid &= transaction.format == TransactionFormat::version_1 || is_currency_code(posting.currency);
+  });
   return is_valid;
 }
 
-bool has_required_cosigners(const Transaction& transaction) {
-  return std::ranges::equal(get_cosignatures(transaction.operation),
-                            list_cosigners(transaction.sender, transaction.operation), {}, &Cosignature::account_id);
+bool has_valid_cosigners(const Transaction& transaction) {
+  const std::span<const Cosignature> cosignatures = get_cosignatures(transaction.operation);
+  const std::vector<AccountId> debited_ids = list_cosigners(transaction.sender, transaction.operation);
+  if (transaction.format == TransactionFormat::version_1) {
+    return std::ranges::equal(cosignatures, debited_ids, {}, &Cosignature::account_id);
+  }
+  const auto is_valid = [&](const Cosignature& entry) {
+    return entry.account_id != transaction.sender && !(entry.payment && is_reserved_id(entry.payment->id));
+  };
+  return std::ranges::adjacent_find(cosignatures, std::greater_equal(), &Cosignature::account_id) ==
+             cosignatures.end() &&
+         std::ranges::includes(cosignatures, debited_ids, {}, &Cosignature::account_id) &&
+         std::ranges::all_of(cosignatures, is_valid);
 }
 
 bool has_valid_fields(const Transaction& transaction, const TransitionContext& context, const AccountRecord& sender,
-                      const NonceTable& nonce_table) {
-  if (transaction.format != TransactionFormat::version_1) return false;
+                      const StateReader& state) {
+  if (transaction.format != TransactionFormat::version_1 && context.rules_version < RulesVersion::version_3) {
+    return false;
+  }
   const NonceRange range = get_nonce_range(transaction);
-  if (range.last < range.first || range.last > nonce_max || !has_valid_amounts(transaction)) return false;
+  const bool has_valid_identity =
+      transaction.payment ? has_valid_id(transaction) : range.first <= range.last && range.last <= nonce_max;
+  if (!has_valid_identity || !has_valid_postings(transaction)) return false;
   return visit_operation(
-      transaction.operation, [&](const CancelNonces&) { return !nonce_table.is_any_nonce_used(sender, range); },
+      transaction.operation, [&](const CancelNonces&) { return !state.nonce_table.is_any_nonce_used(sender, range); },
       [&](const SaltAccounts& salting) {
         return context.rules_version != RulesVersion::version_1 && is_account_range_valid(salting) &&
                salting.last_account < context.account_count;
       },
-      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && has_required_cosigners(transaction); },
-      [](const IdMaintenance auto&) { return false; }, [](const StartGeneration&) { return false; },
-      [&](const Redeem&) { return has_required_cosigners(transaction); },
-      [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, Issue, SetFrozen, ChangeRegistry> auto&) {
+      [&](const AtomicTransfer& transfer) { return !transfer.legs.empty() && has_valid_cosigners(transaction); },
+      [&](const OneOf<Issue, Redeem> auto&) { return has_valid_cosigners(transaction); },
+      [&](const OneOf<AbortAttempt, CancelId, BeginImport, EnableIds> auto&) {
+        return transaction.payment.has_value();
+      },
+      [&](const ImportIds&) { return transaction.payment && is_valid_import(transaction, sender, state); },
+      [](const StartGeneration&) { return false; },
+      [](const OneOf<Transfer, OpenAccount, RotateKey, ChangeMembership, SetFrozen, ChangeRegistry> auto&) {
         return true;
       });
+}
+
+bool is_expired(const Transaction& transaction, const TransitionContext& context) {
+  return transaction.expiry_height < context.height ||
+         (transaction.expiry_time_ms != 0 && transaction.expiry_time_ms < context.timestamp_ms);
 }
 
 // A change that is unauthorized or invalid has no outcome, so that only the governance keys can put one in an honest
@@ -59,7 +90,7 @@ std::optional<SkipReason> check_membership_change(const MembershipChange& change
 bool have_registrar_flag(std::span<const RoleAssignment> assignments, bool is_expected, const StateReader& state) {
   return std::ranges::all_of(assignments, [&](const RoleAssignment& assignment) {
     const AccountRecord* record =
-        assignment.role == Role::registrar ? state.find_record(assignment.account_id) : nullptr;
+        assignment.role == Role::registrar ? state.find_account(assignment.account_id) : nullptr;
     return record == nullptr || (record->is_registrar != 0) == is_expected;
   });
 }
@@ -82,9 +113,13 @@ std::optional<SkipReason> check_registry_change(const ChangeRegistry& change, co
 /// `posting` has the index `posting_index`, all earlier ones apply, and its debited account exists.
 Outcome evaluate_posting(const Transaction& transaction, const Posting& posting, size_t posting_index,
                          const StateReader& state) {
-  const AccountRecord* debited = posting.debited_account ? state.find_record(*posting.debited_account) : nullptr;
-  const AccountRecord* credited = posting.credited_account ? state.find_record(*posting.credited_account) : nullptr;
+  const AccountRecord* debited = posting.debited_account ? state.find_account(*posting.debited_account) : nullptr;
+  const AccountRecord* credited = posting.credited_account ? state.find_account(*posting.credited_account) : nullptr;
   if (credited == nullptr && (posting.credited_account || debited == nullptr)) return Outcome::unknown_recipient;
+  if (transaction.format != TransactionFormat::version_1 &&
+      !has_currency(debited != nullptr ? *debited : *credited, posting.currency)) {
+    return Outcome::currency_mismatch;
+  }
   if (debited != nullptr && credited != nullptr) {
     if (!have_same_currency(*debited, *credited)) return Outcome::currency_mismatch;
   } else if (!state.registry.has_role(
@@ -92,7 +127,7 @@ Outcome evaluate_posting(const Transaction& transaction, const Posting& posting,
     return Outcome::not_issuer;
   }
   const AccountRecord* sender =
-      posting.debited_account == transaction.sender ? debited : state.find_record(transaction.sender);
+      posting.debited_account == transaction.sender ? debited : state.find_account(transaction.sender);
   if (sender->is_frozen || (debited != nullptr && debited->is_frozen)) return Outcome::sender_frozen;
   if (credited != nullptr && credited->is_frozen) return Outcome::recipient_frozen;
   if (debited == nullptr) {
@@ -108,9 +143,10 @@ Outcome evaluate_posting(const Transaction& transaction, const Posting& posting,
 
 Outcome evaluate_postings(const Transaction& transaction, const StateReader& state) {
   for (const Cosignature& cosignature : get_cosignatures(transaction.operation)) {
-    const AccountRecord* cosigner = state.find_record(cosignature.account_id);
+    const AccountRecord* cosigner = state.find_account(cosignature.account_id);
     if (cosigner == nullptr) return Outcome::unknown_account;
     if (cosigner->key != cosignature.public_key) return Outcome::wrong_cosigner_key;
+    if (const auto failure = check_cosigner_ids(transaction, cosignature, *cosigner, state)) return *failure;
   }
   Outcome outcome = Outcome::applied;
   size_t posting_index = 0;
@@ -122,7 +158,7 @@ Outcome evaluate_postings(const Transaction& transaction, const StateReader& sta
 
 Outcome evaluate_opening(AccountId sender, const OpenAccount& opening, const TransitionContext& context,
                          const StateReader& state) {
-  if (!state.find_record(sender)->is_registrar) return Outcome::not_registrar;
+  if (!state.find_account(sender)->is_registrar) return Outcome::not_registrar;
   if (state.registry.find_currency(opening.currency) == nullptr) return Outcome::unknown_currency;
   return context.account_count == UINT32_MAX ? Outcome::account_limit_reached : Outcome::applied;
 }
@@ -130,9 +166,13 @@ Outcome evaluate_opening(AccountId sender, const OpenAccount& opening, const Tra
 /// Only a change of the flag is applied, so that the outcome determines the inverse.
 Outcome evaluate_freezing(AccountId sender, const SetFrozen& freezing, const StateReader& state) {
   if (!state.registry.has_role({Role::compliance_authority, sender})) return Outcome::not_compliance_authority;
-  const AccountRecord* record = state.find_record(freezing.account_id);
+  const AccountRecord* record = state.find_account(freezing.account_id);
   if (record == nullptr) return Outcome::unknown_account;
   return (record->is_frozen != 0) == freezing.is_frozen ? Outcome::unchanged : Outcome::applied;
+}
+
+Outcome evaluate_mode_change(AccountId sender, AccountMode mode, const StateReader& state) {
+  return state.find_account(sender)->get_mode() < mode ? Outcome::applied : Outcome::unchanged;
 }
 
 /// This is an outcome and no skip, because a later opening would make a refusal wrong.
@@ -147,9 +187,10 @@ Outcome evaluate_role_accounts(const RegistryDelta& delta, const TransitionConte
 
 }  // namespace
 
-bool reads_registry(const Operation& operation) {
+bool reads_registry(const Transaction& transaction) {
+  if (transaction.format != TransactionFormat::version_1) return true;
   return visit_operation(
-      operation,
+      transaction.operation,
       [](const OneOf<OpenAccount, Issue, Redeem, SetFrozen, ChangeRegistry, StartGeneration> auto&) { return true; },
       [](const IdMaintenance auto&) { return false; },
       [](const OneOf<Transfer, RotateKey, CancelNonces, ChangeMembership, SaltAccounts, AtomicTransfer> auto&) {
@@ -157,18 +198,28 @@ bool reads_registry(const Operation& operation) {
       });
 }
 
-// Nonce use comes first, so that a resubmission is recognized even after its expiry or a key rotation.
+// The use of the nonce or attempt comes first, so that a resubmission is recognized even after a new generation, its
+// expiry, a key rotation or a change of the mode.
 std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const TransitionContext& context,
                                            const StateReader& state) {
-  const AccountRecord* record = state.find_record(transaction.sender);
+  const AccountRecord* record = state.find_account(transaction.sender);
   if (record == nullptr) return SkipReason::unknown_sender;
   const AccountRecord& sender = *record;
   const NonceTable& nonce_table = state.nonce_table;
-  if (nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})) return SkipReason::nonce_used;
-  if (transaction.expiry_height < context.height) return SkipReason::expired;
+  if (transaction.payment) {
+    if (const auto reason = check_attempt_open(transaction.sender, *transaction.payment, state)) return reason;
+  } else if (nonce_table.is_any_nonce_used(sender, {transaction.nonce, transaction.nonce})) {
+    return SkipReason::nonce_used;
+  }
+  if (transaction.format != TransactionFormat::version_1 && transaction.generation != state.registry.get_generation()) {
+    return SkipReason::wrong_generation;
+  }
+  if (is_expired(transaction, context)) return SkipReason::expired;
   if (transaction.public_key != sender.key) return SkipReason::wrong_key;
-  if (!has_valid_fields(transaction, context, sender, nonce_table)) return SkipReason::invalid_fields;
-  if (!nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
+  if (const auto reason = check_mode(sender.get_mode(), transaction.format, transaction.payment)) return reason;
+  if (!has_valid_fields(transaction, context, sender, state)) return SkipReason::invalid_fields;
+  if (!transaction.payment &&
+      !nonce_table.can_consume_nonces(sender, get_nonce_range(transaction), context.rules_version)) {
     return SkipReason::nonce_ranges_full;
   }
   return visit_operation(
@@ -189,10 +240,12 @@ std::optional<SkipReason> find_skip_reason(const Transaction& transaction, const
       [&](const OpenAccount& opening) { return evaluate_opening(transaction.sender, opening, context, state); },
       [&](const SetFrozen& freezing) { return evaluate_freezing(transaction.sender, freezing, state); },
       [&](const ChangeRegistry& change) { return evaluate_role_accounts(change.delta, context); },
-      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, StartGeneration> auto&) {
+      [](const OneOf<RotateKey, CancelNonces, ChangeMembership, SaltAccounts, ImportIds, StartGeneration> auto&) {
         return Outcome::applied;
       },
-      [](const IdMaintenance auto&) { return Outcome::applied; });
+      [](const AbortAttempt&) { return Outcome::aborted; }, [](const CancelId&) { return Outcome::cancelled; },
+      [&](const BeginImport&) { return evaluate_mode_change(transaction.sender, AccountMode::importing, state); },
+      [&](const EnableIds&) { return evaluate_mode_change(transaction.sender, AccountMode::ids, state); });
 }
 
 uint64_t derive_salt(const Transaction& transaction, const BlockDescriptor& descriptor, AccountId account_id) {
@@ -205,9 +258,11 @@ AccountRecord make_opened_record(const Transaction& transaction, const BlockDesc
                                  AccountId account_id) {
   const auto& opening = std::get<OpenAccount>(transaction.operation);
   const bool has_salt = descriptor.rules_version != RulesVersion::version_1;
-  return {.key = opening.owner_key,
-          .currency = opening.currency,
-          .salt = has_salt ? derive_salt(transaction, descriptor, account_id) : 0};
+  AccountRecord record{.key = opening.owner_key,
+                       .currency = opening.currency,
+                       .salt = has_salt ? derive_salt(transaction, descriptor, account_id) : 0};
+  record.set_mode(transaction.format == TransactionFormat::version_1 ? AccountMode::legacy : AccountMode::ids);
+  return record;
 }
 
 Membership derive_next_membership(Membership membership, const Transaction& transaction) {

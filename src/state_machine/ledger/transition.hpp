@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "ledger/attempt.hpp"
 #include "ledger/block.hpp"
 #include "ledger/effects.hpp"
 #include "ledger/nonce_table.hpp"
@@ -12,18 +13,27 @@
 namespace proofledger {
 
 /// find_record returns null for an account that does not exist. The rules call it only with the ids of
-/// visit_named_accounts(), and use the registry only if reads_registry() holds.
+/// visit_named_accounts(), use the registry only if reads_registry() holds, and call get_attempt_state only for
+/// existing accounts, with visit_named_attempts().
 struct StateReader {
   std::function<const AccountRecord*(AccountId)> find_record;
   const NonceTable& nonce_table;
   const Registry& registry;
+  std::function<AttemptState(AccountId, const PaymentAttempt&)> get_attempt_state;
+
+  /// Like find_record, but also returns null for a placeholder.
+  const AccountRecord* find_account(AccountId account_id) const {
+    const AccountRecord* record = find_record(account_id);
+    return record != nullptr && record->get_mode() != AccountMode::placeholder ? record : nullptr;
+  }
 };
 
-bool reads_registry(const Operation& operation);
+bool reads_registry(const Transaction& transaction);
 
 /// Everything besides the state that a transaction's result depends on.
 struct TransitionContext {
   Height height = 0;
+  uint64_t timestamp_ms = 0;
   uint32_t account_count = 0;
   Hash chain_id;
   /// The block's membership. Null after an applied change in the block, because an epoch has only one.

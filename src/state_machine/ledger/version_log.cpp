@@ -95,7 +95,9 @@ void VersionLog::finalize_block(const LoggedBlock& block) {
   // The next loop would miss the cache, because it visits the links out of order.
   for (const uint32_t index : block.version_indexes) prefetch_address(&links_[index]);
   for (const auto& [nonces, index] : block.nonce_uses) {
-    if (links_[index].next_has_nonce_set) nonce_table_.consume_nonces(versions_[index], nonces, block.rules_version);
+    if (links_[index].next_has_nonce_set && nonces.first != no_nonce) {
+      nonce_table_.consume_nonces(versions_[index], nonces, block.rules_version);
+    }
   }
   for (const uint32_t index : block.version_indexes) {
     const Link& link = links_[index];

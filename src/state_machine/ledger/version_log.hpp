@@ -39,7 +39,7 @@ class VersionLog {
   void record_attribute_change(AccountId account_id) {
     links_[records_[account_id].store_value].has_attribute_change = true;
   }
-  /// Must follow save_version() once for each transaction that has an outcome.
+  /// Must follow save_version() once for each transaction that has an outcome. One with an id has no_nonce.
   void record_transaction(AccountId sender, NonceRange nonces) {
     blocks_.back().nonce_uses.push_back({nonces, records_[sender].store_value});
   }

@@ -1,5 +1,6 @@
 #include <boost/json/serialize.hpp>
 
+#include "cli/account_mode_option.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
 #include "deployment/cluster_creation.hpp"
@@ -169,6 +170,7 @@ void add_creation_options(CLI::App& command, ClusterRequest& request) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("CODE:N");
+  add_account_mode_option(command, request.account_mode);
   command.add_option("--proof-profile", request.proof_profile, "Cost and size of proofs (default: dev)")
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
   command.add_option("--link-profile", request.link_profile, "Emulated links of the validators (default: none)")

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/hex.hpp"
+#include "cli/account_mode_option.hpp"
 #include "cli/commands.hpp"
 #include "cli/membership_options.hpp"
 #include "deployment/cluster_creation.hpp"
@@ -128,6 +129,7 @@ void add_assembly_command(CommandLine& command_line) {
   add_list_option(command, "--currencies", options->currencies, "CODE:N", "Currencies and their decimals")
       ->delimiter(',')
       ->required();
+  add_account_mode_option(command, options->parts.account_mode);
   command.add_option("--proof-profile", options->proof_profile, "Cost and size of proofs (default: reference)")
       ->check(CLI::IsMember({"dev", "reference", "stark"}));
   command

@@ -100,6 +100,11 @@ Result<Cluster> parse_description(const ClusterLayout& layout, const json::value
   }
   cluster.has_topology = document.as_object().contains("has_topology");
   cluster.has_salted_genesis = document.as_object().contains("has_salted_genesis");
+  // Versions before 0.3.0 wrote no mode.
+  const json::value* mode_name = document.as_object().if_contains("account_mode");
+  const auto account_mode = mode_name != nullptr ? parse_account_mode(mode_name->as_string()) : AccountMode::legacy;
+  PROOFLEDGER_RETURN_IF_ERROR(account_mode);
+  cluster.account_mode = *account_mode;
   PROOFLEDGER_RETURN_IF_ERROR(validate_topology(cluster.hosts));
   cluster.nodes = plan_nodes(cluster.hosts, cluster.base_port);
   PROOFLEDGER_RETURN_IF_ERROR(read_node_changes(document.as_object(), cluster));
@@ -186,6 +191,7 @@ void save_cluster(const Cluster& cluster) {
   }
   if (cluster.has_topology) document["has_topology"] = true;
   if (cluster.has_salted_genesis) document["has_salted_genesis"] = true;
+  document["account_mode"] = get_account_mode_name(cluster.account_mode);
   write_node_changes(cluster, document);
   replace_text_file(cluster.layout.get_description_file(), json::serialize(document) + '\n', Durability::synced);
 }
@@ -200,6 +206,7 @@ Status restore_genesis_accounts(const Cluster& cluster, const ProgressReporter& 
   return cluster.load_opening_balances().map([&](OpeningBalances balances) {
     balances.currency = (*chain)->genesis.currencies.front().code;
     balances.has_salts = cluster.has_salted_genesis;
+    balances.account_mode = cluster.account_mode;
     write_genesis_accounts(path, *wallet_seed, balances, report_progress);
   });
 }

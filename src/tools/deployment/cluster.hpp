@@ -24,6 +24,8 @@ struct Cluster {
   bool has_topology = false;
   /// False for a cluster that version 0.1 created.
   bool has_salted_genesis = true;
+  /// Of the genesis wallets.
+  AccountMode account_mode = default_account_mode;
   /// Those that follow from hosts and base_port, without the retired ones, and then the added ones.
   std::vector<NodePlan> nodes;
 

@@ -71,6 +71,7 @@ Result<OpenedCluster> plan_cluster(const ClusterLayout& layout, const ClusterReq
                                    .settings = *settings,
                                    .hosts = *hosts,
                                    .has_topology = !request.topology_file.empty(),
+                                   .account_mode = request.account_mode.value_or(default_account_mode),
                                    .nodes = plan_nodes(*hosts, ports->base_port)},
                        .is_new = true,
                        .ports = *ports};
@@ -181,6 +182,10 @@ Status check_request_matches(const Cluster& cluster, const ClusterRequest& reque
   compare("--wallets", request.wallet_count, cluster.wallet_count);
   compare("--proof-profile", request.proof_profile, cluster.proof_profile);
   compare("--link-profile", request.link_profile, cluster.link_profile);
+  if (request.account_mode) {
+    compare("--account-mode", std::optional<std::string>(get_account_mode_name(*request.account_mode)),
+            get_account_mode_name(cluster.account_mode));
+  }
   compare("--base-port", request.base_port, cluster.base_port);
 
   const auto settings = parse_setting_overrides(request.setting_overrides);
@@ -256,6 +261,7 @@ Result<OpenedCluster> open_or_create_cluster(const fs::path& directory, const Cl
   balances->currency = currencies->front().code;
   auto opened = plan_cluster(layout, request, balances->wallet_count);
   PROOFLEDGER_RETURN_IF_ERROR(opened);
+  balances->account_mode = opened->cluster.account_mode;
   const auto proof_profile = make_proof_profile(opened->cluster);
   PROOFLEDGER_RETURN_IF_ERROR(proof_profile);
 

@@ -18,6 +18,7 @@ struct ClusterRequest {
   std::filesystem::path balances_file;
   /// Of the form "JPY:0": a code and its decimals. The wallets have the first, and the others have no supply.
   std::vector<std::string> currencies;
+  std::optional<AccountMode> account_mode;
   std::optional<std::string> proof_profile;
   std::optional<std::string> link_profile;
   std::optional<uint16_t> base_port;

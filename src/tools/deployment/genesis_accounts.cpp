@@ -34,13 +34,21 @@ std::vector<Account> derive_chunk(const KeySeed& wallet_seed, const OpeningBalan
                                         .balance = balances.get_balance(wallet),
                                         .currency = balances.currency,
                                         .is_registrar = wallet == 0,
-                                        .salt = balances.has_salts ? derive_genesis_salt(wallet_seed, wallet) : 0};
+                                        .salt = balances.has_salts ? derive_genesis_salt(wallet_seed, wallet) : 0,
+                                        .mode = balances.account_mode};
     }
   });
   return accounts;
 }
 
 }  // namespace
+
+Result<AccountMode> parse_account_mode(std::string_view name) {
+  for (const AccountMode mode : {AccountMode::legacy, AccountMode::ids}) {
+    if (name == get_account_mode_name(mode)) return mode;
+  }
+  return make_error("account_mode_invalid", R"(the account mode is "{}", expected "legacy" or "ids")", name);
+}
 
 uint64_t derive_genesis_salt(const KeySeed& secret, AccountId account_id) {
   const Hash hash = hash_values(HashDomain("proofledger genesis salt"), secret, account_id);

@@ -16,6 +16,7 @@ inline constexpr CurrencyCode development_currency{'U', 'S', 'D'};
 inline constexpr uint8_t development_decimal_count = 2;
 inline constexpr Amount default_opening_balance = 1'000'000'00;
 inline constexpr uint32_t default_wallet_count = 10'000;
+inline constexpr AccountMode default_account_mode = AccountMode::legacy;
 
 /// Receives one line of progress, for standard error.
 using ProgressReporter = std::function<void(std::string_view)>;
@@ -27,6 +28,7 @@ struct OpeningBalances {
   /// Of every wallet.
   CurrencyCode currency = development_currency;
   bool has_salts = true;
+  AccountMode account_mode = default_account_mode;
 
   Amount get_balance(AccountId wallet) const;
   Amount compute_supply() const;
@@ -39,6 +41,9 @@ struct OpeningBalances {
 /// the line. So is another currency than `currency_code`, if that is set.
 Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count,
                                               const std::string& currency_code = {});
+
+/// Accepts "legacy" and "ids", the modes of a genesis.
+Result<AccountMode> parse_account_mode(std::string_view name);
 
 uint64_t derive_genesis_salt(const KeySeed& secret, AccountId account_id);
 

@@ -134,7 +134,10 @@ Result<Hash> write_accounts(const GenesisParts& parts, const ChainContext& provi
     if (first_wallet + accounts.size() <= account_count) {
       std::vector salted(accounts.begin(), accounts.end());
       auto account_id = static_cast<AccountId>(first_wallet);
-      for (Account& account : salted) account.salt = derive_genesis_salt(salt_secret, account_id++);
+      for (Account& account : salted) {
+        account.salt = derive_genesis_salt(salt_secret, account_id++);
+        account.mode = parts.account_mode.value_or(default_account_mode);
+      }
       writer->append_accounts(salted);
       committer->append_accounts(salted);
     }

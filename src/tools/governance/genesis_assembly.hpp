@@ -4,6 +4,7 @@
 
 #include "chain/chain_context.hpp"
 #include "governance/membership_edit.hpp"
+#include "ledger/account.hpp"
 
 namespace proofledger {
 
@@ -18,6 +19,8 @@ struct GenesisParts {
   ProofProfile proof_profile;
   /// CSV with the columns wallet, public_key, balance, and optionally currency and registrar.
   std::filesystem::path accounts_file;
+  /// default_account_mode if unset.
+  std::optional<AccountMode> account_mode;
 };
 
 /// Writes the genesis and its accounts into `output_directory`, and replaces no genesis. The accounts are streamed, so

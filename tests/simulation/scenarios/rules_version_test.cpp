@@ -8,15 +8,16 @@
 namespace proofledger {
 namespace {
 
-/// Starts a cluster whose first `holder_count` producers, including the leader, have a block of version 1 with the
+/// Starts a cluster whose first `holder_count` producers, including the leader, have a block of `version` with the
 /// current time on disk.
-bool finalizes_version_1_block(uint32_t holder_count, void (*inject_view_failures)(SimulatedCluster&) = nullptr) {
+bool finalizes_block(RulesVersion version, uint32_t holder_count,
+                     void (*inject_view_failures)(SimulatedCluster&) = nullptr) {
   SimulatedCluster cluster;
   const ChainContext& chain = cluster.get_chain();
   const BlockHeader& genesis = chain.genesis_header;
   const OrderedBlockPtr block = create_block(
       {0, genesis.ordering_id}, cluster.get_member(make_producer_id(0)).host.get_runtime().scheduler.get_wall_time_ms(),
-      {}, RulesVersion::version_1);
+      {}, version);
   for (uint32_t index = 0; index < holder_count; ++index) {
     ClusterMember& holder = cluster.get_member(make_producer_id(index));
     holder.host.crash();
@@ -45,21 +46,26 @@ bool finalizes_version_1_block(uint32_t holder_count, void (*inject_view_failure
 }
 
 TEST(RulesVersionTest, LeaderCannotOrderANewBlockOfVersion1) {
-  EXPECT_FALSE(finalizes_version_1_block(1));
+  EXPECT_FALSE(finalizes_block(RulesVersion::version_1, 1));
 }
 
 TEST(RulesVersionTest, FailedViewsAdmitNoNewBlockOfVersion1) {
-  EXPECT_FALSE(finalizes_version_1_block(1, fail_views));
-  EXPECT_FALSE(finalizes_version_1_block(1, pause_successive_leaders));
+  EXPECT_FALSE(finalizes_block(RulesVersion::version_1, 1, fail_views));
+  EXPECT_FALSE(finalizes_block(RulesVersion::version_1, 1, pause_successive_leaders));
 }
 
 TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinalAfterFailedViews) {
-  EXPECT_TRUE(finalizes_version_1_block(3, fail_views));
-  EXPECT_TRUE(finalizes_version_1_block(3, pause_successive_leaders));
+  EXPECT_TRUE(finalizes_block(RulesVersion::version_1, 3, fail_views));
+  EXPECT_TRUE(finalizes_block(RulesVersion::version_1, 3, pause_successive_leaders));
 }
 
 TEST(RulesVersionTest, StoredTailOfVersion1BecomesFinal) {
-  EXPECT_TRUE(finalizes_version_1_block(3));
+  EXPECT_TRUE(finalizes_block(RulesVersion::version_1, 3));
+}
+
+TEST(RulesVersionTest, BlockOfVersion2BecomesFinalOnlyAsAStoredTail) {
+  EXPECT_FALSE(finalizes_block(RulesVersion::version_2, 1));
+  EXPECT_TRUE(finalizes_block(RulesVersion::version_2, 3));
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+#include "ledger/account_section.hpp"
+
+#include <algorithm>
+
+namespace proofledger {
+
+Status validate_sections(const AccountSections& sections) {
+  const auto section = std::ranges::adjacent_find(sections, std::greater_equal(), &AccountSection::type);
+  if (section == sections.end()) return {};
+  return make_error("account_invalid", "sections has type {} after type {}, expected ascending types", section[1].type,
+                    section->type);
+}
+
+std::optional<Hash> find_section(const AccountSections& sections, uint8_t type) {
+  const auto section = std::ranges::find(sections, type, &AccountSection::type);
+  return section != sections.end() ? std::optional(section->hash) : std::nullopt;
+}
+
+void set_section(AccountSections& sections, uint8_t type, const std::optional<Hash>& hash) {
+  std::erase_if(sections, [&](const AccountSection& section) { return section.type == type; });
+  if (hash) sections.insert(std::ranges::lower_bound(sections, type, {}, &AccountSection::type), {type, *hash});
+}
+
+Hash hash_sections(const AccountSections& sections) {
+  static constexpr HashDomain sections_domain("proofledger account sections");
+  Writer writer;
+  for (const AccountSection& section : sections) writer.write(section);
+  return hash_bytes(sections_domain, writer.get_bytes());
+}
+
+Hash hash_extended_leaf(const Hash& base_hash, const Hash& sections_hash) {
+  static constexpr HashDomain extended_domain("proofledger extended account");
+  return hash_values(extended_domain, base_hash, sections_hash);
+}
+
+}  // namespace proofledger

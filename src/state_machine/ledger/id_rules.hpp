@@ -1,0 +1,31 @@
+#pragma once
+
+// The rules of attempts, modes and imports, which transition.cpp combines with the others.
+
+#include "ledger/transition.hpp"
+
+namespace proofledger {
+
+/// Returns nothing if `payment` is unused, and is attempt 0 or follows a failed one.
+std::optional<SkipReason> check_attempt_open(AccountId account_id, const PaymentAttempt& payment,
+                                             const StateReader& state);
+
+/// Returns nothing if an account in `mode` may sign a transaction of `format` with `payment`. It holds under every
+/// rules version, so that a block of an earlier one cannot pay a key again in format 1.
+inline std::optional<SkipReason> check_mode(AccountMode mode, TransactionFormat format,
+                                            const std::optional<PaymentAttempt>& payment) {
+  if (format == TransactionFormat::version_1 && mode != AccountMode::legacy) return SkipReason::format_not_accepted;
+  if (payment && mode != AccountMode::ids && !is_reserved_id(payment->id)) return SkipReason::import_required;
+  return std::nullopt;
+}
+
+/// Returns the failure, if `cosigner` may not sign in the format of `transaction` or its attempt is not open.
+std::optional<Outcome> check_cosigner_ids(const Transaction& transaction, const Cosignature& cosignature,
+                                          const AccountRecord& cosigner, const StateReader& state);
+
+/// Returns true if `transaction` has an id that its kind takes.
+bool has_valid_id(const Transaction& transaction);
+/// Returns true if the import_ids `transaction` applies: it uses all its ids or, as a skip, none.
+bool is_valid_import(const Transaction& transaction, const AccountRecord& sender, const StateReader& state);
+
+}  // namespace proofledger
