@@ -13,7 +13,7 @@ export type Request =
   | { type: "submit"; transaction_hash: Hex; wait: "pending" | "final" }
   | { type: "batch"; transaction_hashes: Hex[]; wait: "pending" | "final" }
   // With `transaction_hash`, the look-up also named that transaction's expiry height and operation.
-  | { type: "lookup"; sender: number; nonce: string; transaction_hash?: Hex }
+  | { type: "lookup"; sender: number; nonce?: string; transaction_hash?: Hex }
   | { type: "statuses"; transaction_hashes: Hex[] }
   | { type: "statement"; account_id: number; range: StatementRange; cursor?: string; earlier_entry_count: number }
   | { type: "stream"; cursor: string; account_id?: number; receipts?: boolean }

@@ -45,8 +45,13 @@ const RUN_OPTIONS = {
   provers: ["2", "Prover count"],
   validators: ["9", "Validator count"],
   wallets: ["1000", "Genesis wallet count"],
+  "account-mode": [
+    "legacy",
+    "Mode of the genesis wallets. With ids, the recorder signs no format 1 and imports no wallet.",
+  ],
   "proof-profile": ["dev", "Proof profile"],
   "link-profile": ["none", "Link profile of the validators"],
+  "base-port": ["", "First TCP port; otherwise a free range"],
   set: [DEFAULT_NODE_SETTINGS.join(","), "Node settings: TABLE.KEY=VALUE,..."],
   faults: ["", "ACTION:TARGET[+ACTION:TARGET],... instead of the random schedule"],
   "output-directory": ["", "Keeps the history and the cluster here; otherwise they are kept only after a failure"],
@@ -128,7 +133,7 @@ async function checkFiles(genesisFile: string, historyFiles: string[], settings:
 
 async function runRunCommand(args: string[]): Promise<boolean> {
   const options = new Options(RUN_OPTIONS, args);
-  const creationOptions = ["wallets", "proof-profile", "link-profile"] as const;
+  const creationOptions = ["wallets", "account-mode", "proof-profile", "link-profile", "base-port"] as const;
   const nodeSettings = options.getString("set").split(",").filter(Boolean);
   const settings = {
     ...getRecorderSettings(options),
@@ -143,7 +148,9 @@ async function runRunCommand(args: string[]): Promise<boolean> {
       validator_count: options.getInteger("validators"),
     },
     clusterOptions: [
-      ...creationOptions.map((name) => `--${name}=${options.getString(name)}`),
+      ...creationOptions
+        .filter((name) => options.getString(name))
+        .map((name) => `--${name}=${options.getString(name)}`),
       ...nodeSettings.map((setting) => `--set=${setting}`),
     ],
   };

@@ -12,7 +12,7 @@ import type {
   Transaction,
 } from "../src/format/api.js";
 import { computeRegistryMessage } from "../src/format/registry.js";
-import { cosignTransaction, signMessage, signTransaction } from "../src/format/transaction.js";
+import { cosignTransaction, listCosignerIds, signMessage, signTransaction } from "../src/format/transaction.js";
 import { requireValue } from "../src/support/collections.js";
 import {
   type Corruption,
@@ -37,7 +37,9 @@ function cosign(
   getCosignerKey = getKey,
   expiryHeight = 100,
 ): Transaction {
-  const unsigned = cosignTransaction(chain, sign(sender, nonce, operation, expiryHeight), getCosignerKey);
+  const cosigners = listCosignerIds({ sender, operation }).map((id) => ({ accountId: id, key: getCosignerKey(id) }));
+  const fields = sign(sender, nonce, operation, expiryHeight);
+  const unsigned = cosignTransaction(chain, fields, fields.public_key, cosigners);
   return signTransaction(chain, getKey(sender), unsigned);
 }
 

@@ -28,7 +28,7 @@ import {
   ZERO_HASH,
 } from "../src/format/encoding.js";
 import { createInitialRegistry, hashRegistry } from "../src/format/registry.js";
-import { createKeyPair, hashTransaction, listNonces } from "../src/format/transaction.js";
+import { createKeyPair, getRecordNonces, hashTransaction } from "../src/format/transaction.js";
 import { createRange, requireValue } from "../src/support/collections.js";
 
 const scheme = bls12_381.longSignatures;
@@ -106,8 +106,7 @@ function createRecord({ transaction, outcome, openedAccount = 0 }: Execution): O
   return {
     transaction_hash: hashTransaction(transaction),
     sender: transaction.sender,
-    first_nonce: transaction.nonce,
-    last_nonce: String(listNonces(transaction).at(-1)),
+    ...getRecordNonces(transaction),
     outcome,
     opened_account: openedAccount,
   };

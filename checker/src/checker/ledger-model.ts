@@ -1,7 +1,10 @@
 // A model of the registry and the recorders' wallets, written from the rules of docs/ledger.md.
 import type { Hex, Operation, Outcome, OutcomeRecord, Registry, RegistryDelta } from "../format/api.js";
-import type { RoleAssignment, Transaction } from "../format/api.js";
+import type { AccountMode, Cosignature, RoleAssignment, Transaction } from "../format/api.js";
+import { ACCOUNT_MODES } from "../format/api.js";
+import { IdTrie } from "../format/id-trie.js";
 import type { NonceInterval } from "../format/nonce-tree.js";
+import { listUsedAttempts } from "../format/payment-id.js";
 import { compareAssignments, includesAssignment } from "../format/registry.js";
 import { AMOUNT_MAX, listCosignatures, listNonces, listPostings, type Posting } from "../format/transaction.js";
 import { sumBalanceChanges } from "../format/transaction.js";
@@ -14,12 +17,20 @@ export interface ModelWallet {
   isFrozen: boolean;
   /** Inclusive ranges: ascending, and neither overlapping nor adjacent. */
   usedRanges: NonceInterval[];
+  mode: AccountMode;
+  attempts: IdTrie;
 }
 
 function addNonce(ranges: NonceInterval[], nonce: bigint): NonceInterval[] {
   const first = ranges.find((range) => range[1] + 1n === nonce)?.[0] ?? nonce;
   const last = ranges.find((range) => range[0] - 1n === nonce)?.[1] ?? nonce;
   return [...ranges.filter((range) => range[1] < first), [first, last], ...ranges.filter((range) => range[0] > last)];
+}
+
+function advanceMode(wallet: ModelWallet | undefined, mode: AccountMode): Outcome {
+  if (wallet && ACCOUNT_MODES.indexOf(wallet.mode) >= ACCOUNT_MODES.indexOf(mode)) return "unchanged";
+  if (wallet) wallet.mode = mode;
+  return "applied";
 }
 
 export class LedgerModel {
@@ -32,10 +43,18 @@ export class LedgerModel {
 
   /** Returns the expected outcome. The genesis' registrar is not modeled, so its failures are trusted. */
   applyTransaction(transaction: Transaction, record: OutcomeRecord): Outcome {
-    const { operation } = transaction;
     const sender = this.wallets.get(transaction.sender);
     if (sender) sender.usedRanges = listNonces(transaction).reduce(addNonce, sender.usedRanges);
     else if (record.outcome !== "applied") return record.outcome;
+    const outcome = this.applyOperation(transaction, record);
+    for (const used of listUsedAttempts(transaction, outcome))
+      this.wallets.get(used.accountId)?.attempts.setState(used, used.state);
+    return outcome;
+  }
+
+  private applyOperation(transaction: Transaction, record: OutcomeRecord): Outcome {
+    const { operation, format } = transaction;
+    const sender = this.wallets.get(transaction.sender);
     switch (operation.kind) {
       case "transfer":
       case "atomic_transfer":
@@ -43,7 +62,9 @@ export class LedgerModel {
       case "redeem":
         return this.applyPostings(transaction);
       case "open_account":
-        return this.hasRequiredRole(transaction) ? this.openWallet(record.opened_account, operation) : "not_registrar";
+        return this.hasRequiredRole(transaction)
+          ? this.openWallet(record.opened_account, operation, format === 2 ? "ids" : "legacy")
+          : "not_registrar";
       case "set_frozen":
         return this.hasRequiredRole(transaction) ? this.setFrozen(operation) : "not_compliance_authority";
       case "change_registry":
@@ -51,6 +72,15 @@ export class LedgerModel {
       case "rotate_key":
         if (sender) sender.key = operation.new_key;
         return "applied";
+      case "abort_attempt":
+        return "aborted";
+      case "cancel_id":
+        return "cancelled";
+      case "begin_import":
+        return advanceMode(sender, "importing");
+      case "enable_ids":
+        return advanceMode(sender, "ids");
+      case "import_ids":
       case "cancel_nonces":
       case "change_membership":
       case "salt_accounts":
@@ -77,9 +107,22 @@ export class LedgerModel {
     return this.registry.currencies.find((currency) => currency.code === code);
   }
 
-  private openWallet(id: number, { owner_key: key, currency }: Operation & { kind: "open_account" }): Outcome {
+  private openWallet(
+    id: number,
+    { owner_key: key, currency }: Operation & { kind: "open_account" },
+    mode: AccountMode,
+  ): Outcome {
     if (!this.findCurrency(currency)) return "unknown_currency";
-    this.wallets.set(id, { key, balance: 0n, currency, isRegistrar: false, isFrozen: false, usedRanges: [] });
+    this.wallets.set(id, {
+      key,
+      balance: 0n,
+      currency,
+      isRegistrar: false,
+      isFrozen: false,
+      usedRanges: [],
+      mode,
+      attempts: new IdTrie(),
+    });
     return "applied";
   }
 
@@ -111,7 +154,8 @@ export class LedgerModel {
     const { debitedId, creditedId, amount } = posting;
     const [debited, credited] = [this.wallets.get(debitedId), this.wallets.get(creditedId)];
     if (creditedId !== undefined && !credited) return "unknown_recipient";
-    if (debited && credited && debited.currency !== credited.currency) return "currency_mismatch";
+    const currencies = [debited?.currency, credited?.currency, posting.currency].filter(Boolean);
+    if (new Set(currencies).size > 1) return "currency_mismatch";
     if (!this.hasRequiredRole(transaction)) return "not_issuer";
     if (debited?.isFrozen || this.wallets.get(transaction.sender)?.isFrozen) return "sender_frozen";
     if (credited?.isFrozen) return "recipient_frozen";
@@ -123,10 +167,23 @@ export class LedgerModel {
     return isOverdraft ? "insufficient_funds" : undefined;
   }
 
+  private findCosignerFailure(
+    { format }: Transaction,
+    { account_id, public_key, payment }: Cosignature,
+  ): Outcome | undefined {
+    const wallet = this.wallets.get(account_id);
+    if (!wallet) return "unknown_account";
+    if (wallet.key !== public_key) return "wrong_cosigner_key";
+    if (format !== 2 && wallet.mode !== "legacy") return "format_not_accepted";
+    if (!payment) return undefined;
+    if (wallet.mode !== "ids") return "import_required";
+    return wallet.attempts.isOpen(payment) ? undefined : "cosigner_id_used";
+  }
+
   private applyPostings(transaction: Transaction): Outcome {
-    for (const { account_id, public_key } of listCosignatures(transaction.operation)) {
-      if (!this.wallets.has(account_id)) return "unknown_account";
-      if (this.wallets.get(account_id)?.key !== public_key) return "wrong_cosigner_key";
+    for (const cosignature of listCosignatures(transaction.operation)) {
+      const failure = this.findCosignerFailure(transaction, cosignature);
+      if (failure) return failure;
     }
     const postings = listPostings(transaction);
     for (const [index, posting] of postings.entries()) {

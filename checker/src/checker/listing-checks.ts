@@ -3,7 +3,8 @@ import type { OutcomeEntry, OutcomePage, Statement } from "../format/api.js";
 import { hashOutcomeRecord } from "../format/chain.js";
 import { computeMerkleRoot } from "../format/encoding.js";
 import { includesAssignment } from "../format/registry.js";
-import { encodeOperation, listCosignerIds, listPostings, sumBalanceChanges } from "../format/transaction.js";
+import { encodeOperation, formatUseKey, getRecordNonces, listCosignatures } from "../format/transaction.js";
+import { listPostings, sumBalanceChanges } from "../format/transaction.js";
 import type { Exchange, Request } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { findCompleteHeight } from "./model-checks.js";
@@ -31,9 +32,9 @@ function parseCursor(cursor: string): Position {
 }
 
 function describeEntry(entry: Entry): string {
-  const { transaction_hash, sender, nonce, outcome, opened_account = 0 } = entry;
-  const operation = Buffer.concat(encodeOperation(entry.operation)).toString("hex");
-  return [formatPosition(entry), `${sender}/${nonce}`, outcome, opened_account, transaction_hash, operation].join(" ");
+  const { transaction_hash, outcome, opened_account = 0 } = entry;
+  const operation = Buffer.concat(encodeOperation(entry)).toString("hex");
+  return [formatPosition(entry), formatUseKey(entry), outcome, opened_account, transaction_hash, operation].join(" ");
 }
 
 export function isOnStatement(entry: Entry, accountId: number): boolean {
@@ -47,7 +48,8 @@ export function isOnStatement(entry: Entry, accountId: number): boolean {
         account_id: accountId,
       })) ||
     (operation.kind === "set_frozen" && operation.account_id === accountId);
-  return sender === accountId || listCosignerIds(entry).includes(accountId) || (outcome === "applied" && isAffected);
+  const isCosigner = listCosignatures(operation).some(({ account_id }) => account_id === accountId);
+  return sender === accountId || isCosigner || (outcome === "applied" && isAffected);
 }
 
 /** An entry before the account's opening may name it as a cosigner, and is not on its statement. */
@@ -62,13 +64,9 @@ function computeChange(entry: Entry, accountId: number): bigint {
 
 /** Returns the outcomes of all receipts, in ledger order. */
 function listProvenEntries(observations: Observations): Entry[] {
-  return observations.listDistinctOutcomes().map(({ height, index, record, transaction: { nonce, operation } }) => ({
-    ...record,
-    height,
-    index,
-    nonce,
-    operation,
-  }));
+  return observations
+    .listDistinctOutcomes()
+    .map(({ height, index, record, transaction }) => ({ ...transaction, ...record, height, index }));
 }
 
 function createComparer(exchange: Exchange, verdict: Verdict): ExpectEqual {
@@ -183,10 +181,9 @@ function checkOutcomeRoots(observations: Observations, entries: Entry[], verdict
     const distinct = [...new Map(listed.map((entry) => [describeEntry(entry), entry])).values()].sort(comparePositions);
     const header = observations.headersByHeight.get(height);
     if (!header || distinct.length < header.outcome_count) continue;
-    const leaves = distinct.map(({ nonce, operation, opened_account = 0, ...entry }) => {
-      const last_nonce = operation.kind === "cancel_nonces" ? operation.last_nonce : nonce;
-      return hashOutcomeRecord({ ...entry, first_nonce: nonce, last_nonce, opened_account });
-    });
+    const leaves = distinct.map(({ opened_account = 0, ...entry }) =>
+      hashOutcomeRecord({ ...entry, ...getRecordNonces(entry), opened_account }),
+    );
     verdict.expect(
       computeMerkleRoot(leaves) === header.outcome_root,
       () => `the stream's block ${height} has another outcome root`,

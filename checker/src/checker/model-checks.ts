@@ -1,6 +1,6 @@
 // Compares receipts and proofs with the model of the recorders' wallets.
-import type { Account, Outcome } from "../format/api.js";
-import { listOmittedNonces, listUsedNonces } from "../format/chain.js";
+import type { Account, Hex, Outcome } from "../format/api.js";
+import { findIdRoot, listOmittedNonces, listUsedNonces } from "../format/chain.js";
 import { subtractIntervals } from "../format/nonce-tree.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
 import { groupBy } from "../support/collections.js";
@@ -10,15 +10,27 @@ import { findWalletOpenings, listUnresolvedTransactions } from "./outcome-checks
 import { HeightTimeline } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
-function describeWallet({ key, balance, currency, isRegistrar, isFrozen, usedRanges }: ModelWallet): string {
+type WalletState = Omit<ModelWallet, "attempts"> & { idRoot: Hex | undefined };
+
+function describeWallet({
+  key,
+  balance,
+  currency,
+  isRegistrar,
+  isFrozen,
+  usedRanges,
+  mode,
+  idRoot,
+}: WalletState): string {
   const nonces = usedRanges.map((range) => range.join("-")).join(" ");
   const flags = `${isRegistrar ? ", registrar" : ""}${isFrozen ? ", frozen" : ""}`;
-  return `balance ${balance} ${currency}${flags}, used nonces [${nonces}], key ${key}`;
+  return `balance ${balance} ${currency}${flags}, used nonces [${nonces}], key ${key}, mode ${mode}, id root ${idRoot ?? "none"}`;
 }
 
-function convertAccount(account: Account): ModelWallet {
-  const { key, balance, currency, is_registrar: isRegistrar, is_frozen: isFrozen = false } = account;
-  return { key, balance: BigInt(balance), currency, isRegistrar, isFrozen, usedRanges: listUsedNonces(account) };
+function convertAccount(account: Account): WalletState {
+  const { key, balance, currency, is_registrar: isRegistrar, is_frozen: isFrozen = false, mode = "legacy" } = account;
+  const [usedRanges, idRoot] = [listUsedNonces(account), findIdRoot(account.sections)];
+  return { key, balance: BigInt(balance), currency, isRegistrar, isFrozen, usedRanges, mode, idRoot };
 }
 
 /** Returns the highest height up to which the history has every receipt. */
@@ -65,7 +77,7 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
     const usedRanges = subtractIntervals(wallet.usedRanges, listOmittedNonces(step.account));
     const [actual, expected] = [
       describeWallet(convertAccount(step.account)),
-      describeWallet({ ...wallet, usedRanges }),
+      describeWallet({ ...wallet, usedRanges, idRoot: wallet.attempts.computeRoot() }),
     ];
     verdict.expect(
       actual === expected,

@@ -13,8 +13,8 @@ import type {
 } from "../format/api.js";
 import { type Chain, hashAccount, hashHeader } from "../format/chain.js";
 import { createInitialRegistry } from "../format/registry.js";
-import { formatNonceKey, hashTransaction, hasSameOperation, hasValidSignature } from "../format/transaction.js";
-import { listNonces } from "../format/transaction.js";
+import { formatUseKey, hashTransaction, hasSameOperation, hasValidSignature } from "../format/transaction.js";
+import { listUseKeys } from "../format/transaction.js";
 import type { Exchange, HistoryEvent, Signing } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { splitBatch } from "./batch-rows.js";
@@ -32,9 +32,9 @@ export interface ObservedOutcome extends ProvenOutcome {
   exchange: Exchange;
 }
 
-export function describeOutcome({ record, height, index }: ObservedOutcome): string {
-  const { sender, first_nonce, outcome, transaction_hash } = record;
-  return `${outcome} for nonce ${sender}/${first_nonce} at ${height}.${index} by transaction ${transaction_hash}`;
+export function describeOutcome({ transaction, record, height, index }: ObservedOutcome): string {
+  const use = `${transaction.payment ? "attempt" : "nonce"} ${formatUseKey(transaction)}`;
+  return `${record.outcome} for ${use} at ${height}.${index} by transaction ${record.transaction_hash}`;
 }
 
 export interface ObservedRegistry {
@@ -73,8 +73,8 @@ export class Observations {
   readonly changeOutcomes: ObservedOutcome[] = [];
   /** The membership changes that holders list in their blocks, without proof. */
   readonly listedChanges: OutcomeEntry[] = [];
-  /** The first outcome that was observed for each nonce key. */
-  readonly outcomesByNonce = new Map<string, ObservedOutcome>();
+  /** The first outcome that was observed for each use key. */
+  readonly outcomesByUseKey = new Map<string, ObservedOutcome>();
   readonly accounts: ObservedAccount[] = [];
   readonly registries: ObservedRegistry[] = [];
   readonly headers = new Map<Header, { hash: Hex; exchange: Exchange }>();
@@ -134,8 +134,9 @@ export class Observations {
     return requireValue(this.transactions.get(hash), `the signing event of transaction ${hash}`);
   }
 
-  findOutcome(sender: number, nonce: string | bigint): ObservedOutcome | undefined {
-    return this.outcomesByNonce.get(formatNonceKey(sender, nonce));
+  /** Returns the outcome that consumed the sender's nonce or attempt. */
+  findOutcome(use: Pick<Transaction, "sender" | "nonce" | "payment">): ObservedOutcome | undefined {
+    return this.outcomesByUseKey.get(formatUseKey(use));
   }
 
   /** Returns each outcome once, in ledger order. */
@@ -285,9 +286,9 @@ export class Observations {
     if (status === 200 && response.status !== "conflict")
       requireEqual(response.outcome, isCancelled ? "cancelled" : outcome.record.outcome, "outcome");
     if (status === 200) requireEqual(response.height, outcome.height, "height");
-    const keys = listNonces(receipt.transaction).map((nonce) => formatNonceKey(receipt.transaction.sender, nonce));
-    const requireNonce = ({ sender, nonce }: { sender: number; nonce: string }) => {
-      if (!keys.includes(formatNonceKey(sender, nonce))) throw new Error(`the receipt is for ${keys.join(", ")}`);
+    const keys = listUseKeys(receipt.transaction, outcome.record.outcome);
+    const requireNonce = (use: Pick<Transaction, "sender" | "nonce">) => {
+      if (!keys.includes(formatUseKey(use))) throw new Error(`the receipt is for ${keys.join(", ")}`);
     };
     if (request.type === "lookup") {
       requireNonce(request);
@@ -303,7 +304,7 @@ export class Observations {
     this.addFinality(exchange, receipt.proof.finality);
     this.outcomes.push(outcome);
     if (receipt.transaction.operation.kind === "change_membership") this.changeOutcomes.push(outcome);
-    for (const key of keys) if (!this.outcomesByNonce.has(key)) this.outcomesByNonce.set(key, outcome);
+    for (const key of keys) if (!this.outcomesByUseKey.has(key)) this.outcomesByUseKey.set(key, outcome);
     this.claims.push({ height: outcome.height, isLatest: false, exchange });
     return true;
   }

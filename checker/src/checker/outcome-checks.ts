@@ -1,7 +1,8 @@
 // Checks of what clients were told about their transactions.
 import type { Hex, Transaction, TransactionResponse } from "../format/api.js";
 import { isNonceUnused } from "../format/chain.js";
-import { AMOUNT_MAX, listCosignatures, listCosignerIds, listNonces, listPostings } from "../format/transaction.js";
+import { AMOUNT_MAX, listCosignatures, listCosignerIds, listPostings } from "../format/transaction.js";
+import { listSenderUseKeys, listUseKeys } from "../format/transaction.js";
 import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { findChangeDefect, isSuperseded } from "./membership-checks.js";
@@ -28,7 +29,7 @@ interface KeyPeriod {
 /** Returns the keys of the recorders' wallets, by account id and in ledger order. */
 export function listKeyPeriods(observations: Observations): Map<number, KeyPeriod[]> {
   const periodsById = new Map<number, KeyPeriod[]>();
-  const outcomes = [...observations.outcomesByNonce.values()].sort((a, b) => a.height - b.height || a.index - b.index);
+  const outcomes = observations.listDistinctOutcomes();
   for (const { transaction, record, height } of outcomes.filter((each) => each.record.outcome === "applied")) {
     const beginPeriod = (id: number, key: Hex) => {
       const periods = periodsById.get(id) ?? [];
@@ -45,10 +46,12 @@ export function listKeyPeriods(observations: Observations): Map<number, KeyPerio
 function hasValidPostings(transaction: Transaction): boolean {
   const { operation } = transaction;
   const cosignerIds = listCosignatures(operation).map((cosignature) => cosignature.account_id);
+  const optionalIds = transaction.format === 2 ? cosignerIds.filter((id) => id !== transaction.sender) : [];
+  const expectedIds = [...new Set([...listCosignerIds(transaction), ...optionalIds])].sort((a, b) => a - b);
   return (
     listPostings(transaction).every(({ amount }) => amount > 0n && amount <= AMOUNT_MAX) &&
     (operation.kind !== "atomic_transfer" || operation.legs.length > 0) &&
-    cosignerIds.join() === listCosignerIds(transaction).join()
+    cosignerIds.join() === expectedIds.join()
   );
 }
 
@@ -81,22 +84,22 @@ export function listSubmissions(observations: Observations) {
   return observations.exchanges.flatMap((exchange) => {
     if (exchange.request.type !== "submit") return [];
     const signed = observations.getSubmittedTransaction(exchange.request.transaction_hash);
-    const outcome = observations.findOutcome(signed.transaction.sender, signed.transaction.nonce);
+    const outcome = observations.findOutcome(signed.transaction);
     return [{ exchange, signed, outcome, response: exchange.body as TransactionResponse }];
   });
 }
 
 export function checkSingleOutcome(observations: Observations, verdict: Verdict): void {
   for (const outcome of observations.outcomes) {
-    for (const nonce of listNonces(outcome.transaction)) {
-      const first = observations.findOutcome(outcome.record.sender, nonce) ?? outcome;
+    for (const key of listUseKeys(outcome.transaction, outcome.record.outcome)) {
+      const first = observations.outcomesByUseKey.get(key) ?? outcome;
       verdict.expect(
         describeOutcome(first) === describeOutcome(outcome),
         () => `${describeExchange(outcome.exchange)} gave ${describeOutcome(outcome)} after ${describeOutcome(first)}`,
       );
     }
   }
-  verdict.note = `${observations.outcomesByNonce.size} nonces`;
+  verdict.note = `${observations.outcomesByUseKey.size} nonces and attempts`;
 }
 
 /** A look-up or a submission must return the receipt if the node's finalized height covers it. */
@@ -115,7 +118,7 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
     const { request, status } = exchange;
     const response = exchange.body as TransactionResponse;
     if (request.type === "lookup" && status === 200 && !response.receipt) {
-      expectAbove(exchange, observations.findOutcome(request.sender, request.nonce), response.finalized_height ?? 0);
+      expectAbove(exchange, observations.findOutcome(request), response.finalized_height ?? 0);
     }
     if (request.type === "account" && status === 404) {
       expectAbove(exchange, openings.get(request.account_id), getHeightFloor(exchange));
@@ -178,7 +181,7 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
       !("kind" in change ? registryChanges.get(signed.hash)?.defect : findChangeDefect(observations, change)) &&
       response.height !== undefined &&
       response.height > (observations.epochs.all[Number(change.delta.epoch)]?.baseHeight ?? 0) &&
-      observations.findOutcome(signed.transaction.sender, signed.transaction.nonce) === undefined;
+      observations.findOutcome(signed.transaction) === undefined;
     // Without an outcome, the pending transaction is another one with the same nonce.
     if (response.status === "pending" && response.outcome && !mayBeDropped)
       expectValid(exchange, signed.hash, response.height ?? 0);
@@ -208,8 +211,9 @@ export function listUnresolvedTransactions(observations: Observations): SignedTr
   const proofsByAccount = groupBy(observations.accounts, (proof) => proof.id);
   return [...observations.transactions.values()].filter((signed) => {
     const { sender, nonce, expiry_height } = signed.transaction;
-    const hasReceipt = listNonces(signed.transaction).some((each) => observations.findOutcome(sender, each));
+    const hasReceipt = listSenderUseKeys(signed.transaction).some((key) => observations.outcomesByUseKey.has(key));
     const isProvenExpired = () =>
+      nonce !== undefined &&
       proofsByAccount
         .get(sender)
         ?.some(({ height, account }) => height >= Number(expiry_height) && isNonceUnused(account, BigInt(nonce)));

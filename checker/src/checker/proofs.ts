@@ -1,12 +1,20 @@
 // Verifies proofs against the genesis, as docs/formats.md specifies. Each function throws on an invalid proof.
 // The pairing check of a certificate is separate, in signatures.ts, so that it can run on several threads.
 import type { AccountReport, Certificate, FinalityProof, Header, Hex, Membership } from "../format/api.js";
-import type { FinalRegistryProof, OutcomeProof, OutcomeRecord, Receipt } from "../format/api.js";
-import { hashAccount, hashHeader, hashOutcomeRecord, hashStateRoot } from "../format/chain.js";
+import type { FinalIdProof, FinalRegistryProof, OutcomeProof, OutcomeRecord, Receipt } from "../format/api.js";
+import {
+  findIdRoot,
+  hashAccount,
+  hashAccountLeaf,
+  hashHeader,
+  hashOutcomeRecord,
+  hashStateRoot,
+} from "../format/chain.js";
 import { computeMultiproofRoot, parseHex } from "../format/encoding.js";
+import { decodePartialIdTrie } from "../format/id-trie.js";
 import { hasQuorum, isOccupied } from "../format/membership.js";
 import { hashRegistry } from "../format/registry.js";
-import { hashTransaction, listNonces } from "../format/transaction.js";
+import { getRecordNonces, hashTransaction } from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Epoch } from "./epochs.js";
 
@@ -96,23 +104,46 @@ export function verifyReceipt(epochs: Epoch[], { transaction, proof }: Receipt, 
   const index = requireValue(proof.indexes[recordIndex ?? 0], "the index");
   requireEqual(record.transaction_hash, hashTransaction(transaction), "the record's transaction hash");
   requireEqual(record.sender, transaction.sender, "the record's sender");
-  requireEqual(record.first_nonce, transaction.nonce, "the record's first nonce");
-  requireEqual(BigInt(record.last_nonce), listNonces(transaction).at(-1), "the record's last nonce");
+  const { first_nonce, last_nonce } = getRecordNonces(transaction);
+  requireEqual(record.first_nonce, first_nonce, "the record's first nonce");
+  requireEqual(record.last_nonce, last_nonce, "the record's last nonce");
   const header = verifyOutcomeProof(epochs, proof);
   return { record, height: Number(header.height), index };
 }
 
-/** Returns the header at which the account is proven. */
-export function verifyAccountProof(epochs: Epoch[], { proof, finality }: AccountReport["account_proof"]): Header {
+function verifyAccountPath(
+  epochs: Epoch[],
+  { proof, finality }: AccountReport["account_proof"] | FinalIdProof,
+  leaf: Hex,
+): Header {
   const header = verifyFinality(epochs, finality);
-  const treeRoot = computeMultiproofRoot(
-    [[proof.account_id, hashAccount(proof.account)]],
-    proof.account_count,
-    proof.siblings,
-  );
+  const treeRoot = computeMultiproofRoot([[proof.account_id, leaf]], proof.account_count, proof.siblings);
   const stateRoot = hashStateRoot(proof.account_count, treeRoot, proof.registry_hash);
   requireEqual(stateRoot, header.state_root, "the root of the account path");
   return header;
+}
+
+/** Returns the header at which the account is proven. */
+export function verifyAccountProof(epochs: Epoch[], accountProof: AccountReport["account_proof"]): Header {
+  return verifyAccountPath(epochs, accountProof, hashAccount(accountProof.proof.account));
+}
+
+/** Returns the header at which the statuses are proven. */
+export function verifyIdProof(epochs: Epoch[], idProof: FinalIdProof): Header {
+  const { statuses, base_hash, sections, account, id_trie } = idProof.proof;
+  // Without the account, the leaf of an account with sections could pass as the base hash of one without.
+  requireEqual(account !== undefined, sections.length === 0, "the presence of the id proof's account");
+  if (account?.sections?.length) throw new Error("the id proof's account has a section");
+  if (account) requireEqual(hashAccount(account), base_hash, "the hash of the id proof's account");
+  const trie = decodePartialIdTrie(id_trie);
+  requireEqual(trie.root, findIdRoot(sections), "the root of id_trie");
+  for (const { id, attempt, state } of statuses) {
+    requireEqual(trie.getState({ id, attempt }), state, `the state of attempt ${attempt} of ${id}`);
+    if (state === "unused") requireEqual(attempt, 0, `the attempt of the unused id ${id}`);
+    if (state === "failed")
+      requireEqual(trie.getState({ id, attempt: attempt + 1 }), "unused", `the state after the last attempt of ${id}`);
+  }
+  return verifyAccountPath(epochs, idProof, hashAccountLeaf(base_hash, sections));
 }
 
 /** Returns the header at which the registry is proven. */

@@ -4,27 +4,62 @@ export type Hex = string;
 /** A decimal string. */
 export type Uint64 = string;
 
+/** Each amount has a `currency` exactly in format 2. */
 export type Operation =
-  | { kind: "transfer"; recipient: number; amount: Uint64; reference: Hex }
+  | { kind: "transfer"; recipient: number; amount: Uint64; reference: Hex; currency?: string }
   | { kind: "open_account"; owner_key: Hex; currency: string }
   | { kind: "cancel_nonces"; last_nonce: Uint64 }
   | { kind: "rotate_key"; new_key: Hex }
   | { kind: "salt_accounts"; first_account: number; last_account: number }
   | { kind: "change_membership"; change: MembershipChange }
   | { kind: "atomic_transfer"; legs: Leg[]; reference: Hex; cosignatures: Cosignature[] }
-  | { kind: "issue"; recipient: number; amount: Uint64; reference: Hex }
-  | { kind: "redeem"; account_id: number; amount: Uint64; reference: Hex; cosignatures: Cosignature[] }
+  | {
+      kind: "issue";
+      recipient: number;
+      amount: Uint64;
+      reference: Hex;
+      cosignatures?: Cosignature[];
+      currency?: string;
+    }
+  | {
+      kind: "redeem";
+      account_id: number;
+      amount: Uint64;
+      reference: Hex;
+      cosignatures: Cosignature[];
+      currency?: string;
+    }
   | { kind: "set_frozen"; account_id: number; is_frozen: boolean; reference: Hex }
-  | ({ kind: "change_registry" } & RegistryChange);
+  | ({ kind: "change_registry" } & RegistryChange)
+  | { kind: "abort_attempt" | "cancel_id" | "begin_import" | "enable_ids" }
+  | { kind: "import_ids"; ids: ImportedId[] };
+
+export interface ImportedId {
+  id: Hex;
+  original?: { sender: number; nonce: Uint64 };
+}
+
+export interface PaymentAttempt {
+  id: Hex;
+  attempt: number;
+}
+
+export const ATTEMPT_STATES = ["unused", "applied", "failed", "cancelled"] as const;
+export type AttemptState = (typeof ATTEMPT_STATES)[number];
+
+export const ACCOUNT_MODES = ["legacy", "importing", "ids", "placeholder"] as const;
+export type AccountMode = (typeof ACCOUNT_MODES)[number];
 
 export interface Leg {
   sender: number;
   recipient: number;
   amount: Uint64;
+  currency?: string;
 }
 
 export interface Cosignature {
   account_id: number;
+  payment?: PaymentAttempt;
   public_key: Hex;
   signature: Hex;
 }
@@ -47,6 +82,13 @@ export interface Registry {
   sequence: Uint64;
   currencies: Currency[];
   roles: RoleAssignment[];
+  generations?: Generation[];
+}
+
+export interface Generation {
+  number: Uint64;
+  lock_height: Uint64;
+  lock_header_hash: Hex;
 }
 
 export interface RegistryDelta {
@@ -72,10 +114,15 @@ export interface FinalRegistryProof {
   finality: FinalityProof;
 }
 
+/** Format 2 has `format`, `generation`, `expiry_time_ms`, and exactly one of `nonce` and `payment`. */
 export interface Transaction {
+  format?: 2;
   sender: number;
-  nonce: Uint64;
+  generation?: Uint64;
+  nonce?: Uint64;
+  payment?: PaymentAttempt;
   expiry_height: Uint64;
+  expiry_time_ms?: Uint64;
   operation: Operation;
   public_key: Hex;
   signature: Hex;
@@ -97,6 +144,11 @@ export const OUTCOMES = [
   "supply_limit_reached",
   "not_compliance_authority",
   "unchanged",
+  "aborted",
+  "cancelled",
+  "cosigner_id_used",
+  "import_required",
+  "format_not_accepted",
 ] as const;
 export type Outcome = (typeof OUTCOMES)[number];
 
@@ -181,6 +233,33 @@ export interface Account {
   omitted_nonces?: NonceRange[];
   salt?: Uint64;
   nonce_tree?: Hex;
+  mode?: AccountMode;
+  sections?: AccountSection[];
+}
+
+export interface AccountSection {
+  type: number;
+  hash: Hex;
+}
+
+/** The last used attempt of an id, or attempt 0 and `unused`. */
+export interface IdStatus extends PaymentAttempt {
+  state: AttemptState;
+}
+
+export interface FinalIdProof {
+  proof: {
+    account_id: number;
+    statuses: IdStatus[];
+    base_hash: Hex;
+    sections: AccountSection[];
+    account?: Account;
+    id_trie: Hex;
+    account_count: number;
+    siblings: Hex[];
+    registry_hash?: Hex;
+  };
+  finality: FinalityProof;
 }
 
 export interface AccountReport {
@@ -192,7 +271,7 @@ export interface AccountReport {
 }
 
 /** Refusals that hold for the final state at the time, and that a later block can change. */
-export const STATE_REFUSALS = ["unknown_sender", "wrong_key"];
+export const STATE_REFUSALS = ["unknown_sender", "wrong_key", "attempt_not_open", "import_required"];
 
 /** The response to a submission or a look-up, or a problem. */
 export interface TransactionResponse {
@@ -201,7 +280,7 @@ export interface TransactionResponse {
   retryable?: boolean;
   /** In a batch: the row's record in the proof. */
   record_index?: number;
-  outcome?: Outcome | "cancelled";
+  outcome?: Outcome;
   height?: number;
   finalized_height?: number;
   receipt?: Receipt;
@@ -225,7 +304,9 @@ export interface OutcomeEntry {
   time_ms: number;
   transaction_hash: Hex;
   sender: number;
-  nonce: Uint64;
+  format?: 2;
+  nonce?: Uint64;
+  payment?: PaymentAttempt;
   operation: Operation;
   outcome: Outcome;
   opened_account?: number;

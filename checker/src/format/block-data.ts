@@ -1,8 +1,9 @@
 // The answer to a BlockQuery, as in docs/client-protocol.md.
 import { createRange, requireValue } from "../support/collections.js";
-import type { Hex } from "./api.js";
+import type { Hex, Uint64 } from "./api.js";
 import { computeMerkleRoot, encodeUint64, formatHex, hashParts, parseHex } from "./encoding.js";
-import { hashEncodedTransaction, KEY_AND_SIGNATURE_SIZE, KIND_OFFSET, OPERATION_KINDS } from "./transaction.js";
+import { ID_SIZE } from "./payment-id.js";
+import { FORMAT_2_MARKER, hashEncodedTransaction, KIND_OFFSET, OPERATION_KINDS } from "./transaction.js";
 
 /** What the history keeps of a block's data, which is too large to record. */
 export interface BlockSummary {
@@ -12,6 +13,8 @@ export interface BlockSummary {
   /** The Merkle root of the transactions that arrived. */
   computed_data_root: Hex;
   transaction_count: number;
+  /** The number of the generation that the block starts. */
+  started_generation?: Uint64;
 }
 
 const DESCRIPTOR_SIZE = 116;
@@ -20,10 +23,10 @@ const RULES_VERSION_OFFSET = 51;
 const DATA_ROOT_OFFSET = 52;
 const LANE_POSITION_SIZE = 52;
 /** By kind: the size of the fields before the first list. */
-const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16];
+const OPERATION_SIZES = [28, 35, 32, 8, 8, 8, 0, 28, 28, 21, 16, 0, 0, 0, 0, 0, 92];
 const LEG_SIZE = 16;
 const REFERENCE_SIZE = 16;
-const COSIGNATURE_SIZE = 100;
+const ORIGINAL_SIZE = 12;
 const CURRENCY_CODE_SIZE = 3;
 /** Of a validator, a producer and a prover, without the address. */
 const MEMBER_SIZES = [184, 37, 36];
@@ -68,17 +71,50 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     skipRoleAssignments();
     skipRoleAssignments();
   };
+  const skipOptionalPayment = () => {
+    const isPresent = readBoolean();
+    if (isPresent) readBytes(ID_SIZE + 2);
+    return isPresent;
+  };
+  const skipAuthorization = (isFormat2: boolean) =>
+    readBytes((isFormat2 ? readBytes(1).readUInt8() : 1) * (KEY_SIZE + SIGNATURE_SIZE));
+  const skipCosignatures = (isFormat2: boolean) => {
+    for (let count = readCount(); count > 0; count--) {
+      readBytes(4);
+      if (isFormat2) skipOptionalPayment();
+      skipAuthorization(isFormat2);
+    }
+  };
+  const skipImportedIds = () => {
+    for (let count = readCount(); count > 0; count--) {
+      readBytes(ID_SIZE);
+      if (readBoolean()) readBytes(ORIGINAL_SIZE);
+    }
+  };
+  let started_generation: Uint64 | undefined;
+  const skipOperation = (kindIndex: number, isFormat2: boolean) => {
+    const fields = readBytes(requireValue(OPERATION_SIZES[kindIndex], "the operation kind"));
+    const isKind = (...kinds: typeof OPERATION_KINDS) => kinds.some((kind) => kind === OPERATION_KINDS[kindIndex]);
+    const currencySize = isFormat2 ? CURRENCY_CODE_SIZE : 0;
+    if (isKind("atomic_transfer")) readBytes(readCount() * (LEG_SIZE + currencySize) + REFERENCE_SIZE);
+    if (isKind("atomic_transfer", "redeem") || (isFormat2 && isKind("issue"))) skipCosignatures(isFormat2);
+    if (isKind("transfer", "issue", "redeem")) readBytes(currencySize);
+    if (isKind("change_membership")) skipMembershipDelta();
+    if (isKind("change_registry")) skipRegistryDelta();
+    if (isKind("import_ids")) skipImportedIds();
+    if (isKind("start_generation")) started_generation = String(fields.readBigUInt64LE());
+    if (isKind("change_membership", "change_registry", "start_generation"))
+      readBytes(readCount() * (4 + SIGNATURE_SIZE));
+  };
   const readTransaction = () => {
     const start = offset;
-    const kindIndex = readBytes(KIND_OFFSET + 1).readUInt8(KIND_OFFSET);
-    readBytes(requireValue(OPERATION_SIZES[kindIndex], "the operation kind"));
-    const kind = OPERATION_KINDS[kindIndex];
-    if (kind === "atomic_transfer") readBytes(readCount() * LEG_SIZE + REFERENCE_SIZE);
-    if (kind === "atomic_transfer" || kind === "redeem") readBytes(readCount() * COSIGNATURE_SIZE);
-    if (kind === "change_membership") skipMembershipDelta();
-    if (kind === "change_registry") skipRegistryDelta();
-    if (kind === "change_membership" || kind === "change_registry") readBytes(readCount() * (4 + SIGNATURE_SIZE));
-    readBytes(KEY_AND_SIGNATURE_SIZE);
+    const marker = readBytes(KIND_OFFSET + 1).readUInt8(KIND_OFFSET);
+    const isFormat2 = marker === FORMAT_2_MARKER;
+    // The nonce, unless there is a payment, and then the expiry time.
+    if (isFormat2) readBytes(skipOptionalPayment() ? 8 : 16);
+    skipOperation(isFormat2 ? readBytes(1).readUInt8() : marker, isFormat2);
+    if (isFormat2 && readBytes(1).readUInt8() !== 0) throw new Error("a transaction has an extension");
+    skipAuthorization(isFormat2);
     return hashEncodedTransaction(data.subarray(start, offset));
   };
   const descriptor = readBytes(DESCRIPTOR_SIZE);
@@ -94,5 +130,6 @@ export function summarizeBlockData(data: Buffer): BlockSummary {
     descriptor_data_root: formatHex(descriptor.subarray(DATA_ROOT_OFFSET, DATA_ROOT_OFFSET + 32)),
     computed_data_root: computeMerkleRoot(transactionHashes),
     transaction_count: transactionHashes.length,
+    started_generation,
   };
 }

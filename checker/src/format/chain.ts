@@ -1,7 +1,8 @@
 // The hashes of the genesis, headers, votes, outcome records and accounts.
 import { readFileSync } from "node:fs";
 import type { Account, BlockReference, Genesis, Header, Hex, NonceRange, OutcomeRecord, Rank, Vote } from "./api.js";
-import { OUTCOMES } from "./api.js";
+import type { AccountSection } from "./api.js";
+import { ACCOUNT_MODES, OUTCOMES } from "./api.js";
 import {
   encodeList,
   encodeString,
@@ -109,7 +110,7 @@ export function listOmittedNonces({ omitted_nonces = [] }: Account): NonceInterv
 }
 
 /** Throws if the account's lists of nonces differ from what its hash binds. */
-export function hashAccount(account: Account): Hex {
+export function hashAccountBase(account: Account): Hex {
   const tree = account.nonce_tree ? decodeNonceTree(account.nonce_tree) : undefined;
   if (String(listOmittedNonces(account)) !== String(tree?.omitted ?? []))
     throw new Error("omitted_nonces differs from nonce_tree");
@@ -120,13 +121,32 @@ export function hashAccount(account: Account): Hex {
     encodeUint64(account.balance),
     encodeUint64(tree ? 0 : account.next_nonce),
     Buffer.from(account.currency),
-    encodeUint8(Number(account.is_registrar) + (account.is_frozen ? 2 : 0)),
+    encodeUint8(
+      Number(account.is_registrar) + (account.is_frozen ? 2 : 0) + 4 * ACCOUNT_MODES.indexOf(account.mode ?? "legacy"),
+    ),
     Buffer.alloc(4),
     encodeUint64(account.salt ?? 0),
   ];
   return tree
     ? hashParts("nonce tree account", [...fields, parseHex(tree.rootHash)])
     : hashParts("account", [...fields, ...parseRanges(account.used_nonces).flat().map(encodeUint64)]);
+}
+
+/** Throws unless the types of `sections` ascend strictly. */
+export function hashAccountLeaf(baseHash: Hex, sections: AccountSection[]): Hex {
+  if (sections.length === 0) return baseHash;
+  if (sections.some(({ type }, index) => type <= (sections[index - 1]?.type ?? -1)))
+    throw new Error("the types of sections do not ascend");
+  const sectionParts = sections.flatMap(({ type, hash }) => [encodeUint8(type), parseHex(hash)]);
+  return hashParts("extended account", [parseHex(baseHash), parseHex(hashParts("account sections", sectionParts))]);
+}
+
+export function hashAccount(account: Account): Hex {
+  return hashAccountLeaf(hashAccountBase(account), account.sections ?? []);
+}
+
+export function findIdRoot(sections: AccountSection[] = []): Hex | undefined {
+  return sections.find(({ type }) => type === 0)?.hash;
 }
 
 export function hashStateRoot(accountCount: number, treeRoot: Hex, registryHash?: Hex): Hex {

@@ -9,6 +9,12 @@ export function encodeUint8(value: number | boolean): Buffer {
   return Buffer.of(Number(value));
 }
 
+export function encodeUint16(value: number): Buffer {
+  const bytes = Buffer.alloc(2);
+  bytes.writeUInt16LE(value);
+  return bytes;
+}
+
 export function encodeUint32(value: number): Buffer {
   const bytes = Buffer.alloc(4);
   bytes.writeUInt32LE(value);

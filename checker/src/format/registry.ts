@@ -1,5 +1,5 @@
 // The registry of docs/ledger.md.
-import type { Currency, Genesis, Hex, Registry, RegistryDelta, RoleAssignment } from "./api.js";
+import type { Currency, Generation, Genesis, Hex, Registry, RegistryDelta, RoleAssignment, Uint64 } from "./api.js";
 import { ROLES } from "./api.js";
 import { encodeList, encodeOptional, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex } from "./encoding.js";
@@ -27,10 +27,19 @@ export function computeRegistryMessage(chainId: Hex, delta: RegistryDelta): Buff
   return parseHex(hashParts("registry change", [parseHex(chainId), ...encodeRegistryDelta(delta)]));
 }
 
+function encodeGeneration({ number, lock_height, lock_header_hash }: Generation): Buffer[] {
+  return [encodeUint64(number), encodeUint64(lock_height), parseHex(lock_header_hash)];
+}
+
 /** Returns undefined for sequence 0, at which the state root binds no registry. */
-export function hashRegistry({ sequence, currencies, roles }: Registry): Hex | undefined {
+export function hashRegistry({ sequence, currencies, roles, generations = [] }: Registry): Hex | undefined {
   const parts = [encodeUint64(sequence), encodeList(currencies, encodeCurrency), encodeList(roles, encodeAssignment)];
+  if (generations.length > 0) parts.push(encodeList(generations, encodeGeneration));
   return sequence === "0" ? undefined : hashParts("registry", parts);
+}
+
+export function getGeneration({ generations }: Registry): Uint64 {
+  return generations?.at(-1)?.number ?? "0";
 }
 
 export function createInitialRegistry({ currencies }: Genesis): Registry {

@@ -1,17 +1,21 @@
 // The transactions of docs/ledger.md.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createPublicKey, verify } from "node:crypto";
-import type { Cosignature, Hex, Operation, Transaction } from "./api.js";
+import type { Cosignature, Hex, Operation, Outcome, PaymentAttempt, Transaction } from "./api.js";
 import type { Chain } from "./chain.js";
 import { encodeList, encodeUint32, encodeUint64, encodeUint8, formatHex, hashParts, parseHex } from "./encoding.js";
+import { encodeOptional, encodeUint16 } from "./encoding.js";
 import { encodeChange, encodeGovernanceSignatures } from "./membership.js";
+import { formatAttemptKey, ID_SIZE, listUsedAttempts } from "./payment-id.js";
 import { encodeRegistryDelta } from "./registry.js";
 
 export type UnsignedTransaction = Omit<Transaction, "public_key" | "signature">;
 
+/** Format 1 has its kind here, and format 2 has FORMAT_2_MARKER. */
 export const KIND_OFFSET = 20;
-/** In the order of their encoding. */
-export const OPERATION_KINDS: Operation["kind"][] = [
+export const FORMAT_2_MARKER = 255;
+/** In the order of their encoding. Only a leader builds `start_generation`, which has no JSON form or outcome. */
+export const OPERATION_KINDS: (Operation["kind"] | "start_generation")[] = [
   "transfer",
   "open_account",
   "rotate_key",
@@ -23,9 +27,18 @@ export const OPERATION_KINDS: Operation["kind"][] = [
   "redeem",
   "set_frozen",
   "change_registry",
+  "abort_attempt",
+  "cancel_id",
+  "begin_import",
+  "import_ids",
+  "enable_ids",
+  "start_generation",
 ];
+/** What the outcome record of a transaction with a payment id has as its nonces. */
+const NO_NONCE = String(2n ** 64n - 1n);
+const SIGNATURE_SIZE = 64;
+const ZERO_SIGNATURE = "00".repeat(SIGNATURE_SIZE);
 export const AMOUNT_MAX = 2n ** 63n - 1n;
-export const KEY_AND_SIGNATURE_SIZE = 96;
 
 export interface KeyPair {
   seed: Uint8Array;
@@ -40,19 +53,33 @@ export function deriveDevelopmentKey(walletSeed: Hex, accountId: number): KeyPai
   return createKeyPair(parseHex(hashParts("development key", [parseHex(walletSeed), encodeUint32(accountId)])));
 }
 
-function encodeCosignatures(cosignatures: Cosignature[]): Buffer {
-  return encodeList(cosignatures, ({ account_id, public_key, signature }) => [
-    encodeUint32(account_id),
-    parseHex(public_key),
-    parseHex(signature, 64),
-  ]);
+function encodePayment(payment: PaymentAttempt | undefined): Buffer[] {
+  return encodeOptional(payment, ({ id, attempt }) => [parseHex(id, ID_SIZE), encodeUint16(attempt)]);
 }
 
-function encodeOperationFields(operation: Operation): Buffer[] {
+function encodeAuthorization(format: Transaction["format"], publicKey: Hex, signature: Hex): Buffer[] {
+  return [...(format === 2 ? [encodeUint8(1)] : []), parseHex(publicKey), parseHex(signature, SIGNATURE_SIZE)];
+}
+
+function encodeOperationFields({ format, operation }: Pick<Transaction, "format" | "operation">): Buffer[] {
+  const selectFormat2Parts = (...parts: Buffer[]) => (format === 2 ? parts : []);
+  const encodeCurrency = ({ currency = "" }) => selectFormat2Parts(Buffer.from(currency));
+  const encodeCosignatures = () =>
+    encodeList(listCosignatures(operation), ({ account_id, payment, public_key, signature }) => [
+      encodeUint32(account_id),
+      ...selectFormat2Parts(...encodePayment(payment)),
+      ...encodeAuthorization(format, public_key, signature),
+    ]);
   switch (operation.kind) {
     case "transfer":
     case "issue":
-      return [encodeUint32(operation.recipient), encodeUint64(operation.amount), parseHex(operation.reference, 16)];
+      return [
+        encodeUint32(operation.recipient),
+        encodeUint64(operation.amount),
+        parseHex(operation.reference, 16),
+        ...(operation.kind === "issue" ? selectFormat2Parts(encodeCosignatures()) : []),
+        ...encodeCurrency(operation),
+      ];
     case "open_account":
       return [parseHex(operation.owner_key), Buffer.from(operation.currency)];
     case "rotate_key":
@@ -68,23 +95,42 @@ function encodeOperationFields(operation: Operation): Buffer[] {
         encodeList(operation.legs, (leg) => [
           ...[leg.sender, leg.recipient].map(encodeUint32),
           encodeUint64(leg.amount),
+          ...encodeCurrency(leg),
         ]),
         parseHex(operation.reference, 16),
-        encodeCosignatures(operation.cosignatures),
+        encodeCosignatures(),
       ];
     case "redeem": {
-      const { account_id: id, amount, reference, cosignatures } = operation;
-      return [encodeUint32(id), encodeUint64(amount), parseHex(reference, 16), encodeCosignatures(cosignatures)];
+      const { account_id: id, amount, reference } = operation;
+      return [
+        encodeUint32(id),
+        encodeUint64(amount),
+        parseHex(reference, 16),
+        encodeCosignatures(),
+        ...encodeCurrency(operation),
+      ];
     }
     case "set_frozen":
       return [encodeUint32(operation.account_id), encodeUint8(operation.is_frozen), parseHex(operation.reference, 16)];
     case "change_registry":
       return [...encodeRegistryDelta(operation.delta), encodeGovernanceSignatures(operation.signatures)];
+    case "abort_attempt":
+    case "cancel_id":
+    case "begin_import":
+    case "enable_ids":
+      return [];
+    case "import_ids":
+      return [
+        encodeList(operation.ids, ({ id, original }) => [
+          parseHex(id, ID_SIZE),
+          ...encodeOptional(original, ({ sender, nonce }) => [encodeUint32(sender), encodeUint64(nonce)]),
+        ]),
+      ];
   }
 }
 
-export function encodeOperation(operation: Operation): Buffer[] {
-  return [encodeUint8(OPERATION_KINDS.indexOf(operation.kind)), ...encodeOperationFields(operation)];
+export function encodeOperation(transaction: Pick<Transaction, "format" | "operation">): Buffer[] {
+  return [encodeUint8(OPERATION_KINDS.indexOf(transaction.operation.kind)), ...encodeOperationFields(transaction)];
 }
 
 /** An issuance has no debited account, and a redemption no credited one. */
@@ -92,14 +138,20 @@ export interface Posting {
   debitedId?: number;
   creditedId?: number;
   amount: bigint;
+  /** Only in format 2. */
+  currency?: string;
 }
 
 export function listPostings({ sender, operation }: Pick<Transaction, "sender" | "operation">): Posting[] {
-  if (operation.kind === "issue") return [{ creditedId: operation.recipient, amount: BigInt(operation.amount) }];
-  if (operation.kind === "redeem") return [{ debitedId: operation.account_id, amount: BigInt(operation.amount) }];
+  const parseAmount = ({ amount, currency }: { amount: string; currency?: string }) => ({
+    amount: BigInt(amount),
+    currency,
+  });
+  if (operation.kind === "issue") return [{ creditedId: operation.recipient, ...parseAmount(operation) }];
+  if (operation.kind === "redeem") return [{ debitedId: operation.account_id, ...parseAmount(operation) }];
   if (operation.kind !== "transfer" && operation.kind !== "atomic_transfer") return [];
   const legs = operation.kind === "transfer" ? [{ sender, ...operation }] : operation.legs;
-  return legs.map((leg) => ({ debitedId: leg.sender, creditedId: leg.recipient, amount: BigInt(leg.amount) }));
+  return legs.map((leg) => ({ debitedId: leg.sender, creditedId: leg.recipient, ...parseAmount(leg) }));
 }
 
 export function sumBalanceChanges(postings: Posting[], accountId: number): bigint {
@@ -117,50 +169,93 @@ export function listCosignerIds(transaction: Pick<Transaction, "sender" | "opera
 }
 
 export function listCosignatures(operation: Operation): Cosignature[] {
-  return "cosignatures" in operation ? operation.cosignatures : [];
+  return ("cosignatures" in operation && operation.cosignatures) || [];
 }
 
 export function replaceCosignatures(operation: Operation, cosignatures: Cosignature[]): Operation {
-  return "cosignatures" in operation ? { ...operation, cosignatures } : operation;
+  const isCosigned = "cosignatures" in operation || (operation.kind === "issue" && cosignatures.length > 0);
+  return isCosigned ? { ...operation, cosignatures } : operation;
 }
 
-function encodeUnsignedFields({ sender, nonce, expiry_height, operation }: UnsignedTransaction): Buffer[] {
-  return [encodeUint32(sender), encodeUint64(nonce), encodeUint64(expiry_height), ...encodeOperation(operation)];
+/** Returns `operation` as format 1 has it. */
+export function removeCurrencies(operation: Operation): Operation {
+  if (operation.kind === "atomic_transfer")
+    return { ...operation, legs: operation.legs.map((leg) => ({ ...leg, currency: undefined })) };
+  return "amount" in operation ? { ...operation, currency: undefined } : operation;
 }
 
-function computeCosigningDigest(chain: Chain, unsigned: UnsignedTransaction): Hex {
-  const fields = encodeUnsignedFields({ ...unsigned, operation: replaceCosignatures(unsigned.operation, []) });
-  return hashParts("cosigning", [parseHex(chain.chainId), ...fields]);
+function encodeUnsignedFields(unsigned: UnsignedTransaction): Buffer[] {
+  const { format, sender, generation = "0", nonce, payment, expiry_height, expiry_time_ms = "0" } = unsigned;
+  const nonceParts = nonce === undefined ? [] : [encodeUint64(nonce)];
+  if (format !== 2)
+    return [encodeUint32(sender), ...nonceParts, encodeUint64(expiry_height), ...encodeOperation(unsigned)];
+  const extensionCount = 0;
+  return [
+    encodeUint32(sender),
+    ...[generation, expiry_height].map(encodeUint64),
+    encodeUint8(FORMAT_2_MARKER),
+    ...encodePayment(payment),
+    ...nonceParts,
+    encodeUint64(expiry_time_ms),
+    ...encodeOperation(unsigned),
+    encodeUint8(extensionCount),
+  ];
 }
 
-function computeCosignerMessage(digest: Hex, accountId: number): Buffer {
+export function encodeTransaction(transaction: Transaction): Buffer {
+  const { format, public_key, signature } = transaction;
+  return Buffer.concat([...encodeUnsignedFields(transaction), ...encodeAuthorization(format, public_key, signature)]);
+}
+
+type SignedFields = Omit<Transaction, "signature">;
+
+function encodeSignedFields(fields: SignedFields): Buffer {
+  return encodeTransaction({ ...fields, signature: ZERO_SIGNATURE }).subarray(0, -SIGNATURE_SIZE);
+}
+
+function computeFormat2Message(chain: Chain, fields: SignedFields, accountId: number): Buffer {
+  const cosignatures = listCosignatures(fields.operation).map((each) => ({ ...each, signature: ZERO_SIGNATURE }));
+  const bytes = encodeSignedFields({ ...fields, operation: replaceCosignatures(fields.operation, cosignatures) });
+  return parseHex(hashParts("signing 2", [parseHex(chain.chainId), encodeUint32(accountId), bytes]));
+}
+
+function computeCosignerMessage(chain: Chain, fields: SignedFields, accountId: number): Buffer {
+  if (fields.format === 2) return computeFormat2Message(chain, fields, accountId);
+  const parts = encodeUnsignedFields({ ...fields, operation: replaceCosignatures(fields.operation, []) });
+  const digest = hashParts("cosigning", [parseHex(chain.chainId), ...parts]);
   return parseHex(hashParts("cosigner", [parseHex(digest), encodeUint32(accountId)]));
 }
 
-/** Sets the cosignatures of all required accounts. */
+function computeSignedMessage(chain: Chain, fields: SignedFields): Buffer {
+  if (fields.format === 2) return computeFormat2Message(chain, fields, fields.sender);
+  return parseHex(hashParts("transaction signing", [parseHex(chain.chainId), encodeSignedFields(fields)]));
+}
+
+export interface Cosigner {
+  accountId: number;
+  key: KeyPair;
+  payment?: PaymentAttempt;
+}
+
+/** Sets the cosignatures, by ascending account id. In format 2 they cover `senderPublicKey`. */
 export function cosignTransaction(
   chain: Chain,
   unsigned: UnsignedTransaction,
-  getKey: (accountId: number) => KeyPair,
+  senderPublicKey: Hex,
+  cosigners: Cosigner[],
 ): UnsignedTransaction {
-  const digest = computeCosigningDigest(chain, unsigned);
-  const cosignatures = listCosignerIds(unsigned).map((account_id) => {
-    const key = getKey(account_id);
-    return {
-      account_id,
-      public_key: key.publicKey,
-      signature: signMessage(key, computeCosignerMessage(digest, account_id)),
-    };
-  });
-  return { ...unsigned, operation: replaceCosignatures(unsigned.operation, cosignatures) };
-}
-
-function encodeSignedFields(transaction: Omit<Transaction, "signature">): Buffer[] {
-  return [...encodeUnsignedFields(transaction), parseHex(transaction.public_key)];
-}
-
-function computeSignedMessage(chain: Chain, transaction: Omit<Transaction, "signature">): Buffer {
-  return parseHex(hashParts("transaction signing", [parseHex(chain.chainId), ...encodeSignedFields(transaction)]));
+  const setCosignatures = (createSignature: (cosigner: Cosigner) => Hex): UnsignedTransaction => {
+    const cosignatures = cosigners.map((cosigner) => ({
+      account_id: cosigner.accountId,
+      payment: cosigner.payment,
+      public_key: cosigner.key.publicKey,
+      signature: createSignature(cosigner),
+    }));
+    cosignatures.sort((a, b) => a.account_id - b.account_id);
+    return { ...unsigned, operation: replaceCosignatures(unsigned.operation, cosignatures) };
+  };
+  const fields = { ...setCosignatures(() => ZERO_SIGNATURE), public_key: senderPublicKey };
+  return setCosignatures(({ accountId, key }) => signMessage(key, computeCosignerMessage(chain, fields, accountId)));
 }
 
 export function signMessage(key: KeyPair, message: Buffer): Hex {
@@ -176,21 +271,20 @@ export function signTransaction(chain: Chain, key: KeyPair, unsigned: UnsignedTr
 export function verifySignature(publicKey: Hex, message: Buffer, signature: Hex): boolean {
   const x = parseHex(publicKey).toString("base64url");
   const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
-  return verify(null, message, key, parseHex(signature, 64));
+  return verify(null, message, key, parseHex(signature, SIGNATURE_SIZE));
 }
 
 /** Verifies the sender's signature and all cosignatures, each under the key that accompanies it. */
 export function hasValidSignature(chain: Chain, transaction: Transaction): boolean {
-  const digest = computeCosigningDigest(chain, transaction);
   return (
     verifySignature(transaction.public_key, computeSignedMessage(chain, transaction), transaction.signature) &&
     listCosignatures(transaction.operation).every(({ account_id, public_key, signature }) =>
-      verifySignature(public_key, computeCosignerMessage(digest, account_id), signature),
+      verifySignature(public_key, computeCosignerMessage(chain, transaction, account_id), signature),
     )
   );
 }
 
-/** By kind: the domain of the hash that replaces fields of variable size. */
+/** By kind in format 1: the domain of the hash that replaces fields of variable size. */
 const FIELD_HASH_DOMAINS: Record<number, string> = {
   4: "membership change",
   6: "operation",
@@ -199,31 +293,62 @@ const FIELD_HASH_DOMAINS: Record<number, string> = {
 };
 
 export function hashEncodedTransaction(bytes: Buffer): Hex {
-  const domain = FIELD_HASH_DOMAINS[bytes.readUInt8(KIND_OFFSET)];
+  const isFormat2 = bytes.readUInt8(KIND_OFFSET) === FORMAT_2_MARKER;
+  const identifierSize = bytes[KIND_OFFSET + 1] === 1 ? ID_SIZE + 2 : 8;
+  const kindOffset = KIND_OFFSET + (isFormat2 ? 2 + identifierSize + 8 : 0);
+  const kind = bytes.readUInt8(kindOffset);
+  const domain = isFormat2 && kind !== 0 ? "operation" : FIELD_HASH_DOMAINS[kind];
   if (!domain) return hashParts("transaction", [bytes], 192);
-  const fieldHash = hashParts(domain, [bytes.subarray(KIND_OFFSET + 1, -KEY_AND_SIGNATURE_SIZE)]);
-  const parts = [bytes.subarray(0, KIND_OFFSET + 1), parseHex(fieldHash), bytes.subarray(-KEY_AND_SIGNATURE_SIZE)];
-  return hashParts("transaction", parts, 192);
-}
-
-export function hashTransaction(transaction: Transaction): Hex {
-  return hashEncodedTransaction(
-    Buffer.concat([...encodeSignedFields(transaction), parseHex(transaction.signature, 64)]),
+  const fieldsEnd = bytes.length - (isFormat2 ? 2 : 0) - 32 - SIGNATURE_SIZE;
+  const fieldHash = hashParts(domain, [bytes.subarray(kindOffset + 1, fieldsEnd)]);
+  return hashParts(
+    "transaction",
+    [bytes.subarray(0, kindOffset + 1), parseHex(fieldHash), bytes.subarray(fieldsEnd)],
+    192,
   );
 }
 
-/** Cosignatures cover the expiry height, so they differ when the same operation is signed again. */
+export function hashTransaction(transaction: Transaction): Hex {
+  return hashEncodedTransaction(encodeTransaction(transaction));
+}
+
+/** Ignores cosignatures, the order of legs, and currencies unless both transactions have them. */
 export function hasSameOperation(first: Transaction, second: Transaction): boolean {
-  const encode = ({ operation }: Transaction) => Buffer.concat(encodeOperation(replaceCosignatures(operation, [])));
-  return first.nonce === second.nonce && encode(first).equals(encode(second));
+  const format = first.format === second.format ? first.format : undefined;
+  const listParts = ({ operation }: Transaction) =>
+    (operation.kind === "atomic_transfer" ? operation.legs.map((leg) => ({ ...operation, legs: [leg] })) : [operation])
+      .map((part) => formatHex(Buffer.concat(encodeOperation({ format, operation: replaceCosignatures(part, []) }))))
+      .sort();
+  return listParts(first).join() === listParts(second).join();
+}
+
+type Identifiers = Pick<Transaction, "sender" | "nonce" | "payment" | "operation">;
+
+export function getRecordNonces({ nonce = NO_NONCE, operation }: Identifiers) {
+  return { first_nonce: nonce, last_nonce: operation.kind === "cancel_nonces" ? operation.last_nonce : nonce };
 }
 
 /** Returns the nonces that `transaction` consumes if it has an outcome. */
-export function listNonces({ nonce, operation }: UnsignedTransaction): bigint[] {
-  const lastNonce = BigInt(operation.kind === "cancel_nonces" ? operation.last_nonce : nonce);
-  return Array.from({ length: Number(lastNonce - BigInt(nonce)) + 1 }, (_, index) => BigInt(nonce) + BigInt(index));
+export function listNonces(transaction: Identifiers): bigint[] {
+  if (transaction.payment) return [];
+  const { first_nonce, last_nonce } = getRecordNonces(transaction);
+  const length = Number(BigInt(last_nonce) - BigInt(first_nonce)) + 1;
+  return Array.from({ length }, (_, index) => BigInt(first_nonce) + BigInt(index));
 }
 
-export function formatNonceKey(sender: number, nonce: bigint | string): string {
-  return `${sender}/${nonce}`;
+/** A use key names something that one outcome consumes: a nonce or an attempt of an account. */
+export function formatUseKey({ sender, nonce, payment }: Omit<Identifiers, "operation">): string {
+  return payment ? formatAttemptKey(sender, payment) : `${sender}/${nonce ?? ""}`;
+}
+
+/** Returns the use keys of the sender that `transaction` consumes if it has an outcome. */
+export function listSenderUseKeys(transaction: Identifiers): string[] {
+  if (transaction.payment) return [formatUseKey(transaction)];
+  return listNonces(transaction).map((nonce) => formatUseKey({ sender: transaction.sender, nonce: String(nonce) }));
+}
+
+/** Also returns those of cosigners and imported ids. */
+export function listUseKeys(transaction: Transaction, outcome: Outcome): string[] {
+  const attemptKeys = listUsedAttempts(transaction, outcome).map((used) => formatAttemptKey(used.accountId, used));
+  return [...new Set([...listSenderUseKeys(transaction), ...attemptKeys])];
 }

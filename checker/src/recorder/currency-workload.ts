@@ -3,7 +3,12 @@ import { randomBytes, randomInt } from "node:crypto";
 import type { FinalRegistryProof, Leg, Operation, RegistryDelta, RoleAssignment, Transaction } from "../format/api.js";
 import { compareAssignments, computeRegistryMessage, includesAssignment } from "../format/registry.js";
 import { AMOUNT_MAX, cosignTransaction, createKeyPair, type KeyPair } from "../format/transaction.js";
-import { listCosignatures, replaceCosignatures, type UnsignedTransaction } from "../format/transaction.js";
+import {
+  listCosignatures,
+  listCosignerIds,
+  replaceCosignatures,
+  type UnsignedTransaction,
+} from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
 import { waitUntil } from "../support/time.js";
@@ -63,7 +68,7 @@ export class CurrencyWorkload {
     if (!(await waitUntil(tryAddCurrency, timeoutMs))) throw new Error(`change_registry failed for ${timeoutMs} ms`);
     const fundWallet = async () => {
       const wallet = await openWallet(client, registrar, code, random, timeoutMs);
-      const issuance = this.sign(issuer, this.createIssuance(wallet.id, FOREIGN_OPENING_BALANCE));
+      const issuance = this.sign(issuer, this.createIssuance(wallet, FOREIGN_OPENING_BALANCE));
       await executeTransaction(client, issuance, random, timeoutMs);
       return wallet;
     };
@@ -114,7 +119,7 @@ export class CurrencyWorkload {
     let [payer, amount] = [firstPayer, this.drawAmount()];
     const legs = createRange(random.drawElement([1, 2, 3, 3, 3, 5, LEG_COUNT_MAX])).map((): Leg => {
       const recipient = this.drawCounterparty(payer);
-      const leg = { sender: payer.id, recipient: recipient.id, amount };
+      const leg = { sender: payer.id, recipient: recipient.id, amount, currency: payer.currency };
       [payer, amount] = random.drawBoolean(50) ? [recipient, amount] : [this.drawWallet(), this.drawAmount()];
       return leg;
     });
@@ -129,8 +134,15 @@ export class CurrencyWorkload {
     const nonce = fields.nonce ?? String(sender.nextNonce++);
     const drawKey = (id: number): KeyPair =>
       this.wallets.find((wallet) => wallet.id === id && this.random.drawBoolean(96))?.key ?? this.unrelatedKey;
-    const unsigned = { sender: sender.id, nonce, expiry_height: DISTANT_EXPIRY_HEIGHT, operation, ...fields };
-    return cosignTransaction(this.client.chain, unsigned, drawKey);
+    const unsigned = this.client.applyFormat({
+      sender: sender.id,
+      nonce,
+      expiry_height: DISTANT_EXPIRY_HEIGHT,
+      operation,
+      ...fields,
+    });
+    const cosigners = listCosignerIds(unsigned).map((accountId) => ({ accountId, key: drawKey(accountId) }));
+    return cosignTransaction(this.client.chain, unsigned, sender.key.publicKey, cosigners);
   }
 
   private sign(sender: Wallet, operation: Operation, fields?: Partial<UnsignedTransaction>): Transaction {
@@ -141,19 +153,19 @@ export class CurrencyWorkload {
     return this.sign(sender, this.drawAtomicTransfer(this.random.drawBoolean(70) ? sender : this.drawWallet()), fields);
   }
 
-  private createIssuance(recipient: number, amount: string): Operation {
-    return { kind: "issue", recipient, amount, reference: drawReference(this.random) };
+  private createIssuance({ id, currency }: Pick<Wallet, "id" | "currency">, amount: string): Operation {
+    return { kind: "issue", recipient: id, amount, reference: drawReference(this.random), currency };
   }
 
   private signIssuance(sender: Wallet, { id, currency }: Wallet): Transaction {
     const exceedsLimit = currency === this.issuer.currency && this.random.drawBoolean(10);
-    const recipient = this.random.drawBoolean(5) ? UNKNOWN_ACCOUNT_ID : id;
+    const recipient = { id: this.random.drawBoolean(5) ? UNKNOWN_ACCOUNT_ID : id, currency };
     return this.sign(sender, this.createIssuance(recipient, exceedsLimit ? String(AMOUNT_MAX) : this.drawAmount()));
   }
 
-  private drawRedemption({ id }: Wallet): Operation {
+  private drawRedemption({ id, currency }: Wallet): Operation {
     const reference = drawReference(this.random);
-    return { kind: "redeem", account_id: id, amount: this.drawAmount(), reference, cosignatures: [] };
+    return { kind: "redeem", account_id: id, amount: this.drawAmount(), reference, cosignatures: [], currency };
   }
 
   private signRedemption(sender: Wallet, wallet: Wallet): Transaction {
@@ -209,8 +221,8 @@ export class CurrencyWorkload {
       const sender = is_frozen ? this.drawSender(this.authority) : this.authority;
       const reference = drawReference(this.random);
       const signPayment = this.random.drawElement([
-        () => this.sign(wallet, createTransfer(other.id, "1", this.random)),
-        () => this.sign(other, createTransfer(wallet.id, "1", this.random)),
+        () => this.sign(wallet, createTransfer(other, "1", this.random)),
+        () => this.sign(other, createTransfer(wallet, "1", this.random)),
         () => this.sign(other, this.drawAtomicTransfer(wallet)),
         () => this.signIssuance(this.issuer, wallet),
         () => this.signRedemption(this.issuer, wallet),

@@ -82,7 +82,7 @@ export async function probeAccess(
   const { credentials } = holder;
   if (!credentials) return;
   const { token, scopedToken } = credentials;
-  const { sender, nonce } = transaction;
+  const { sender, nonce = "0" } = transaction;
   const height = Math.max(1, client.finalizedHeight - 20);
   const listAccountRequests = (id: number): [string, unknown?][] => [
     [`accounts/${id}`],

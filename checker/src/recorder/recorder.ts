@@ -1,4 +1,4 @@
-import type { Hex } from "../format/api.js";
+import type { AccountReport, Hex } from "../format/api.js";
 import type { Chain } from "../format/chain.js";
 import type { WriteEvent } from "../history.js";
 import { requireValue } from "../support/collections.js";
@@ -10,7 +10,7 @@ import { pollNode } from "./poller.js";
 import { followStream } from "./readers.js";
 import { type Endpoint, RecordingClient } from "./recording-client.js";
 import { Sweep, type SweepSettings } from "./sweep.js";
-import { openFundedWallets, Registrar } from "./wallets.js";
+import { openFundedWallets, Registrar, REGISTRAR_ID } from "./wallets.js";
 import { Workload } from "./workload.js";
 
 export interface RecorderSettings extends SweepSettings {
@@ -42,6 +42,11 @@ export async function startRecording(settings: RecorderSettings, writeEvent: Wri
     async () => (await client.fetchRegistry(random.drawElement(client.holders))).status === 200,
     settings.timeoutMs,
   );
+  await waitUntil(async () => {
+    const { status, body } = await client.fetchAccount(random.drawElement(client.holders), REGISTRAR_ID);
+    if (status === 200) client.acceptsFormat1 = (body as AccountReport).final.mode === undefined;
+    return status === 200;
+  }, settings.timeoutMs);
   const wallets = await openFundedWallets(client, registrar, random, settings.timeoutMs);
   await Promise.all(client.holders.map((holder) => client.fetchStatus(holder)));
   const firstWallet = requireValue(wallets[0], "the first wallet");

@@ -2,9 +2,15 @@ import type { BatchResponse, Handover, Membership, NodeStatus, OutcomeEntry } fr
 import type { FinalRegistryProof, Receipt, Registry, Transaction, TransactionResponse } from "../format/api.js";
 import type { Chain } from "../format/chain.js";
 import { applyDelta, isOccupied, parseNodeIndex } from "../format/membership.js";
-import { createInitialRegistry } from "../format/registry.js";
+import { createInitialRegistry, getGeneration } from "../format/registry.js";
 import type { KeyPair, UnsignedTransaction } from "../format/transaction.js";
-import { formatNonceKey, hashTransaction, listNonces, signTransaction } from "../format/transaction.js";
+import {
+  hashTransaction,
+  listSenderUseKeys,
+  listUseKeys,
+  removeCurrencies,
+  signTransaction,
+} from "../format/transaction.js";
 import type { Request, WriteEvent } from "../history.js";
 import { type Credentials, type HttpResponse, sendHttpRequest } from "../support/http.js";
 import { getTimeMs } from "../support/time.js";
@@ -34,7 +40,7 @@ function formatQuery(parameters: Record<string, string | number | boolean | unde
 export class RecordingClient {
   holders: Endpoint[];
   readonly transactions: Transaction[] = [];
-  /** By nonce key. */
+  /** By use key. */
   readonly receipts = new Map<string, Receipt>();
   latestReceipt: Receipt | undefined;
   finalizedHeight = 0;
@@ -43,6 +49,8 @@ export class RecordingClient {
   /** The last height of each epoch that has ended. */
   readonly handoverHeights: number[] = [];
   isSweeping = false;
+  /** Whether the registrar, and so a wallet that it opens in format 1, accepts that format. */
+  acceptsFormat1 = true;
 
   constructor(
     readonly chain: Chain,
@@ -63,8 +71,15 @@ export class RecordingClient {
     this.holders = this.holders.filter(isMember);
   }
 
+  /** A transaction gets format 2 and the known generation if it names that format, or if format 1 is not accepted. */
+  applyFormat(unsigned: UnsignedTransaction): UnsignedTransaction {
+    if (unsigned.format !== 2 && this.acceptsFormat1)
+      return { ...unsigned, operation: removeCurrencies(unsigned.operation) };
+    return { format: 2, generation: getGeneration(this.registry), expiry_time_ms: "0", ...unsigned };
+  }
+
   sign(key: KeyPair, unsigned: UnsignedTransaction): Transaction {
-    return this.registerTransaction(signTransaction(this.chain, key, unsigned));
+    return this.registerTransaction(signTransaction(this.chain, key, this.applyFormat(unsigned)));
   }
 
   registerTransaction(transaction: Transaction): Transaction {
@@ -73,11 +88,9 @@ export class RecordingClient {
     return transaction;
   }
 
-  /** Returns a receipt that consumed one of the nonces of `transaction`. */
+  /** Returns a receipt that consumed the attempt or one of the nonces of `transaction`. */
   findReceipt(transaction: Transaction): Receipt | undefined {
-    const receipts = listNonces(transaction).map((nonce) =>
-      this.receipts.get(formatNonceKey(transaction.sender, nonce)),
-    );
+    const receipts = listSenderUseKeys(transaction).map((key) => this.receipts.get(key));
     return receipts.find(Boolean);
   }
 
@@ -92,7 +105,7 @@ export class RecordingClient {
     return this.rememberReceipt(await this.send(node, request, path, transaction));
   }
 
-  async lookUp(node: Endpoint, { sender, nonce }: { sender: number; nonce: string }): Promise<HttpResponse> {
+  async lookUp(node: Endpoint, { sender, nonce = "" }: Transaction): Promise<HttpResponse> {
     return this.rememberReceipt(
       await this.send(node, { type: "lookup", sender, nonce }, `transactions/${sender}/${nonce}`),
     );
@@ -126,9 +139,9 @@ export class RecordingClient {
 
   /** Looks up a transfer with its expiry height and operation, which `expired` and `conflict` need. */
   lookUpTransfer(node: Endpoint, transaction: Transaction): Promise<HttpResponse> {
-    const { sender, nonce, expiry_height, operation } = transaction;
+    const { sender, nonce = "", expiry_height, operation } = transaction;
     if (operation.kind !== "transfer") return this.lookUp(node, transaction);
-    const query = formatQuery({ ...operation, kind: undefined, expiry_height });
+    const query = formatQuery({ ...operation, kind: undefined, currency: undefined, expiry_height });
     const request: Request = { type: "lookup", sender, nonce, transaction_hash: hashTransaction(transaction) };
     return this.send(node, request, `transactions/${sender}/${nonce}?${query}`);
   }
@@ -219,8 +232,7 @@ export class RecordingClient {
   private rememberReceipt(response: HttpResponse): HttpResponse {
     const { receipt } = response.body as TransactionResponse;
     if (!receipt) return response;
-    for (const nonce of listNonces(receipt.transaction)) {
-      const key = formatNonceKey(receipt.transaction.sender, nonce);
+    for (const key of listUseKeys(receipt.transaction, receipt.proof.records[0]?.outcome ?? "applied")) {
       if (this.receipts.has(key)) continue;
       this.receipts.set(key, receipt);
       this.latestReceipt = receipt;

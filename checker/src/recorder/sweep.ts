@@ -2,7 +2,7 @@
 import { createHash } from "node:crypto";
 import type { AccountReport, Transaction, TransactionResponse } from "../format/api.js";
 import { type BlockSummary, summarizeBlockData } from "../format/block-data.js";
-import { formatNonceKey } from "../format/transaction.js";
+import { formatUseKey } from "../format/transaction.js";
 import { createRange, visitConcurrently } from "../support/collections.js";
 import type { HttpResponse } from "../support/http.js";
 import type { Random } from "../support/random.js";
@@ -118,7 +118,7 @@ export class Sweep {
 
   private async readOutcomesAndWallets(holder: Endpoint): Promise<void> {
     const { client } = this;
-    const byNonce = new Map(client.transactions.map((each) => [formatNonceKey(each.sender, each.nonce), each]));
+    const byNonce = new Map(client.transactions.map((each) => [formatUseKey(each), each]));
     await this.requestAll([...byNonce.values()], (transaction) => client.lookUp(holder, transaction));
     const walletIds = [...client.receipts.values()]
       .filter(({ transaction }) => transaction.operation.kind === "open_account")

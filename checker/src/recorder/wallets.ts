@@ -15,7 +15,7 @@ export interface Wallet {
 
 export const DISTANT_EXPIRY_HEIGHT = "1000000000";
 export const UNKNOWN_ACCOUNT_ID = 4_000_000_000;
-const REGISTRAR_ID = 0;
+export const REGISTRAR_ID = 0;
 const WALLET_COUNT = 8;
 const OPENING_BALANCE = "100";
 
@@ -23,8 +23,12 @@ export function drawReference(random: Random): Hex {
   return random.drawBytes(16).toString("hex");
 }
 
-export function createTransfer(recipient: number, amount: string, random: Random): Operation {
-  return { kind: "transfer", recipient, amount, reference: drawReference(random) };
+export function createTransfer(
+  { id, currency }: Pick<Wallet, "id" | "currency">,
+  amount: string,
+  random: Random,
+): Operation {
+  return { kind: "transfer", recipient: id, amount, reference: drawReference(random), currency };
 }
 
 /** Opens accounts that nothing but this recorder uses. */
@@ -89,7 +93,7 @@ export async function openFundedWallets(
   const { code } = requireValue(client.chain.genesis.currencies[0], "the first currency");
   const fundWallet = async (): Promise<Wallet> => {
     const wallet = await openWallet(client, registrar, code, random, timeoutMs);
-    const deposit = registrar.signOperation(createTransfer(wallet.id, OPENING_BALANCE, random));
+    const deposit = registrar.signOperation(createTransfer(wallet, OPENING_BALANCE, random));
     await executeTransaction(client, deposit, random, timeoutMs);
     return wallet;
   };

@@ -98,7 +98,7 @@ export class Workload {
     const recipient = this.random.drawBoolean(35) ? this.hotWallet : this.random.drawElement(this.wallets);
     const amount = String(this.random.drawInteger(1, 90));
     const operation = createTransfer(
-      this.random.drawBoolean(2) ? UNKNOWN_ACCOUNT_ID : recipient.id,
+      this.random.drawBoolean(2) ? { ...recipient, id: UNKNOWN_ACCOUNT_ID } : recipient,
       amount,
       this.random,
     );
@@ -234,13 +234,15 @@ export class Workload {
   private async payAfterInvalidTransaction(signal: AbortSignal): Promise<void> {
     const wallet = this.drawWallet();
     const nonce = wallet.nextNonce++;
-    const transfer = this.drawTransfer(wallet, nonce);
+    const drawTransfer = (fields: Partial<UnsignedTransaction> = {}) =>
+      this.client.applyFormat({ ...this.drawTransfer(wallet, nonce), ...fields });
+    const transfer = drawTransfer();
     const { chain } = this.client;
     const signInvalid = this.random.drawElement([
-      () => ({ ...signTransaction(chain, wallet.key, this.drawTransfer(wallet, nonce)), ...transfer }),
+      () => ({ ...signTransaction(chain, wallet.key, drawTransfer()), ...transfer }),
       () => signTransaction({ ...chain, chainId: chain.genesis.salt }, wallet.key, transfer),
       () => signTransaction(chain, this.hotWallet.key, transfer),
-      () => signTransaction(chain, wallet.key, { ...transfer, operation: createTransfer(wallet.id, "0", this.random) }),
+      () => signTransaction(chain, wallet.key, drawTransfer({ operation: createTransfer(wallet, "0", this.random) })),
     ]);
     await this.pay(this.client.registerTransaction(signInvalid()), signal);
     if (this.random.drawBoolean(75)) await this.pay(this.signTransfer(wallet, nonce), signal);
