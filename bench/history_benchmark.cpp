@@ -139,7 +139,7 @@ class HistoryBenchmark {
       OutcomeProof proof;
       times.measure_call([&] {
         HistoryReader reader(stores_);
-        const auto [block, index] = reader.find_outcome(transaction.sender, transaction.nonce, block_count_).value();
+        const auto [block, index] = reader.find_outcome(get_transaction_key(transaction), block_count_).value();
         proof = create_outcome_proof(*block, reader.read_finality_proof(block->get_header().height).value(), {index});
       });
       check_receipt(transaction, proof);

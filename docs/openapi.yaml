@@ -10,7 +10,7 @@ info:
 
     Amounts and nonces are decimal strings, as is every 64-bit integer inside a transaction, receipt or proof. Errors
     are problem details whose `retryable` says whether the same request may succeed later. No error shows non-payment,
-    so retry with the same nonce only.
+    so retry with the same key or nonce only.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: "{scheme}://{address}"
@@ -31,10 +31,14 @@ paths:
       operationId: submitTransaction
       summary: Submit one signed transaction
       description: |
-        Idempotent by sender and nonce, at any producer and any later time. The same operation, even if signed with
-        another expiry height, gets the original outcome. A business failure such as `insufficient_funds` is a final
+        Idempotent by sender and nonce or attempt, at any producer and any later time. The same operation, even if signed
+        with another expiry height, gets the original outcome. A business failure such as `insufficient_funds` is a final
         outcome, so check `outcome` in a response with status 200.
+
+        With a `payment`, a final result is that of `getPayment`: it describes the id's last attempt, which may be later
+        than the submitted one.
       parameters:
+        - {$ref: "#/components/parameters/KnownBlock"}
         - {$ref: "#/components/parameters/Wait"}
         - {$ref: "#/components/parameters/SubmitTimeout"}
       requestBody:
@@ -60,12 +64,15 @@ paths:
         "409":
           $ref: "#/components/responses/Problem"
           description: >-
-            `nonce_conflict`: a different operation consumed the nonce. The problem has its `receipt`.
+            `idempotency_conflict` or `nonce_conflict`: a different operation used the id or nonce. The problem has its
+            `receipt`. Or `chain_mismatch`.
         "422":
           $ref: "#/components/responses/Problem"
           description: >-
-            `signature_invalid`, `unknown_sender`, `wrong_key`, `expired`, `invalid_fields` or `not_authorized`.
-            `unknown_sender` and `wrong_key` are retryable, but a retry helps only after an opening or a key rotation.
+            `signature_invalid`, `unknown_sender`, `wrong_key`, `expired`, `invalid_fields`, `not_authorized`,
+            `attempt_not_open`, `wrong_generation`, `import_required` or `format_not_accepted`. `unknown_sender`,
+            `wrong_key`, `attempt_not_open` and `import_required` are retryable, but a retry helps only after another
+            transaction has changed the account.
         "429":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -86,6 +93,7 @@ paths:
         A malformed row fails the whole request before anything is submitted. A row that the producer has no capacity
         for waits until the timeout, and is then `refused` as `overloaded`.
       parameters:
+        - {$ref: "#/components/parameters/KnownBlock"}
         - {$ref: "#/components/parameters/Wait"}
         - {$ref: "#/components/parameters/SubmitTimeout"}
       requestBody:
@@ -150,10 +158,10 @@ paths:
       description: |
         `expired` needs `expiry_height`. `conflict` needs `recipient`, `amount` and `reference`, which go together.
       parameters:
-        - {name: sender, in: path, required: true, schema: {$ref: "#/components/schemas/Uint32"}}
+        - {name: sender, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
         - {name: nonce, in: path, required: true, schema: {$ref: "#/components/schemas/Uint64"}}
         - {name: expiry_height, in: query, schema: {$ref: "#/components/schemas/Uint64"}}
-        - {name: recipient, in: query, schema: {$ref: "#/components/schemas/Uint32"}}
+        - {name: recipient, in: query, schema: {$ref: "#/components/schemas/AccountName"}}
         - {name: amount, in: query, schema: {$ref: "#/components/schemas/Uint64"}}
         - {name: reference, in: query, schema: {$ref: "#/components/schemas/Reference"}}
       responses:
@@ -166,6 +174,82 @@ paths:
           $ref: "#/components/responses/Problem"
           description: >-
             `parameter_invalid`.
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_ready`, `index_lagging`, `unavailable` or `timeout`. Another producer may answer.
+        default: {$ref: "#/components/responses/CommonProblem"}
+
+  /v1/accounts/{account}/payment:
+    get:
+      tags: [client]
+      operationId: getPayment
+      summary: Look up a wallet's payment by its idempotency key or id
+      description: |
+        Pass exactly one of `key` and `id`. The result describes the id's last attempt, whether the wallet sent, cosigned
+        or imported it. `conflict` needs `recipient`, `amount` and `reference`, which go together.
+      parameters:
+        - {name: account, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
+        - {name: key, in: query, schema: {$ref: "#/components/schemas/IdempotencyKey"},
+           description: "Form-encoded, so a plus sign is `%2B`."}
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/PaymentId"}}
+        - {name: recipient, in: query, schema: {$ref: "#/components/schemas/AccountName"}}
+        - {name: amount, in: query, schema: {$ref: "#/components/schemas/Uint64"}}
+        - {name: reference, in: query, schema: {$ref: "#/components/schemas/Reference"}}
+        - {$ref: "#/components/parameters/Proof"}
+      responses:
+        "200":
+          description: Any status but `expired`. A used id whose receipt is unreadable gets an error, never `unknown`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TransactionStatus"}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `parameter_invalid`.
+        "404":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `unknown_account`.
+        "503":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_ready`, `index_lagging`, `unavailable` or `timeout`. Another producer may answer.
+        default: {$ref: "#/components/responses/CommonProblem"}
+
+  /v1/payments/status:
+    post:
+      tags: [client]
+      operationId: getPaymentStatuses
+      summary: Look up the status of up to 15,000 keys or ids, of up to 1,024 wallets
+      description: |
+        Each row is answered like `getPayment`. A `final` or `conflict` row has its `transaction`.
+      parameters:
+        - {$ref: "#/components/parameters/Proof"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/PaymentsRequest"}
+      responses:
+        "200":
+          description: One result for each row, in order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BatchResponse"}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `json_invalid` or `parameter_invalid`. The detail names the field.
+        "404":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `unknown_account`.
+        "413":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `batch_too_large` or `body_too_large`: too many rows or wallets, over 16 MiB, or more rows than the token's
+            query quota admits before the request times out.
         "503":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -211,6 +295,8 @@ paths:
       tags: [client]
       operationId: getRegistry
       summary: Prove the currencies, their supplies, the issuers and the compliance authorities
+      parameters:
+        - {$ref: "#/components/parameters/KnownBlock"}
       responses:
         "200":
           description: The final registry and its proof. Every valid token may read it.
@@ -241,8 +327,12 @@ paths:
            description: "Inclusive."}
         - {name: from_time, in: query, schema: {$ref: "#/components/schemas/Time"},
            description: "Inclusive."}
-        - {name: to_time, in: query, schema: {$ref: "#/components/schemas/Time"},
-           description: "Exclusive."}
+        - {name: before_time, in: query, schema: {$ref: "#/components/schemas/Time"},
+           description: "Exclusive, so a date ends the range before that day."}
+        - {name: through_date, in: query, schema: {type: string, format: date},
+           description: "Inclusive: the range ends with that day, in UTC."}
+        - {name: to_time, in: query, deprecated: true, schema: {$ref: "#/components/schemas/Time"},
+           description: "The same as `before_time`."}
         - {name: order, in: query, schema: {enum: [ascending, descending], default: ascending},
            description: "`descending` lists the newest entry first."}
         - {name: cursor, in: query, schema: {type: string},
@@ -257,7 +347,7 @@ paths:
         "400":
           $ref: "#/components/responses/Problem"
           description: >-
-            `parameter_invalid` or `invalid_query`.
+            `parameter_invalid`, with `last_common_height` if a restore has invalidated `cursor`, or `invalid_query`.
         "404":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -279,7 +369,12 @@ paths:
       parameters:
         - {name: cursor, in: query, schema: {$ref: "#/components/schemas/ResumeCursor"},
            description: "The default is the first outcome of the chain, `1-0`."}
-        - {name: account, in: query, schema: {$ref: "#/components/schemas/Uint32"},
+        - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Height"},
+           description: "Starts a new stream at this block, instead of `cursor`."}
+        - {name: to_height, in: query, schema: {$ref: "#/components/schemas/Height"},
+           description: "Inclusive, and final. The stream ends when `next_cursor` is above it."}
+        - {$ref: "#/components/parameters/KnownBlock"}
+        - {name: account, in: query, schema: {$ref: "#/components/schemas/AccountName"},
            description: "Only the outcomes that are on the statement of this account."}
         - {name: receipts, in: query, schema: {type: boolean, default: false},
            description: "Adds the receipts, those of credits too. A page then has at most 1,024 outcomes."}
@@ -287,14 +382,15 @@ paths:
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, maximum: 25000, default: 0}}
       responses:
         "200":
-          description: One page, which is empty only if the stream has reached `finalized_height`.
+          description: One page, which is empty only if the stream has reached `finalized_height` or `to_height`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/OutcomePage"}
         "400":
           $ref: "#/components/responses/Problem"
           description: >-
-            `parameter_invalid`, also if a restore of the cluster has replaced the block that `cursor` names.
+            `parameter_invalid`, also if a restore of the cluster has replaced the block that `cursor` names, or may have
+            replaced a block below a cursor that names none. A declared restore adds `last_common_height`.
         "404":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -335,6 +431,62 @@ paths:
           $ref: "#/components/responses/Problem"
           description: >-
             `not_ready`, `index_lagging`, `unavailable` or `timeout`. Another producer may answer.
+        default: {$ref: "#/components/responses/CommonProblem"}
+
+  /v1/headers:
+    get:
+      tags: [client]
+      operationId: getHeaders
+      summary: Prove a range of final headers
+      description: |
+        The headers run from `from_height` to the first certificate at or above `to_height`. They end earlier at the end of
+        an epoch, or at the first certificate after 1,024 headers. Every valid token may read them.
+      parameters:
+        - {name: from_height, in: query, required: true, schema: {$ref: "#/components/schemas/Height"}}
+        - {name: to_height, in: query, schema: {$ref: "#/components/schemas/Height"},
+           description: "Inclusive. The default is `from_height`."}
+      responses:
+        "200":
+          description: Consecutive headers, and the certificate of the last one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FinalityProof"}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `parameter_invalid` or `invalid_query`.
+        "404":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `not_found`: `to_height` is not final at this producer.
+        default: {$ref: "#/components/responses/CommonProblem"}
+
+  /v1/conflicts:
+    post:
+      tags: [client]
+      operationId: reportConflict
+      summary: Report verified headers that the running chain lacks
+      description: The report can raise an alert for the operator. It never reaches consensus.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [finality]
+              additionalProperties: false
+              properties:
+                finality: {$ref: "#/components/schemas/FinalityProof"}
+      responses:
+        "202":
+          description: The producer will check the proof.
+          content:
+            application/json:
+              schema: {type: object}
+        "400":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            `json_invalid`.
         default: {$ref: "#/components/responses/CommonProblem"}
 
   /v1/handovers:
@@ -501,7 +653,19 @@ components:
       description: From `proofledger token issue`. A development cluster admits local programs without one.
 
   parameters:
-    AccountId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Uint32"}}
+    AccountId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/AccountName"}}
+    KnownBlock:
+      name: known_block
+      in: query
+      description: >-
+        HEIGHT-HASH_PREFIX of a final block that the client has seen. If the producer has another final header at that
+        height, it does nothing and responds with 409 `chain_mismatch`. Every endpoint that needs a token accepts it.
+      schema: {type: string, pattern: "^[0-9]+-[0-9a-f]{16}$"}
+    Proof:
+      name: proof
+      in: query
+      description: Adds an id proof for every id. Otherwise only failed ones have it.
+      schema: {type: boolean, default: false}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     Wait:
       name: wait
@@ -518,7 +682,7 @@ components:
     CommonProblem:
       description: >-
         An error that depends on the deployment or its load: 401 `unauthenticated`, 403 `forbidden` or `tls_required`,
-        410 `pruned` (the detail
+        409 `chain_mismatch`, 410 `pruned` (the detail
         names the archives to ask), 429 `overloaded` or `quota_exceeded`, or a violated limit of the HTTP server.
         422 `answer_too_large` replaces a response of over 128 MiB: send the same rows in smaller requests.
         A batch instead keeps its row results, with a retryable `not_ready` for each receipt that does not fit.
@@ -538,15 +702,30 @@ components:
     Bytes32: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A hash or an Ed25519 public key.}
     Currency: {type: string, pattern: "^[A-Z]{3}$", description: An ISO 4217 code.}
     Reference: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+    AccountName:
+      description: An account id, or an address such as `pl-0000000042-1135`.
+      anyOf: [{$ref: "#/components/schemas/Uint32"}, {type: string, pattern: "^(pl-[0-9]{10}-[0-9]{4}|[0-9]+)$"}]
+    IdempotencyKey: {type: string, minLength: 1, maxLength: 255}
+    PaymentId: {type: string, pattern: "^[0-9a-fA-F]{56}$", description: docs/formats.md derives it from a key.}
+    Attempt: {type: integer, minimum: 0, maximum: 65535}
+    AttemptState: {enum: [applied, failed, cancelled]}
+    PaymentAttempt:
+      type: object
+      required: [id, attempt]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/PaymentId"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
     Time:
       description: A UTC date, or a UTC date and time with optional milliseconds.
       type: string
-      pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]{3})?Z)?$"
-    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+$", description: "HEIGHT-INDEX of the next outcome to read."}
+      pattern: "^[0-9]{4}-[0-9]{2}-[0-9]{2}(T[0-9]{2}:[0-9]{2}:[0-9]{2}([.][0-9]{3})?(Z|[+]00:00))?$"
     ResumeCursor:
       type: string
-      pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?$"
-      description: A `Cursor`, and the `hash_prefix` of the last block that begins before it.
+      pattern: "^[0-9]+-[0-9]+(-[0-9a-f]{16})?(-g[0-9]+)?$"
+      description: >-
+        HEIGHT-INDEX of the next outcome to read, the `hash_prefix` of the last block that begins before it, and the
+        generation unless it is 0.
     Diagnosis:
       type: object
       required: [state, summary, findings, missing_validators]
@@ -568,13 +747,20 @@ components:
     Outcome:
       enum: [applied, insufficient_funds, unknown_recipient, currency_mismatch, not_registrar, unknown_currency,
              account_limit_reached, sender_frozen, recipient_frozen, unknown_account, wrong_cosigner_key, not_issuer,
-             supply_limit_reached, not_compliance_authority, unchanged]
+             supply_limit_reached, not_compliance_authority, unchanged, aborted, cancelled, cosigner_id_used,
+             import_required, format_not_accepted]
     Transaction:
-      description: docs/ledger.md defines the signed bytes.
+      description: |
+        docs/ledger.md defines the signed bytes. Format 1 has `nonce`, and no `format`, `generation`, `payment` or
+        `expiry_time_ms`. Format 2 has `generation`, exactly one of `nonce` and `payment`, and a `currency` with each amount.
       type: object
-      required: [sender, nonce, expiry_height, operation, public_key, signature]
+      required: [sender, expiry_height, operation, public_key, signature]
       additionalProperties: false
       properties:
+        format: {const: 2}
+        generation: {$ref: "#/components/schemas/Uint64"}
+        payment: {$ref: "#/components/schemas/PaymentAttempt"}
+        expiry_time_ms: {$ref: "#/components/schemas/Uint64"}
         sender: {$ref: "#/components/schemas/Uint32"}
         nonce: {$ref: "#/components/schemas/Uint64"}
         expiry_height: {$ref: "#/components/schemas/Uint64"}
@@ -594,6 +780,38 @@ components:
         - {$ref: "#/components/schemas/Redeem"}
         - {$ref: "#/components/schemas/SetFrozen"}
         - {$ref: "#/components/schemas/ChangeRegistry"}
+        - {$ref: "#/components/schemas/IdMaintenance"}
+        - {$ref: "#/components/schemas/ImportIds"}
+    IdMaintenance:
+      description: Fails the transaction's attempt, cancels its id, or advances the sender's mode.
+      type: object
+      required: [kind]
+      additionalProperties: false
+      properties:
+        kind: {enum: [abort_attempt, cancel_id, begin_import, enable_ids]}
+    ImportIds:
+      description: Uses attempt 0 of each id.
+      type: object
+      required: [kind, ids]
+      additionalProperties: false
+      properties:
+        kind: {const: import_ids}
+        ids: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/ImportedId"}}
+    ImportedId:
+      description: The id becomes applied if it has an `original`, and otherwise cancelled.
+      type: object
+      required: [id]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/PaymentId"}
+        original: {$ref: "#/components/schemas/OriginalTransaction"}
+    OriginalTransaction:
+      type: object
+      required: [sender, nonce]
+      additionalProperties: false
+      properties:
+        sender: {$ref: "#/components/schemas/Uint32"}
+        nonce: {$ref: "#/components/schemas/Uint64"}
     AtomicTransfer:
       description: Applies all legs in order, or none. Each debited account other than the sender cosigns, by ascending id.
       type: object
@@ -612,6 +830,7 @@ components:
         sender: {$ref: "#/components/schemas/Uint32"}
         recipient: {$ref: "#/components/schemas/Uint32"}
         amount: {$ref: "#/components/schemas/Uint64"}
+        currency: {$ref: "#/components/schemas/Currency"}
     Cosignature:
       type: object
       required: [account_id, public_key, signature]
@@ -620,6 +839,7 @@ components:
         account_id: {$ref: "#/components/schemas/Uint32"}
         public_key: {$ref: "#/components/schemas/Bytes32"}
         signature: {type: string, pattern: "^[0-9a-fA-F]{128}$"}
+        payment: {$ref: "#/components/schemas/PaymentAttempt"}
     Issue:
       description: The sender must be an issuer of the recipient's currency.
       type: object
@@ -630,6 +850,8 @@ components:
         recipient: {$ref: "#/components/schemas/Uint32"}
         amount: {$ref: "#/components/schemas/Uint64"}
         reference: {$ref: "#/components/schemas/Reference"}
+        cosignatures: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Cosignature"}}
+        currency: {$ref: "#/components/schemas/Currency"}
     Redeem:
       description: The sender must be an issuer of the account's currency. The account cosigns, unless it is the sender.
       type: object
@@ -640,7 +862,8 @@ components:
         account_id: {$ref: "#/components/schemas/Uint32"}
         amount: {$ref: "#/components/schemas/Uint64"}
         reference: {$ref: "#/components/schemas/Reference"}
-        cosignatures: {type: array, maxItems: 1, items: {$ref: "#/components/schemas/Cosignature"}}
+        cosignatures: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Cosignature"}}
+        currency: {$ref: "#/components/schemas/Currency"}
     SetFrozen:
       description: The sender must be a compliance authority.
       type: object
@@ -702,6 +925,16 @@ components:
         sequence: {$ref: "#/components/schemas/Uint64"}
         currencies: {type: array, items: {$ref: "#/components/schemas/CurrencySupply"}}
         roles: {type: array, items: {$ref: "#/components/schemas/RoleAssignment"}}
+        generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
+    Generation:
+      description: A declared restore. Blocks above `lock_height` may have been replaced.
+      type: object
+      required: [number, lock_height, lock_header_hash]
+      additionalProperties: false
+      properties:
+        number: {$ref: "#/components/schemas/Uint64"}
+        lock_height: {$ref: "#/components/schemas/Uint64"}
+        lock_header_hash: {$ref: "#/components/schemas/Bytes32"}
     RegistryProof:
       type: object
       required: [registry, account_count, tree_root]
@@ -737,6 +970,7 @@ components:
         recipient: {$ref: "#/components/schemas/Uint32"}
         amount: {$ref: "#/components/schemas/Uint64"}
         reference: {$ref: "#/components/schemas/Reference"}
+        currency: {$ref: "#/components/schemas/Currency"}
     OpenAccount:
       type: object
       required: [kind, owner_key, currency]
@@ -831,8 +1065,8 @@ components:
       properties:
         handovers: {type: array, items: {$ref: "#/components/schemas/Handover"}}
     NonceOutcome:
-      description: "`cancelled` if `cancel_nonces` used the nonce, and the request named no operation."
-      anyOf: [{$ref: "#/components/schemas/Outcome"}, {enum: [cancelled]}]
+      $ref: "#/components/schemas/Outcome"
+      description: "Also `cancelled` if `cancel_nonces` used the nonce, and the request named no operation."
     TransactionStatus:
       description: |
         | `status` | Meaning at `finalized_height` | `resubmit` |
@@ -841,7 +1075,11 @@ components:
         | `pending` | Executed in block `height`, which may be dropped. No `outcome` if by another operation. | false |
         | `final` | `outcome` is final in block `height`. | false |
         | `expired` | The nonce is unused, and the expiry height has passed. Sign again, with the same nonce. | true |
-        | `conflict` | Another operation consumed the nonce in block `height`. This one can never execute. | false |
+        | `conflict` | Another operation used the nonce or id in block `height`. This one can never execute. | false |
+
+        A payment with an id also has `id`, `attempt` unless a look-up finds none, and with a receipt `state`. Only
+        `final` with the state `applied` means paid. The state `failed` comes with `id_proof`, which shows that no later
+        attempt is used. For an imported id, `receipt` is that of the import, and `original_receipt` that of the payment.
       type: object
       required: [status, resubmit, finalized_height]
       additionalProperties: false
@@ -852,6 +1090,30 @@ components:
         outcome: {$ref: "#/components/schemas/NonceOutcome"}
         height: {$ref: "#/components/schemas/Height"}
         receipt: {$ref: "#/components/schemas/Receipt"}
+        key: {$ref: "#/components/schemas/IdempotencyKey"}
+        id: {$ref: "#/components/schemas/PaymentId"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        state: {$ref: "#/components/schemas/AttemptState"}
+        code: {const: idempotency_conflict}
+        pending_transaction: {$ref: "#/components/schemas/Transaction"}
+        original_receipt: {$ref: "#/components/schemas/Receipt"}
+        id_proof: {$ref: "#/components/schemas/FinalIdProof"}
+    PaymentsRequest:
+      type: object
+      required: [payments]
+      additionalProperties: false
+      properties:
+        payments: {type: array, maxItems: 15000, items: {$ref: "#/components/schemas/PaymentsRequestRow"}}
+    PaymentsRequestRow:
+      description: It has exactly one of `key` and `id`. `conflict` needs `operation`.
+      type: object
+      required: [account_id]
+      additionalProperties: false
+      properties:
+        account_id: {$ref: "#/components/schemas/AccountName"}
+        key: {$ref: "#/components/schemas/IdempotencyKey"}
+        id: {$ref: "#/components/schemas/PaymentId"}
+        operation: {$ref: "#/components/schemas/Operation"}
     BatchRequest:
       type: object
       required: [transactions]
@@ -871,7 +1133,7 @@ components:
       required: [sender, nonce]
       additionalProperties: false
       properties:
-        sender: {$ref: "#/components/schemas/Uint32"}
+        sender: {$ref: "#/components/schemas/AccountName"}
         nonce: {$ref: "#/components/schemas/Uint64"}
         expiry_height: {$ref: "#/components/schemas/Uint64"}
         operation: {$ref: "#/components/schemas/Operation"}
@@ -885,6 +1147,7 @@ components:
         finalized_height: {$ref: "#/components/schemas/Height"}
         results: {type: array, items: {$ref: "#/components/schemas/RowResult"}}
         proofs: {type: array, items: {$ref: "#/components/schemas/OutcomeProof"}}
+        id_proofs: {type: array, items: {$ref: "#/components/schemas/FinalIdProof"}}
     RowResult:
       description: |
         Like TransactionStatus. The receipt of a `final` or `conflict` row is
@@ -892,6 +1155,8 @@ components:
 
         Only a submission can be `refused`. That does not show non-payment, and `resubmit` says whether the same bytes
         may be accepted later. `code` is one of the codes of a single submission.
+
+        `original` stands for `original_receipt`, and `id_proofs[id_proof_index]` for `id_proof`.
       type: object
       required: [status, resubmit]
       additionalProperties: false
@@ -905,11 +1170,34 @@ components:
         transaction: {$ref: "#/components/schemas/Transaction"}
         code: {type: string}
         retry_after_ms: {type: integer, minimum: 0}
+        id: {$ref: "#/components/schemas/PaymentId"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        state: {$ref: "#/components/schemas/AttemptState"}
+        original: {$ref: "#/components/schemas/RowReceipt"}
+        id_proof_index: {type: integer, minimum: 0}
+    RowReceipt:
+      type: object
+      required: [proof_index, record_index, transaction]
+      additionalProperties: false
+      properties:
+        proof_index: {type: integer, minimum: 0}
+        record_index: {type: integer, minimum: 0}
+        transaction: {$ref: "#/components/schemas/Transaction"}
+    Posting:
+      description: An issuance has no debited account, and a redemption no credited one.
+      type: object
+      required: [amount, currency]
+      additionalProperties: false
+      properties:
+        debited_account: {$ref: "#/components/schemas/Uint32"}
+        credited_account: {$ref: "#/components/schemas/Uint32"}
+        amount: {$ref: "#/components/schemas/Uint64"}
+        currency: {$ref: "#/components/schemas/Currency"}
     OutcomeEntry:
       description: |
-        One final outcome. Look up `sender` and `nonce` for its receipt.
+        One final outcome. It has exactly one of `nonce` and `payment`, both the sender's.
       type: object
-      required: [height, index, time_ms, transaction_hash, sender, nonce, operation, outcome]
+      required: [height, index, time_ms, transaction_hash, sender, operation, outcome]
       additionalProperties: false
       properties:
         height: {$ref: "#/components/schemas/Height"}
@@ -923,13 +1211,22 @@ components:
         operation: {$ref: "#/components/schemas/Operation"}
         outcome: {$ref: "#/components/schemas/Outcome"}
         opened_account: {$ref: "#/components/schemas/Uint32"}
+        format: {const: 2}
+        payment: {$ref: "#/components/schemas/PaymentAttempt"}
+        postings:
+          description: Every movement of money, in order. Absent unless the outcome is `applied`.
+          type: array
+          items: {$ref: "#/components/schemas/Posting"}
     OutcomePage:
       type: object
       required: [outcomes, next_cursor, finalized_height]
       additionalProperties: false
       properties:
         outcomes: {type: array, items: {$ref: "#/components/schemas/OutcomeEntry"}}
-        next_cursor: {$ref: "#/components/schemas/Cursor"}
+        next_cursor:
+          $ref: "#/components/schemas/ResumeCursor"
+          description: Only HEIGHT-INDEX until the first restore, so it detects no undeclared rollback.
+        generation: {$ref: "#/components/schemas/Uint64"}
         resume_cursor: {$ref: "#/components/schemas/ResumeCursor"}
         blocks:
           description: |
@@ -970,7 +1267,7 @@ components:
       description: |
         The balances are those before `from_height` and after `to_height`, on every page. A range without blocks has
         `to_height` = `from_height` - 1. `closed` is false if the range has no end, or if this producer's chain has not
-        reached `to_time`; it then ends at the height that was final for the first page. The last page has no
+        reached its end time; it then ends at the height that was final for the first page. The last page has no
         `next_cursor`.
       type: object
       required: [account_id, currency, from_height, to_height, closed, opening_balance, closing_balance, entries]
@@ -1108,6 +1405,15 @@ components:
           items: {$ref: "#/components/schemas/NonceRange"}
         salt: {$ref: "#/components/schemas/Uint64"}
         nonce_tree: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
+        mode: {enum: [importing, ids, placeholder], description: Absent for a legacy wallet.}
+        sections: {type: array, items: {$ref: "#/components/schemas/AccountSection"}}
+    AccountSection:
+      type: object
+      required: [type, hash]
+      additionalProperties: false
+      properties:
+        type: {type: integer, minimum: 0, maximum: 255}
+        hash: {$ref: "#/components/schemas/Bytes32"}
     NonceRange:
       type: object
       required: [first, last]
@@ -1146,6 +1452,37 @@ components:
         account_count: {$ref: "#/components/schemas/Uint32"}
         siblings: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         registry_hash: {$ref: "#/components/schemas/Bytes32"}
+    FinalIdProof:
+      description: Proves the last used attempt of ids against the state root of the first header.
+      type: object
+      required: [proof, finality]
+      additionalProperties: false
+      properties:
+        proof: {$ref: "#/components/schemas/IdProof"}
+        finality: {$ref: "#/components/schemas/FinalityProof"}
+    IdProof:
+      description: docs/formats.md says how to verify it.
+      type: object
+      required: [account_id, statuses, base_hash, sections, id_trie, account_count, siblings]
+      additionalProperties: false
+      properties:
+        account_id: {$ref: "#/components/schemas/Uint32"}
+        statuses: {type: array, items: {$ref: "#/components/schemas/IdStatus"}}
+        base_hash: {$ref: "#/components/schemas/Bytes32"}
+        sections: {type: array, items: {$ref: "#/components/schemas/AccountSection"}}
+        account: {$ref: "#/components/schemas/Account"}
+        id_trie: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
+        account_count: {$ref: "#/components/schemas/Uint32"}
+        siblings: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+        registry_hash: {$ref: "#/components/schemas/Bytes32"}
+    IdStatus:
+      type: object
+      required: [id, attempt, state]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/PaymentId"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        state: {enum: [unused, applied, failed, cancelled]}
     Block:
       type: object
       required: [epoch, height, timestamp_ms, transaction_count, outcome_count,
@@ -1205,4 +1542,10 @@ components:
         code: {type: string, description: A stable name of the cause.}
         retryable: {type: boolean, description: Whether the same request may succeed later.}
         retry_after_ms: {type: integer}
+        last_common_height: {$ref: "#/components/schemas/Height"}
+        id: {$ref: "#/components/schemas/PaymentId"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        state: {$ref: "#/components/schemas/AttemptState"}
+        original_receipt: {$ref: "#/components/schemas/Receipt"}
+        id_proof: {$ref: "#/components/schemas/FinalIdProof"}
         receipt: {$ref: "#/components/schemas/Receipt"}

@@ -69,11 +69,17 @@ def make_transfer(recipient, amount):
     return {"kind": "transfer", "recipient": recipient, "amount": str(amount), "reference": "00" * 16}
 
 
+def make_payment(recipient, amount):
+    """Returns a transfer of format 2."""
+    return {**make_transfer(recipient, amount), "currency": "USD"}
+
+
 def sign_transactions(cluster, rows):
-    """Each row is (sender, nonce, operation), with an optional expiry height."""
-    unsigned = [{"sender": sender, "nonce": str(nonce), "expiry_height": str(expiry[0] if expiry else 10**9),
+    """Each row is (sender, nonce or payment attempt, operation), with an optional expiry height."""
+    unsigned = [{"sender": sender, "expiry_height": str(expiry[0] if expiry else 10**9),
+                 **({"format": 2, "generation": "0", "payment": key} if isinstance(key, dict) else {"nonce": str(key)}),
                  "operation": operation, "public_key": "00" * 32, "signature": "00" * 64}
-                for sender, nonce, operation, *expiry in rows]
+                for sender, key, operation, *expiry in rows]
     arguments = [BIN_DIRECTORY / "sign_transactions", cluster.fetch_node_status("producer-0")["chain_id"],
                  cluster.directory / "wallet-seed.key"]
     output = subprocess.run(arguments, input=json.dumps({"transactions": unsigned}), capture_output=True, text=True,

@@ -6,7 +6,7 @@ import random
 import signal
 from collections import defaultdict
 
-from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_responses, make_transfer,
+from api_client import (DOCUMENTED_RESPONSES, call_operation, exercised_responses, make_payment, make_transfer,
                         sign_transactions)
 from harness import DEFAULT_BALANCE, SMALL_CLUSTER, ClusterTestCase, wait_until
 
@@ -82,6 +82,8 @@ class HttpApiTest(ClusterTestCase):
         self.check_single_submissions()
         self.check_batch_rows()
         self.check_statuses()
+        self.check_payments()
+        self.check_headers()
         self.check_bad_requests()
         self.check_node_endpoints()
         self.check_http_benchmark()
@@ -212,12 +214,51 @@ class HttpApiTest(ClusterTestCase):
             if not resubmit:
                 self.verify_receipt(single["receipt"])
 
+    def check_payments(self):
+        wallet = 60
+        enable_ids_attempt = {"id": "00" * 24 + "01000000", "attempt": 0}
+        self.submit_until_final(self.sign((wallet, enable_ids_attempt, {"kind": "enable_ids"})))
+        key = "Rechnung 7/ä+1"
+        payment_id = self.call("getPayment", account=wallet, key=key)["id"]
+        failing, corrected = self.sign(*((wallet, {"id": payment_id, "attempt": attempt}, make_payment(21, amount))
+                                         for attempt, amount in enumerate((DEFAULT_BALANCE + 1, 5))))
+        self.assertEqual(self.call("submitTransaction", corrected, 422)["code"], "attempt_not_open")
+        response = self.submit_until_final([failing])
+        self.assertEqual(response["id_proofs"][response["results"][0]["id_proof_index"]]["proof"]["statuses"],
+                         [{"id": payment_id, "attempt": 0, "state": "failed"}])
+        self.submit_until_final([corrected])
+        self.assertEqual(self.call("submitTransaction", failing, 409)["code"], "idempotency_conflict")
+        single = self.call("getPayment", node="producer-2", account=wallet, key=key, proof=True)
+        self.verify_receipt(single["receipt"])
+        rows = self.call("getPaymentStatuses", {"payments": [{"account_id": wallet, "key": key}]})["results"]
+        self.assertEqual({(row["id"], row["state"], row["attempt"]) for row in (single, *rows)},
+                         {(payment_id, "applied", 1)})
+        entry = self.call("getStatement", id=wallet, order="descending")["entries"][0]["entry"]
+        self.assertEqual((entry["payment"], entry["postings"][0]["currency"]), (corrected["payment"], "USD"))
+        self.call("getPayment", expected_status=404, account=4000, key=key)
+        self.call("getPaymentStatuses", {"payments": [{"account_id": 4000, "key": key}]}, 404)
+        self.call("getPaymentStatuses", {"payments": [{}] * 15001}, 413, is_valid=False)
+
+    def check_headers(self):
+        finality = self.call("getHeaders", from_height=1, to_height=3)
+        self.assertEqual([header["height"] for header in finality["headers"][:3]], ["1", "2", "3"])
+        self.call("getHeaders", expected_status=400, from_height=2, to_height=1)
+        self.call("getHeaders", expected_status=404, from_height=10**9)
+        self.call("getHeaders", expected_status=401, headers={"Authorization": "Bearer wrong"}, from_height=1)
+        self.call("reportConflict", {"finality": finality}, 202)
+        self.call("reportConflict", {}, 400, is_valid=False)
+        self.call("reportConflict", {"finality": finality}, 401, headers={"Authorization": "Bearer wrong"})
+        self.call("getRegistry", known_block="1-" + self.call("getBlock", height=1)["header_hash"][:16])
+        self.assertEqual(self.call("getRegistry", expected_status=409, known_block="1-" + "0" * 16)["code"],
+                         "chain_mismatch")
+
     def list_valid_requests(self):
         payment = self.sign((20, 0, make_transfer(21, 5)))[0]
         return {"submitTransaction": {"body": payment}, "submitBatch": {"body": {"transactions": [payment]}},
                 "getTransactionStatuses": {"body": {"transactions": []}},
                 "getTransaction": {"sender": 20, "nonce": "0"}, "getAccount": {"id": 1}, "getStatement": {"id": 1},
-                "getOutcomes": {}, "getBlockOutcomes": {"height": 1}}
+                "getOutcomes": {}, "getBlockOutcomes": {"height": 1}, "getPayment": {"account": 1, "key": "a"},
+                "getPaymentStatuses": {"body": {"payments": [{"account_id": 1, "key": "a"}]}}}
 
     def check_bad_requests(self):
         for name, request in self.list_valid_requests().items():

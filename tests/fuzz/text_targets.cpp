@@ -211,7 +211,10 @@ Status check_statement_parameters(std::string_view target) {
   const auto request = parse_request_target(target);
   PROOFLEDGER_RETURN_IF_ERROR(request);
   HttpParameters parameters({}, request->query);
-  parameters.take_range_bound("from");
+  parameters.take_range_start();
+  parameters.take_range_end();
+  parameters.take_known_block();
+  parameters.take_payment_id(Hash(), parameters.take_account_id("account").value_or(0), parameters.take_text("key"));
   parameters.take_statement_cursor();
   parameters.take_transfer();
   return parameters.finish();
@@ -242,7 +245,24 @@ std::vector<FuzzTarget> list_text_targets() {
       make_parser_target("status_request_json",
                          R"({"transactions": [{"sender": 1, "nonce": "2", "expiry_height": "3"}]})",
                          parse_status_requests_json),
-      make_parser_target("http_parameters", "/?from_time=2027-01-31&cursor=1-2-3", check_statement_parameters),
+      make_parser_target(
+          "http_parameters",
+          "/?from_time=2027-01-31&through_date=2027-02-01&cursor=1-2-3&account=pl-0000000042-1135&key=a+1"
+          "&known_block=5-0123456789abcdef",
+          check_statement_parameters),
+      make_parser_target("payment_request_json",
+                         R"({"payments": [{"account_id": "pl-0000000042-1135", "key": "a-1"}]})",
+                         [](std::string_view text) { return parse_payment_requests_json(Hash(), text); }),
+      make_round_trip_target(
+          "conflict_report_json",
+          [] { return std::array{ConflictReport{find_recorded_values<FinalityProof>().front()}}; },
+          parse_conflict_report_json,
+          [](const ConflictReport& report) {
+            return fmt::format(R"({{"finality": {}}})", format_json(report.finality));
+          }),
+      make_round_trip_target(
+          "stream_cursor", [] { return std::array{StreamCursor{{5, 2}, {"0123456789abcdef", 7}}}; },
+          parse_stream_cursor, format_stream_cursor),
       make_parser_target("utc_time", "2027-01-31T12:00:00.250Z", parse_utc_time),
       make_parser_target("account_row", "\x01\x02\x03\x01\x05\x06",
                          [](std::string_view bytes) { return decode_account_row({9, 0}, as_byte_span(bytes)); }),

@@ -72,6 +72,8 @@ TEST_F(IngressAccessTest, ScopedTokenReadsOnlyItsAccounts) {
        std::vector<Query>{LookupQuery{{2, 0}}, AccountsQuery{{2}}, AccountProofQuery{2}, HeadersQuery{1}}) {
     EXPECT_EQ(get_query_code(client, body), "ok");
   }
+  EXPECT_EQ(get_query_code(client, PaymentsQuery{2, {PaymentId()}, ProofScope::all_ids}), "ok");
+  EXPECT_EQ(get_query_code(client, PaymentsQuery{0}), "forbidden");
   // Account 999 does not exist, which the error must not reveal.
   for (const Query& body : std::vector<Query>{LookupQuery{{0, 0}}, AccountsQuery{{2, 3}}, AccountProofQuery{1},
                                               AccountProofQuery{999}, BlockQuery{1}}) {

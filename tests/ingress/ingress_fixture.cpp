@@ -47,7 +47,8 @@ Result<std::vector<Transaction>> ObservedBlockStore::read_transactions(const Blo
   return transactions;
 }
 
-IngressTest::IngressTest(uint64_t seed) : simulator(seed) {
+IngressTest::IngressTest(uint64_t seed, AccountMode mode)
+    : accounts(set_test_mode(add_test_salts(make_test_accounts(8)), mode)), simulator(seed) {
   restart_service();
 }
 
@@ -82,6 +83,31 @@ std::vector<Transaction> IngressTest::make_transfers(AccountId sender, size_t co
 Transaction IngressTest::make_cancellation(Nonce first, Nonce last) const {
   return sign_test_transaction(chain.get_context().chain_id,
                                {.nonce = first, .expiry_height = UINT64_MAX, .operation = CancelNonces{last}});
+}
+
+PaymentAttempt IngressTest::make_attempt(std::string_view key, uint16_t attempt, AccountId account_id) const {
+  return make_test_payment(chain.get_context().chain_id, account_id, key, attempt);
+}
+
+Transaction IngressTest::sign_format_2(Transaction transaction) const {
+  if (transaction.expiry_height == 0) transaction.expiry_height = UINT64_MAX;
+  return sign_test_format_2(chain.get_context().chain_id, std::move(transaction));
+}
+
+Transaction IngressTest::make_payment(std::string_view key, uint16_t attempt, Amount amount) const {
+  return sign_format_2({.operation = Transfer{1, amount}, .payment = make_attempt(key, attempt)});
+}
+
+Transaction IngressTest::make_cosigned_payment(std::string_view key, Nonce nonce) const {
+  const AtomicTransfer transfer{.legs = {{0, 2, 5}, {2, 3, 7}}, .cosignatures = {{.payment = make_attempt(key)}}};
+  return sign_format_2({.sender = 2, .nonce = nonce, .operation = transfer});
+}
+
+std::vector<Transaction> IngressTest::make_import(std::vector<ImportedId> ids) const {
+  return {sign_format_2({.operation = BeginImport(), .payment = PaymentAttempt{begin_import_id}}),
+          sign_format_2({.operation = ImportIds{std::move(ids)},
+                         .payment = PaymentAttempt{replace_payment_number(begin_import_id, 2)}}),
+          sign_format_2({.operation = EnableIds(), .payment = PaymentAttempt{enable_ids_id}})};
 }
 
 void IngressTest::send_request(NodeId client, const ClientRequest& request) {
@@ -184,6 +210,11 @@ uint64_t IngressTest::get_status_number(const std::string& name) const {
 void IngressTest::append_to_lane(std::vector<Transaction> transactions) {
   EXPECT_LE(transactions.size(), get_lane_capacity());
   lane.insert(lane.end(), transactions.begin(), transactions.end());
+}
+
+void IngressTest::prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) {
+  scheduler->schedule(10ms,
+                      std::bind_front(std::move(on_done), ledger.committer->prove_finalized_ids(account_id, ids)));
 }
 
 void IngressTest::prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) {

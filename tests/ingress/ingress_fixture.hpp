@@ -89,7 +89,7 @@ class ObservedBlockStore final : public BlockStore {
 
 class IngressTest : public testing::Test, private IngressHost {
  protected:
-  explicit IngressTest(uint64_t seed = 1);
+  explicit IngressTest(uint64_t seed = 1, AccountMode mode = AccountMode::legacy);
 
   /// Replaces the service, as a restart from a snapshot of the current state does, and connects both clients.
   void restart_service();
@@ -99,6 +99,15 @@ class IngressTest : public testing::Test, private IngressHost {
   /// Returns transfers of `sender` with the nonces from 0.
   std::vector<Transaction> make_transfers(AccountId sender, size_t count) const;
   Transaction make_cancellation(Nonce first, Nonce last) const;
+  PaymentAttempt make_attempt(std::string_view key, uint16_t attempt = 0, AccountId account_id = 0) const;
+  /// Signs `transaction` in format 2. An expiry_height of 0 stands for none.
+  Transaction sign_format_2(Transaction transaction) const;
+  /// Returns a transfer from wallet 0 to wallet 1.
+  Transaction make_payment(std::string_view key, uint16_t attempt = 0, Amount amount = 1) const;
+  /// Returns a transaction of wallet 2, with a nonce, that debits wallet 0 and uses its `key`.
+  Transaction make_cosigned_payment(std::string_view key, Nonce nonce = 0) const;
+  /// Returns the transactions with which the legacy wallet 0 imports `ids` and enables ids, in order.
+  std::vector<Transaction> make_import(std::vector<ImportedId> ids) const;
 
   void send_request(NodeId client, const ClientRequest& request);
   /// Sends the request and lets the service process it.
@@ -132,7 +141,7 @@ class IngressTest : public testing::Test, private IngressHost {
   std::vector<Hash> take_receipt_hashes(NodeId client);
   uint64_t get_status_number(const std::string& name) const;
 
-  const std::vector<Account> accounts = add_test_salts(make_test_accounts(8));
+  const std::vector<Account> accounts;
   const TestChain chain{make_test_chain_options(accounts)};
   TestLedger ledger{chain.get_context(), accounts};
   IngressSettings settings;
@@ -158,6 +167,7 @@ class IngressTest : public testing::Test, private IngressHost {
   size_t window_size = SIZE_MAX;
   std::vector<Transaction> lane;
   std::vector<BlockKey> repair_requests;
+  std::vector<FinalityProof> conflict_reports;
 
  private:
   bool has_caught_up() const override { return is_host_ready; }
@@ -173,6 +183,8 @@ class IngressTest : public testing::Test, private IngressHost {
   void append_to_lane(std::vector<Transaction> transactions) override;
   const Executor& get_executor() const override { return *ledger.executor; }
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
+  void prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) override;
+  void report_conflict(const FinalityProof& finality) override { conflict_reports.push_back(finality); }
   void request_repair(const BlockKey& key) override { repair_requests.push_back(key); }
 };
 

@@ -23,6 +23,10 @@ class MemoryOutcomeIndex final : public OutcomeIndex {
     if (pruned_height_ > height) discard_all();
   }
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const override;
+  std::vector<ChunkLocation> find_attempt_chunks(const AttemptPosition& position) const override {
+    const std::scoped_lock lock(mutex_);
+    return proofledger::find_attempt_chunks(blocks_, position);
+  }
   std::optional<BlockOutline> find_outline(Height height) const override;
   std::vector<ChunkLocation> list_chunks(const PostingRange& range, size_t count_max) const override;
   BalanceChange sum_changes(const PostingRange& range) const override;

@@ -132,6 +132,40 @@ void describe("the explorer's answers", () => {
     assert.match(addressResult, /check digits/);
   });
 
+  test("the filter matches a long reference by its hash, and says that a part cannot match", async (context) => {
+    const references = ["Invoice 2027-000123", `Überweisung ${"x".repeat(150)}`];
+    for (const reference of references) await sendTransfer(13, "--reference", reference);
+    const readMatches = async (text: string) =>
+      readSettledResult(await openRoute(context, `account/13///${encodeURIComponent(text)}`), "Account");
+    for (const reference of references) assert.match(await readMatches(reference), /1 of 2 entries match/);
+    assert.match(await readMatches("000123"), /0 of 2 entries match.*2 of the other entries.*only its whole text/s);
+  });
+
+  test("reversed dates and cut links are explained", async (context) => {
+    const cases: [string, RegExp][] = [
+      ["account/13/2027-02-01/2027-01-01", /begins on 2027-02-01, after its last day/],
+      ["account/13////12-", /link to older entries is incomplete/],
+      ["account/13///%C3", /link is incomplete/],
+      ["payment-id/13/00ff", /is not a payment id/],
+      [`transfer/${formatAddress(13).toUpperCase()}/'999`, /does not show non-payment/],
+    ];
+    for (const [route, expectedText] of cases) await waitForResult(await openRoute(context, route), expectedText);
+  });
+
+  test("a failed look-up is repeated, and a refresh keeps the selection", async (context) => {
+    const page = await openRoute(context, "");
+    await page.route("**/v1/accounts/14?", (route) => route.abort(), { times: 1 });
+    await submitForm(page, "account", "14");
+    await waitForResult(page, "did not respond");
+    await waitForResult(page, "Final balance");
+    await page.locator("#result dl code").selectText();
+    const selection = await page.evaluate<string>("String(getSelection())");
+    assert.equal(selection.length, 64);
+    const balanceText = await page.locator("#result dd").first().innerText();
+    await waitUntil(async () => (await page.locator("#result dd").first().innerText()) !== balanceText);
+    assert.equal(await page.evaluate<string>("String(getSelection())"), selection);
+  });
+
   test("the filter reads several pages under a query quota", async (context) => {
     const payments = Array.from({ length: 700 }, (_, index) => ({
       idempotencyKey: `key-${index}`,

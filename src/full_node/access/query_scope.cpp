@@ -5,6 +5,7 @@ namespace {
 
 /// For a query that reads up to a whole block, or a thousand headers.
 constexpr size_t bulk_read_cost = 100;
+constexpr Height short_header_range_size = 16;
 constexpr size_t receipt_cost_factor = 10;
 
 // There is no overload for an arbitrary type, so a query that is missing here does not compile.
@@ -33,6 +34,14 @@ QueryScope get_scope(const HeadersQuery&) {
   return {.cost = bulk_read_cost};
 }
 
+QueryScope get_scope(const HeaderRangeQuery& query) {
+  return {.cost = query.last_height - query.first_height < short_header_range_size ? 1 : bulk_read_cost};
+}
+
+QueryScope get_scope(const ConflictReport&) {
+  return {};
+}
+
 QueryScope get_scope(const BlockQuery&) {
   return {.covers_all_accounts = true, .cost = bulk_read_cost};
 }
@@ -41,6 +50,10 @@ QueryScope get_scope(const BulkLookupQuery& query) {
   QueryScope scope{.cost = std::max<size_t>(query.keys.size(), 1)};
   std::ranges::transform(query.keys, std::back_inserter(scope.account_ids), &TransactionKey::sender);
   return scope;
+}
+
+QueryScope get_scope(const PaymentsQuery& query) {
+  return {.account_ids = {query.account_id}, .cost = std::max<size_t>(query.ids.size(), 1)};
 }
 
 size_t get_page_cost(uint32_t entry_count_max) {

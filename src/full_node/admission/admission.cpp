@@ -31,6 +31,10 @@ constexpr Duration priority_interval = 1s;
 constexpr Duration release_interval = 5ms;
 constexpr uint64_t failing_usage_key = UINT64_MAX;
 
+bool is_key_used(std::optional<SkipReason> reason) {
+  return reason == SkipReason::nonce_used || reason == SkipReason::attempt_used;
+}
+
 std::vector<std::optional<RefusalReason>> check_without_state(std::span<const Transaction> transactions,
                                                               const Hash& chain_id) {
   std::vector<std::optional<RefusalReason>> reasons(transactions.size());
@@ -98,8 +102,7 @@ void Admission::enqueue_transactions(NodeId client, const SubmitRequest& request
     bool is_accepted = true;
     if (verified_hashes_.contains_hash(candidate.hash)) {
       verified.candidates.push_back(candidate);
-    } else if (const auto reason = host.get_executor().find_skip_reason(transaction);
-               reason == SkipReason::nonce_used) {
+    } else if (const auto reason = find_skip_reason(transaction); is_key_used(reason)) {
       is_accepted = (!is_large || duplicate_queue_.get_quota().get_total_count() < duplicate_batch_size) &&
                     duplicate_queue_.push_item(client, candidate);
     } else if (is_large && reason) {
@@ -172,6 +175,7 @@ bool Admission::try_start_verification(NodeId client, const Candidate& candidate
 }
 
 void Admission::handle_final_block(const CommittedBlock& committed) {
+  final_timestamp_ms_ = committed.header.timestamp_ms;
   // The block's proof covers their signatures.
   for (const OutcomeRecord& record : committed.outcomes.records) verified_hashes_.insert_hash(record.transaction_hash);
 }
@@ -225,12 +229,13 @@ void Admission::verify_batch(FairQueue<Candidate>& queue, NodeId client, std::ve
 
 void Admission::refuse_skipped_candidate(NodeId client, const Candidate& candidate, SkipReason skip_reason) {
   const SubmittedTransaction submitted = candidate.get_submitted();
-  const RefusalReason reason = select_state_refusal(dependencies_, candidate.transaction, skip_reason);
+  const RefusalReason reason =
+      select_state_refusal(dependencies_, candidate.transaction, skip_reason, final_timestamp_ms_);
   const bool needs_current_state = !is_retryable(reason) || requires_account_change(reason);
   if (!needs_current_state || candidate.is_state_confirmed) {
     return sessions_.send_refusal(client, submitted, reason);
   }
-  // The client may have a receipt that has not reached this producer: of an opening, a rotation or this nonce.
+  // The client may have a receipt that has not reached this producer: of an opening, a rotation or this key.
   const auto check_again = [this, client, submitted, candidate](bool is_confirmed) {
     if (!is_confirmed) return sessions_.send_refusal(client, submitted, RefusalReason::not_ready);
     enqueue_transactions(client, {{candidate.transaction}, candidate.reports_pending}, is_confirmed);
@@ -251,7 +256,7 @@ void Admission::refuse_skipped_submissions(std::span<const SkippedSubmission> su
     if (!sessions_.is_open(submission.client)) continue;
     const Candidate candidate{submission.transaction, submission.hash, submission.reports_pending};
     // The reason for the skip may have ended since, for example by a key rotation later in the same block.
-    if (const std::optional<SkipReason> reason = executor.find_skip_reason(submission.transaction)) {
+    if (const std::optional<SkipReason> reason = find_skip_reason(submission.transaction)) {
       refuse_skipped_candidate(submission.client, candidate, *reason);
     } else {
       sessions_.send_refusal(submission.client, candidate.get_submitted(), RefusalReason::not_ready);
@@ -265,9 +270,9 @@ bool Admission::check_state(NodeId client, const Candidate& candidate, std::opti
   const SubmittedTransaction submitted = candidate.get_submitted();
   if (const bool is_forged = stateless_reason == RefusalReason::signature_invalid; is_forged || !is_ready) {
     sessions_.send_refusal(client, submitted, is_forged ? *stateless_reason : RefusalReason::not_ready);
-  } else if (const auto reason = executor.find_skip_reason(candidate.transaction); reason == SkipReason::nonce_used) {
+  } else if (const auto reason = find_skip_reason(candidate.transaction); is_key_used(reason)) {
     NonceStateReader nonces(executor);
-    delivery_.subscribe_to_used_nonce(client, submitted, candidate.reports_pending, nonces);
+    delivery_.subscribe_to_used_key(client, submitted, candidate.reports_pending, nonces);
   } else if (stateless_reason) {
     sessions_.send_refusal(client, submitted, *stateless_reason);
   } else if (reason) {
@@ -286,8 +291,8 @@ void Admission::accept_candidate(NodeId client, const Candidate& candidate, size
   if (!nonce_budget_.try_reserve_leaves(dependencies_.host.get_executor(), candidate.transaction)) {
     return sessions_.send_refusal(client, candidate.get_submitted(), RefusalReason::nonce_ranges_full);
   }
-  if (delivery_.subscribe_to_unused_nonce(client, candidate.get_submitted(), candidate.reports_pending,
-                                          accepted.weight < lane_capacity)) {
+  if (delivery_.subscribe_to_unused_key(client, candidate.get_submitted(), candidate.reports_pending,
+                                        accepted.weight < lane_capacity)) {
     accepted.transactions.push_back(candidate.transaction);
     accepted.weight += candidate.get_weight();
     verification_times_.add_samples(dependencies_.runtime.scheduler.get_time() - candidate.arrival_time, 1);

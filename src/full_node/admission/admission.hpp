@@ -30,7 +30,7 @@ class Admission {
     bool is_state_confirmed = false;
     TimePoint arrival_time;
 
-    SubmittedTransaction get_submitted() const { return {{transaction.sender, transaction.nonce}, hash}; }
+    SubmittedTransaction get_submitted() const { return {get_transaction_key(transaction), hash}; }
     size_t get_weight() const { return proofledger::get_weight(transaction.operation); }
   };
   struct AcceptedBatch {
@@ -47,6 +47,9 @@ class Admission {
     Candidate candidate;
   };
 
+  std::optional<SkipReason> find_skip_reason(const Transaction& transaction) const {
+    return dependencies_.host.get_executor().find_skip_reason(transaction, final_timestamp_ms_);
+  }
   /// The same as get_available_count(), apart from the limit of the verification queue.
   size_t get_lane_share(NodeId client) const;
   /// Returns the key under which the transaction counts in sender_usage_. All that would fail share one.
@@ -77,7 +80,7 @@ class Admission {
   ReceiptDelivery& delivery_;
   JobQueue& job_queue_;
   FairQueue<Candidate> queue_;
-  /// Transactions with a used nonce that are not in verified_hashes_. They take no capacity from new ones.
+  /// Transactions with a used key that are not in verified_hashes_. They take no capacity from new ones.
   FairQueue<Candidate> duplicate_queue_;
   ConfirmationQueue confirmations_;
   VerifiedHashCache verified_hashes_;
@@ -90,6 +93,8 @@ class Admission {
   SenderUsage unverified_usage_{dependencies_.runtime.random.draw_uint64()};
   RankQueue<WaitingCandidate> waiting_;
   NonceBudget nonce_budget_{dependencies_.settings.nonce_leaf_budget};
+  /// Of the last final block. A later time could refuse a transaction that an unfinalized block has executed.
+  uint64_t final_timestamp_ms_ = 0;
   uint64_t signature_check_count_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t ordered_count_ = 0;

@@ -15,6 +15,7 @@ constexpr Height reservation_block_count = 64;
 }  // namespace
 
 bool NonceBudget::try_reserve_leaves(const Executor& executor, const Transaction& transaction) {
+  if (transaction.payment) return true;
   release_reservations(executor);
   const NonceRange range{transaction.nonce, get_last_nonce(transaction)};
   const uint64_t total_count = executor.get_nonce_leaf_total() + reserved_count_;

@@ -1,9 +1,11 @@
 #include "admission/receipt_delivery.hpp"
 
+#include "api/consumed_keys.hpp"
+
 namespace proofledger {
 namespace {
 
-/// Bounds the linear search among the subscriptions of one nonce.
+/// Bounds the linear search among the subscriptions of one key.
 constexpr size_t subscriptions_per_key_max = 32;
 /// A transaction that is not executed this long after it entered the lane is ordered again if it is resubmitted.
 constexpr Duration in_flight_timeout = 10s;
@@ -26,8 +28,8 @@ size_t ReceiptDelivery::get_available_count(NodeId client) const {
   return subtract_saturating(table_.get_quota().get_available_count(client), unsent_receipt_count_);
 }
 
-bool ReceiptDelivery::subscribe_to_unused_nonce(NodeId client, const SubmittedTransaction& transaction,
-                                                bool reports_pending, bool has_lane_capacity) {
+bool ReceiptDelivery::subscribe_to_unused_key(NodeId client, const SubmittedTransaction& transaction,
+                                              bool reports_pending, bool has_lane_capacity) {
   const TimePoint now = dependencies_.runtime.scheduler.get_time();
   TimePoint order_time = TimePoint::min();
   for (const Subscription& other : table_.find_subscriptions(transaction.key)) {
@@ -45,8 +47,8 @@ bool ReceiptDelivery::subscribe_to_unused_nonce(NodeId client, const SubmittedTr
   return !is_in_flight;
 }
 
-void ReceiptDelivery::subscribe_to_used_nonce(NodeId client, const SubmittedTransaction& transaction,
-                                              bool reports_pending, NonceStateReader& nonces) {
+void ReceiptDelivery::subscribe_to_used_key(NodeId client, const SubmittedTransaction& transaction,
+                                            bool reports_pending, NonceStateReader& nonces) {
   switch (nonces.get_state(transaction.key)) {
     case NonceState::finalized:
       lookup_.find_receipt(client, transaction);
@@ -68,7 +70,7 @@ void ReceiptDelivery::handle_pending_block(const ExecutedBlock& executed) {
   for (size_t index = 0; index < block.transactions.size(); ++index) {
     const auto* outcome = std::get_if<Outcome>(&executed.results.results[index]);
     if (outcome == nullptr) continue;
-    const TransactionKey key{block.transactions[index].sender, block.transactions[index].nonce};
+    const TransactionKey key = get_transaction_key(block.transactions[index]);
     for (const Subscription& subscription : table_.find_subscriptions(key)) {
       if (subscription.reports_pending && subscription.transaction_hash == hashes[index]) {
         outcomes_by_client[subscription.client].push_back({key, *outcome});
@@ -83,13 +85,13 @@ void ReceiptDelivery::handle_pending_block(const ExecutedBlock& executed) {
 void ReceiptDelivery::handle_rollback() {
   last_rollback_time_ = dependencies_.runtime.scheduler.get_time();
   // Deferred, so that it sees the executor after the rollback and after any blocks that replace the dropped ones.
-  dependencies_.runtime.scheduler.schedule({}, [this] { refuse_dropped_nonces(); });
+  dependencies_.runtime.scheduler.schedule({}, [this] { refuse_dropped_keys(); });
 }
 
 std::vector<SkippedSubmission> ReceiptDelivery::handle_final_block(const CommittedBlockPtr& committed) {
   if (table_.get_quota().get_total_count() == 0 && pending_keys_.empty()) return {};
   // Receipts come first, because a block can both skip and execute the same transaction.
-  RequestsByClient requests = take_consumed_subscriptions(committed->outcomes);
+  RequestsByClient requests = take_consumed_subscriptions(*committed);
   if (!requests.empty()) send_receipts(make_final_block(committed), std::move(requests));
   return answer_skipped_transactions(*committed->executed);
 }
@@ -126,24 +128,26 @@ Subscription* ReceiptDelivery::subscribe(NodeId client, const SubmittedTransacti
                                                        .reports_pending = reports_pending});
 }
 
-ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(const BlockOutcomes& outcomes) {
+ReceiptDelivery::RequestsByClient ReceiptDelivery::take_consumed_subscriptions(const CommittedBlock& committed) {
+  const BlockOutcomes& outcomes = committed.outcomes;
   RequestsByClient requests;
   // Every pending key has a subscription.
-  for (const uint32_t index : table_.filter_records(outcomes.records)) {
+  for (const uint32_t index : table_.filter_records(committed)) {
     const auto take_key = [&](const TransactionKey& key) {
       table_.remove_subscriptions(key, [&](const Subscription& subscription) {
         requests[subscription.client].push_back({index, {key, subscription.transaction_hash}});
         return true;
       });
     };
-    const OutcomeRecord& record = outcomes.records[index];
-    const TransactionKey first_key{record.sender, record.first_nonce};
-    const TransactionKey last_key{record.sender, record.last_nonce};
-    take_key(first_key);
-    for (auto key = pending_keys_.lower_bound(first_key); key != pending_keys_.end() && *key <= last_key;) {
-      take_key(*key);
-      key = pending_keys_.erase(key);
-    }
+    const auto take_range = [&](const TransactionKey& first_key, const TransactionKey& last_key) {
+      take_key(first_key);
+      for (auto key = pending_keys_.lower_bound(first_key); key != pending_keys_.end() && *key <= last_key;) {
+        take_key(*key);
+        key = pending_keys_.erase(key);
+      }
+    };
+    visit_consumed_keys(committed.executed->block->transactions[outcomes.transaction_indexes[index]],
+                        outcomes.records[index].outcome, take_range);
   }
   std::erase_if(requests, [this](const auto& entry) { return !sessions_.is_open(entry.first); });
   return requests;
@@ -156,11 +160,11 @@ std::vector<SkippedSubmission> ReceiptDelivery::answer_skipped_transactions(cons
   NonceStateReader nonces(dependencies_.host.get_executor());
   for (size_t index = 0; index < block.transactions.size(); ++index) {
     if (!std::holds_alternative<SkipReason>(executed.results.results[index])) continue;
-    const SubmittedTransaction transaction{{block.transactions[index].sender, block.transactions[index].nonce},
+    const SubmittedTransaction transaction{get_transaction_key(block.transactions[index]),
                                            block.data_tree.get_leaves()[index]};
     table_.remove_subscriptions(transaction.key, [&](const Subscription& subscription) {
       if (subscription.transaction_hash != transaction.hash) return false;
-      // Whatever the reason for the skip, a nonce that has been used since then is answered with its receipt.
+      // Whatever the reason for the skip, a key that has been used since then is answered with its receipt.
       const NonceState state = nonces.get_state(transaction.key);
       if (state == NonceState::pending) pending_keys_.insert(transaction.key);
       if (state == NonceState::finalized) lookup_.find_receipt(subscription.client, transaction);
@@ -203,7 +207,7 @@ void ReceiptDelivery::send_receipts(const FinalBlock& block, RequestsByClient re
   });
 }
 
-void ReceiptDelivery::refuse_dropped_nonces() {
+void ReceiptDelivery::refuse_dropped_keys() {
   NonceStateReader nonces(dependencies_.host.get_executor());
   std::erase_if(pending_keys_, [&](const TransactionKey& key) {
     if (nonces.get_state(key) != NonceState::unused) return false;

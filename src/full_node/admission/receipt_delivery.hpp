@@ -8,7 +8,7 @@
 
 namespace proofledger {
 
-/// An accepted transaction that a final block has skipped, and whose nonce is unused.
+/// An accepted transaction that a final block has skipped, and whose key is unused.
 struct SkippedSubmission {
   NodeId client;
   Transaction transaction;
@@ -29,11 +29,12 @@ class ReceiptDelivery {
 
   /// Subscribes to a transaction that the next block would execute, or refuses it as overloaded. Returns true if the
   /// caller must append it to the lane, and false if it was refused or is in the lane already.
-  bool subscribe_to_unused_nonce(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
-                                 bool has_lane_capacity);
-  /// Answers a transaction that was skipped as nonce_used with the receipt for its nonce, once that is final.
-  void subscribe_to_used_nonce(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
-                               NonceStateReader& nonces);
+  bool subscribe_to_unused_key(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
+                               bool has_lane_capacity);
+  /// Answers a transaction that was skipped as nonce_used or attempt_used with the receipt for its key, once that is
+  /// final.
+  void subscribe_to_used_key(NodeId client, const SubmittedTransaction& transaction, bool reports_pending,
+                             NonceStateReader& nonces);
 
   void handle_pending_block(const ExecutedBlock& executed);
   void handle_rollback();
@@ -49,10 +50,10 @@ class ReceiptDelivery {
 
   /// Renews or inserts a subscription. Refuses the transaction and returns null if a limit is reached.
   Subscription* subscribe(NodeId client, const SubmittedTransaction& transaction, bool reports_pending);
-  RequestsByClient take_consumed_subscriptions(const BlockOutcomes& outcomes);
+  RequestsByClient take_consumed_subscriptions(const CommittedBlock& committed);
   std::vector<SkippedSubmission> answer_skipped_transactions(const ExecutedBlock& executed);
   void send_receipts(const FinalBlock& block, RequestsByClient requests);
-  void refuse_dropped_nonces();
+  void refuse_dropped_keys();
   void expire_next_shard();
 
   ClientService::Dependencies dependencies_;
@@ -60,7 +61,7 @@ class ReceiptDelivery {
   ReceiptLookup& lookup_;
   JobQueue& job_queue_;
   SubscriptionTable table_;
-  /// Keys that were subscribed to while a pending block had their nonce. No transaction of this lane need name them
+  /// Keys that were subscribed to while a pending block had used them. No transaction of this lane need name them
   /// again, so cancelled ranges and rollbacks are matched against this set.
   std::set<TransactionKey> pending_keys_;
   TimePoint last_rollback_time_ = TimePoint::min();

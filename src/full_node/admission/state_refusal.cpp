@@ -6,12 +6,29 @@
 namespace proofledger {
 namespace {
 
+bool is_mode_final(const Executor& executor, AccountId account_id) {
+  return executor.find_executed_mode(account_id) == executor.find_finalized_mode(account_id);
+}
+
 bool is_caused_by_tail(const Executor& executor, const Transaction& transaction, SkipReason reason) {
   if (reason == SkipReason::wrong_key) {
     const std::optional<PublicKey> key = executor.find_finalized_key(transaction.sender);
     return !key || *key == transaction.public_key;
   }
+  if (reason == SkipReason::wrong_generation) {
+    return transaction.generation >= executor.get_finalized_registry().get_generation() &&
+           executor.get_executed_registry().get_generation() != executor.get_finalized_registry().get_generation();
+  }
+  if (reason == SkipReason::format_not_accepted) return !is_mode_final(executor, transaction.sender);
   if (reason == SkipReason::invalid_fields) {
+    if (const auto* import = find_kind<ImportIds>(transaction.operation)) {
+      const auto is_pending = [&](const ImportedId& imported) {
+        return executor.get_attempt_use(transaction.sender, {imported.id}) == NonceState::pending;
+      };
+      if (std::ranges::any_of(import->ids, is_pending)) return true;
+    }
+    if (transaction.payment)
+      return is_reserved_id(transaction.payment->id) && !is_mode_final(executor, transaction.sender);
     if (const auto* change = find_kind<ChangeRegistry>(transaction.operation)) {
       // Without the block that opened the account, the change has the outcome unknown_account.
       return std::ranges::any_of(change->delta.revocations, [&](const RoleAssignment& assignment) {
@@ -30,9 +47,15 @@ bool is_caused_by_tail(const Executor& executor, const Transaction& transaction,
 }  // namespace
 
 RefusalReason select_state_refusal(const ClientService::Dependencies& dependencies, const Transaction& transaction,
-                                   SkipReason reason) {
+                                   SkipReason reason, uint64_t final_timestamp_ms) {
   const Executor& executor = dependencies.host.get_executor();
   if (transaction.expiry_height <= executor.get_finalized_height()) return RefusalReason::expired;
+  if (transaction.expiry_time_ms != 0 && transaction.expiry_time_ms < final_timestamp_ms) return RefusalReason::expired;
+  // An import_ids becomes valid with the sender's begin_import.
+  if (reason == SkipReason::invalid_fields && find_kind<ImportIds>(transaction.operation) != nullptr &&
+      executor.find_executed_mode(transaction.sender) == AccountMode::legacy) {
+    return RefusalReason::import_required;
+  }
   if (const auto* salting = std::get_if<SaltAccounts>(&transaction.operation);
       reason == SkipReason::invalid_fields && salting != nullptr && is_account_range_valid(*salting) &&
       salting->last_account >= executor.get_account_count()) {

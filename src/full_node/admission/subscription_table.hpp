@@ -7,6 +7,7 @@
 
 #include "api/messages.hpp"
 #include "base/time.hpp"
+#include "ledger/committer.hpp"
 #include "sessions/fair_quota.hpp"
 
 namespace proofledger {
@@ -21,8 +22,8 @@ struct Subscription {
   bool reports_pending = false;
 };
 
-/// Subscriptions by nonce. Every transaction of every block is looked up here, so it is a flat hash table. It is
-/// sharded so that neither a rehash nor an expiry scan stalls the protocol thread.
+/// Subscriptions by nonce or attempt. Every transaction of every block is looked up here, so it is a flat hash table.
+/// It is sharded so that neither a rehash nor an expiry scan stalls the protocol thread.
 class SubscriptionTable {
  public:
   static constexpr size_t shard_count = 64;
@@ -35,13 +36,20 @@ class SubscriptionTable {
 
   const FairQuota& get_quota() const { return quota_; }
 
-  /// Returns the ascending indexes of the `records` that consume several nonces or may have a subscription. It has no
-  /// branch that depends on the data, so the cache misses overlap.
-  std::vector<uint32_t> filter_records(std::span<const OutcomeRecord> records) const {
-    std::vector<uint32_t> indexes(records.size());
-    for (size_t index = 0; index < records.size(); ++index) {
-      indexes[index] = get_filter_index({records[index].sender, records[index].first_nonce});
-      indexes[index] = records[index].first_nonce == records[index].last_nonce ? indexes[index] : filter_size;
+  /// Returns the ascending indexes of the block's records that may consume a key with a subscription. Its loop over the
+  /// filter has no branch that depends on the data, so the cache misses overlap.
+  std::vector<uint32_t> filter_records(const CommittedBlock& committed) const {
+    const BlockOutcomes& outcomes = committed.outcomes;
+    std::vector<uint32_t> indexes(outcomes.records.size());
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      const OutcomeRecord& record = outcomes.records[index];
+      // In format 2, a cosigner may use an attempt although the sender uses a nonce.
+      const bool may_use_attempt =
+          attempt_subscription_count_ != 0 &&
+          committed.executed->block->transactions[outcomes.transaction_indexes[index]].format ==
+              TransactionFormat::version_2;
+      const bool has_one_key = record.first_nonce == record.last_nonce && !may_use_attempt;
+      indexes[index] = has_one_key ? get_filter_index({record.sender, record.first_nonce}) : filter_size;
     }
     size_t count = 0;
     for (uint32_t index = 0; index < indexes.size(); ++index) {
@@ -62,6 +70,7 @@ class SubscriptionTable {
 
   Subscription& insert_subscription(const TransactionKey& key, const Subscription& subscription) {
     quota_.acquire(subscription.client, 1);
+    if (key.payment) ++attempt_subscription_count_;
     if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) ++count;
     return get_shard(key)[key].emplace_back(subscription);
   }
@@ -69,6 +78,7 @@ class SubscriptionTable {
   /// Removes the subscriptions of `key` for which should_remove(subscription) is true. It must not use the table.
   template <typename Predicate>
   void remove_subscriptions(const TransactionKey& key, const Predicate& should_remove) {
+    if (filter_[get_filter_index(key)] == 0) return;
     Shard& shard = get_shard(key);
     const auto entry = shard.find(key);
     if (entry != shard.end() && remove_from_list(key, entry->second, should_remove)) shard.erase(entry);
@@ -97,7 +107,8 @@ class SubscriptionTable {
 
     size_t operator()(const TransactionKey& key) const {
       const std::array<uint64_t, 2> words{key.sender, key.nonce};
-      return XXH3_64bits_withSeed(words.data(), sizeof(words), seed);
+      const uint64_t hash = XXH3_64bits_withSeed(words.data(), sizeof(words), seed);
+      return key.payment ? XXH3_64bits_withSeed(&*key.payment, sizeof(PaymentAttempt), hash) : hash;
     }
   };
   using Shard = boost::unordered_flat_map<TransactionKey, List, KeyHasher>;
@@ -112,6 +123,7 @@ class SubscriptionTable {
     const auto removed = std::ranges::remove_if(list, [&](const Subscription& subscription) {
       if (!should_remove(subscription)) return false;
       quota_.release(subscription.client, 1);
+      if (key.payment) --attempt_subscription_count_;
       if (uint8_t& count = filter_[get_filter_index(key)]; count != UINT8_MAX) --count;
       return true;
     });
@@ -122,6 +134,7 @@ class SubscriptionTable {
   KeyHasher hasher_;
   std::vector<Shard> shards_;
   FairQuota quota_;
+  size_t attempt_subscription_count_ = 0;
   /// The number of subscriptions by get_filter_index(). A count that reaches its maximum stays there. The additional
   /// last element is never 0.
   std::vector<uint8_t> filter_ = std::vector<uint8_t>(filter_size + 1);

@@ -1,1 +1,1 @@
-add_module(history proofledger_ordering proofledger_storage PkgConfig::rocksdb)
+add_module(history proofledger_api proofledger_storage PkgConfig::rocksdb)

@@ -21,6 +21,7 @@ std::vector<NonceRun> list_runs(const CommittedBlock& block) {
   partial_runs.reserve(records.size());
   for (uint32_t index = 0; index < records.size(); ++index) {
     const OutcomeRecord& record = records[index];
+    if (record.first_nonce == no_nonce) continue;
     append_run(partial_runs,
                {record.sender, index / chunk_record_count, record.first_nonce, record.last_nonce, block.header.height});
   }
@@ -42,10 +43,9 @@ std::vector<ChunkPosting> list_postings(const CommittedBlock& block) {
     const OutcomeRecord& record = outcomes.records[index];
     const Transaction& transaction = block.executed->block->transactions[outcomes.transaction_indexes[index]];
     if (opens_account(transaction, record.outcome)) ++account_count;
-    const bool may_name_missing_cosigner =
-        record.outcome == Outcome::unknown_account || record.outcome == Outcome::wrong_cosigner_key;
+    const bool may_name_missing_cosigner = record.outcome != Outcome::applied;
     visit_statement_accounts(record, transaction, [&](AccountId account_id, BalanceChange change) {
-      if (may_name_missing_cosigner && account_id >= account_count) return;
+      if (may_name_missing_cosigner && account_id != record.sender && account_id >= account_count) return;
       partial_postings.push_back({account_id, index / chunk_record_count, change});
     });
   }
@@ -106,7 +106,7 @@ std::span<const ChunkPosting> BlockSummary::find_postings(AccountId account_id, 
 }
 
 size_t BlockSummary::get_memory_size() const {
-  return std::span(runs).size_bytes() + std::span(postings).size_bytes() +
+  return std::span(runs).size_bytes() + std::span(attempt_runs).size_bytes() + std::span(postings).size_bytes() +
          std::span(outline.results.results).size_bytes() + std::span(outline.chunks).size_bytes();
 }
 
@@ -134,7 +134,8 @@ BlockSummaryPtr summarize_block(const CommittedBlock& block) {
       BlockSummary{.height = block.header.height,
                    .runs = list_runs(block),
                    .postings = list_postings(block),
-                   .outline = {.results = block.executed->results, .chunks = list_chunk_outlines(block.outcomes)}});
+                   .outline = {.results = block.executed->results, .chunks = list_chunk_outlines(block.outcomes)},
+                   .attempt_runs = list_attempt_runs(block)});
 }
 
 std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks, AccountId sender, Nonce nonce) {
@@ -142,6 +143,19 @@ std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks,
     if (const auto location = blocks[count - 1]->find_chunk(sender, nonce)) return location;
   }
   return std::nullopt;
+}
+
+std::vector<ChunkLocation> find_attempt_chunks(std::span<const BlockSummaryPtr> blocks,
+                                               const AttemptPosition& position) {
+  std::vector<ChunkLocation> chunks;
+  for (const BlockSummaryPtr& block : blocks) {
+    for (const AttemptRun& run : std::ranges::equal_range(block->attempt_runs, position.slot, {}, &AttemptRun::slot)) {
+      if (run.first_index <= position.state_index && position.state_index <= run.last_index) {
+        chunks.push_back({block->height, run.chunk_index});
+      }
+    }
+  }
+  return chunks;
 }
 
 void collect_chunks(std::span<const BlockSummaryPtr> blocks, const PostingRange& range, size_t count_max,

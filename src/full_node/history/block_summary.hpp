@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/attempt_runs.hpp"
 #include "ledger/committer.hpp"
 #include "ledger/effects.hpp"
 
@@ -69,6 +70,8 @@ struct BlockSummary {
   BlockOutline outline;
   /// True for the placeholder of a block whose outcomes are lost.
   bool is_skipped = false;
+  /// By ascending slot.
+  std::vector<AttemptRun> attempt_runs;
 
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
   /// Returns the postings of an account that are at or after `first`, and not above `last_height`.
@@ -108,6 +111,8 @@ struct PostingRange {
 // The look-ups of OutcomeIndex in blocks that are in memory, by ascending height.
 
 std::optional<ChunkLocation> find_chunk(std::span<const BlockSummaryPtr> blocks, AccountId sender, Nonce nonce);
+std::vector<ChunkLocation> find_attempt_chunks(std::span<const BlockSummaryPtr> blocks,
+                                               const AttemptPosition& position);
 /// Appends to `chunks` until it has `count_max` elements.
 void collect_chunks(std::span<const BlockSummaryPtr> blocks, const PostingRange& range, size_t count_max,
                     std::vector<ChunkLocation>& chunks);

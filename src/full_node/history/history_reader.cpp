@@ -1,5 +1,7 @@
 #include "history/history_reader.hpp"
 
+#include "api/consumed_keys.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -83,30 +85,52 @@ Result<const StoredOutcomes*> HistoryReader::load_chunk(const ChunkLocation& loc
   return &block;
 }
 
-std::optional<LoadedOutcome> HistoryReader::search_last_chunk(AccountId sender, Nonce nonce) const {
-  for (uint32_t offset = 0; offset < last_chunk_records_.size(); ++offset) {
+std::optional<LoadedOutcome> HistoryReader::search_last_chunk(const TransactionKey& key) {
+  for (size_t step = 0; step < last_chunk_records_.size(); ++step) {
+    const auto offset = static_cast<uint32_t>((last_match_offset_ + step) % last_chunk_records_.size());
     const OutcomeRecord& record = last_chunk_records_[offset];
-    if (record.sender == sender && record.first_nonce <= nonce && nonce <= record.last_nonce) {
-      return LoadedOutcome{last_chunk_start_.block, last_chunk_start_.index + offset};
-    }
+    if (!key.payment && record.sender != key.sender) continue;
+    const LoadedOutcome outcome{last_chunk_start_.block, last_chunk_start_.index + offset};
+    if (!consumes_key(outcome.get_transaction(), record.outcome, key)) continue;
+    last_match_offset_ = offset;
+    return outcome;
   }
   return std::nullopt;
 }
 
-Result<LoadedOutcome> HistoryReader::find_outcome(AccountId sender, Nonce nonce, Height finalized_height) {
-  if (const auto outcome = search_last_chunk(sender, nonce)) return *outcome;
+std::vector<ChunkLocation> HistoryReader::list_candidate_chunks(const TransactionKey& key) const {
+  if (key.payment) return get_index().find_attempt_chunks(locate_attempt(key.sender, *key.payment));
+  const auto location = get_index().find_chunk(key.sender, key.nonce);
+  return location ? std::vector{*location} : std::vector<ChunkLocation>();
+}
+
+Result<std::optional<LoadedOutcome>> HistoryReader::search_outcome(const TransactionKey& key, Height finalized_height) {
+  if (const auto outcome = search_last_chunk(key)) return outcome;
   // Checked before the look-up, since the index may catch up right after it.
   const Status was_complete = check_heights(UINT64_MAX, finalized_height);
-  const auto location = get_index().find_chunk(sender, nonce);
-  if (!location) {
-    PROOFLEDGER_RETURN_IF_ERROR(was_complete);
-    PROOFLEDGER_RETURN_IF_ERROR(check_heights(UINT64_MAX, finalized_height));
-    PROOFLEDGER_RETURN_IF_ERROR(check_heights(1, finalized_height));
-  } else {
-    PROOFLEDGER_RETURN_IF_ERROR(load_chunk(*location));
-    if (const auto outcome = search_last_chunk(sender, nonce)) return *outcome;
+  Status load_status;
+  for (const ChunkLocation& location : list_candidate_chunks(key)) {
+    if (const auto block = load_chunk(location); !block) {
+      load_status = tl::unexpected(block.error());
+    } else if (const auto outcome = search_last_chunk(key)) {
+      return outcome;
+    }
   }
-  return make_error("unavailable", "the index has no valid entry for nonce {} of sender {}", nonce, sender);
+  PROOFLEDGER_RETURN_IF_ERROR(load_status);
+  PROOFLEDGER_RETURN_IF_ERROR(was_complete);
+  PROOFLEDGER_RETURN_IF_ERROR(check_heights(UINT64_MAX, finalized_height));
+  PROOFLEDGER_RETURN_IF_ERROR(check_heights(1, finalized_height));
+  return std::nullopt;
+}
+
+Result<LoadedOutcome> HistoryReader::find_outcome(const TransactionKey& key, Height finalized_height) {
+  auto outcome = search_outcome(key, finalized_height);
+  if (!outcome && key.payment) {
+    outcome.error().message = fmt::format("{} is used, but {}", format_transaction_key(key), outcome.error().message);
+  }
+  PROOFLEDGER_RETURN_IF_ERROR(outcome);
+  if (const std::optional<LoadedOutcome>& found = *outcome) return *found;
+  return make_error("unavailable", "the index has no valid entry for {}, which is used", format_transaction_key(key));
 }
 
 }  // namespace proofledger

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/messages.hpp"
 #include "history/outcome_index.hpp"
 #include "history/stored_outcomes.hpp"
 #include "storage/header_store.hpp"
@@ -18,6 +19,8 @@ struct HistoryStores {
 struct LoadedOutcome {
   const StoredOutcomes* block = nullptr;
   uint32_t index = 0;
+
+  const Transaction& get_transaction() const { return block->get_transaction(index); }
 };
 
 /// Reads final outcomes for one query, and keeps what it has read. Blocking. It fails with "index_lagging", "pruned" or
@@ -44,11 +47,14 @@ class HistoryReader {
   Result<OrderedBlockPtr> read_block(const BlockHeader& header) const;
   /// Returns the block, with that chunk loaded.
   Result<const StoredOutcomes*> load_chunk(const ChunkLocation& location);
-  /// Returns the outcome of a nonce that is used at `finalized_height`. Cheapest in ascending order of nonces.
-  Result<LoadedOutcome> find_outcome(AccountId sender, Nonce nonce, Height finalized_height);
+  /// Returns the outcome of a key that is used at `finalized_height`. Cheapest in the order of execution.
+  Result<LoadedOutcome> find_outcome(const TransactionKey& key, Height finalized_height);
+  /// The same for any key. Returns nothing only if the index has every block up to `finalized_height`.
+  Result<std::optional<LoadedOutcome>> search_outcome(const TransactionKey& key, Height finalized_height);
 
  private:
-  std::optional<LoadedOutcome> search_last_chunk(AccountId sender, Nonce nonce) const;
+  std::optional<LoadedOutcome> search_last_chunk(const TransactionKey& key);
+  std::vector<ChunkLocation> list_candidate_chunks(const TransactionKey& key) const;
   /// Returns "pruned" if that explains the failure to read `height`, and otherwise "unavailable".
   Error explain_failure(Height height, const Error& cause) const;
 
@@ -59,6 +65,8 @@ class HistoryReader {
   /// The first outcome and the records of the chunk that was loaded last.
   LoadedOutcome last_chunk_start_;
   std::span<const OutcomeRecord> last_chunk_records_;
+  /// Of the last match in a chunk. The next search starts there.
+  size_t last_match_offset_ = 0;
 };
 
 }  // namespace proofledger

@@ -36,7 +36,7 @@ PageRow make_page_row(std::span<const NonceRun> runs) {
 std::optional<ChunkLocation> PageRow::find_chunk(Nonce nonce) const {
   const Nonce offset = nonce % index_page_nonce_count;
   for (const PageEntry& entry : entries) {
-    if (offset >= entry.first_offset && offset - entry.first_offset <= entry.nonce_distance) {
+    if (entry.contains_offset(offset)) {
       return ChunkLocation{last_height - entry.height_distance, entry.chunk_index};
     }
   }

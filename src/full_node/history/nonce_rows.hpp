@@ -17,6 +17,10 @@ struct PageEntry {
   uint16_t chunk_index = 0;
   /// From the run's height to the highest one of its row.
   uint16_t height_distance = 0;
+
+  bool contains_offset(uint64_t offset) const {
+    return offset >= first_offset && offset - first_offset <= nonce_distance;
+  }
 };
 
 struct PageRow {

@@ -14,6 +14,7 @@
 
 #include "base/thread_priority.hpp"
 #include "base/time.hpp"
+#include "history/attempt_rows.hpp"
 #include "history/index_file_system.hpp"
 #include "history/nonce_rows.hpp"
 #include "history/outcome_keys.hpp"
@@ -64,6 +65,7 @@ class PruningFilter final : public rocksdb::CompactionFilter {
     if (pruned_height == 0) return false;
     if (const auto account_key = parse_key<AccountKey>(key)) return account_key->height <= pruned_height;
     if (const auto page_key = parse_key<PageKey>(key)) return page_key->last_height <= pruned_height;
+    if (const auto slot_key = parse_key<SlotKey>(key)) return slot_key->last_height <= pruned_height;
     if (const auto outline_key = parse_key<OutlineKey>(key)) return outline_key->height <= pruned_height;
     return parse_key<RunKey>(key) &&
            Reader(as_byte_span(value.ToStringView())).read<RunValue>().height <= pruned_height;
@@ -315,6 +317,9 @@ rocksdb::Status OutcomeDatabase::ingest_table(std::span<const BlockSummaryPtr> b
     });
     for (const BlockSummaryPtr& block : blocks) gap_.add_block(*block);
     if (gap_.last_height != 0) table.add_row(gap_key, gap_);
+    build_slot_rows(blocks, [&](const SlotRow& row) {
+      table.add_row(as_slice(make_slot_key(row.slot, row.last_height)), row.entries);
+    });
     table.add_row(metadata_key, metadata);
     const NonceRows nonce_rows = build_nonce_rows(blocks);
     for (const NonceRun& run : nonce_rows.runs) {

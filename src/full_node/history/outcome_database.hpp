@@ -56,6 +56,7 @@ class OutcomeDatabase {
 
   // See OutcomeIndex.
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const;
+  std::vector<ChunkLocation> find_attempt_chunks(const AttemptPosition& position) const;
   /// `height` must have been ingested or pruned.
   std::optional<BlockOutline> read_outline(Height height) const;
   std::vector<ChunkLocation> list_chunks(const PostingRange& range, size_t count_max) const;

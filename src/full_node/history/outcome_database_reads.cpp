@@ -112,6 +112,27 @@ std::optional<ChunkLocation> OutcomeDatabase::find_chunk_in_runs(AccountId sende
   return ChunkLocation{value.height, value.chunk_index};
 }
 
+std::vector<ChunkLocation> OutcomeDatabase::find_attempt_chunks(const AttemptPosition& position) const {
+  std::vector<ChunkLocation> chunks;
+  const SlotKey limit_key = make_slot_key(position.slot, UINT64_MAX);
+  const rocksdb::Slice limit = as_slice(limit_key);
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &limit;
+  const auto row = create_iterator(*database_, options);
+  for (row->Seek(as_slice(make_slot_key(position.slot, 0))); row->Valid(); row->Next()) {
+    const auto key = parse_key<SlotKey>(row->key());
+    if (!key) break;
+    std::vector<PageEntry> entries;
+    throw_if_failed(decode_value(row->value(), entries));
+    for (const PageEntry& entry : entries) {
+      if (!entry.contains_offset(position.state_index)) continue;
+      chunks.push_back({key->last_height - entry.height_distance, entry.chunk_index});
+    }
+  }
+  throw_if_failed(row->status());
+  return chunks;
+}
+
 std::optional<BlockOutline> OutcomeDatabase::read_outline(Height height) const {
   std::string value;
   const rocksdb::Status status = database_->Get({}, as_slice(OutlineKey{.height = height}), &value);

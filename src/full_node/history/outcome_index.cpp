@@ -67,6 +67,15 @@ class BufferedOutcomeIndex {
     return location ? location : database_->find_chunk(sender, nonce);
   }
 
+  std::vector<ChunkLocation> find_attempt_chunks(const AttemptPosition& position) const {
+    const auto buffer = get_buffer();
+    std::vector<ChunkLocation> chunks = proofledger::find_attempt_chunks(buffer->blocks, position);
+    for (const ChunkLocation& location : database_->find_attempt_chunks(position)) {
+      if (location.height <= buffer->base_height) chunks.push_back(location);
+    }
+    return chunks;
+  }
+
   std::optional<BlockOutline> find_outline(Height height) const {
     const auto buffer = get_buffer();
     if (height <= buffer->base_height) return database_->read_outline(height);
@@ -204,6 +213,10 @@ class RocksOutcomeIndex final : public OutcomeIndex {
 
   std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const override {
     return access_index([&](const BufferedOutcomeIndex& index) { return index.find_chunk(sender, nonce); });
+  }
+
+  std::vector<ChunkLocation> find_attempt_chunks(const AttemptPosition& position) const override {
+    return access_index([&](const BufferedOutcomeIndex& index) { return index.find_attempt_chunks(position); });
   }
 
   std::optional<BlockOutline> find_outline(Height height) const override {

@@ -7,9 +7,9 @@
 
 namespace proofledger {
 
-/// Finds final outcomes by (sender, nonce) and by account. It is derived data: a crash may lose the newest blocks, and
-/// the producer then replays them. Any call that finds corruption discards the whole index, and a look-up then finds
-/// nothing, so a reader that relies on completeness compares get_discard_count() before and after. Blocking and
+/// Finds final outcomes by nonce, by attempt and by account. It is derived data: a crash may lose the newest blocks,
+/// and the producer then replays them. Any call that finds corruption discards the whole index, and a look-up then
+/// finds nothing, so a reader that relies on completeness compares get_discard_count() before and after. Blocking and
 /// thread-safe: one thread adds blocks while others look up.
 class OutcomeIndex {
  public:
@@ -36,6 +36,8 @@ class OutcomeIndex {
 
   /// Returns the chunk whose transaction consumed the nonce, by itself or as part of a cancelled range.
   virtual std::optional<ChunkLocation> find_chunk(AccountId sender, Nonce nonce) const = 0;
+  /// Returns the chunk whose transaction used the attempt, among those of any attempts with the same position.
+  virtual std::vector<ChunkLocation> find_attempt_chunks(const AttemptPosition& position) const = 0;
   virtual std::optional<BlockOutline> find_outline(Height height) const = 0;
   /// Returns the first `count_max` chunks of the range that have outcomes for the account's statement, ascending.
   virtual std::vector<ChunkLocation> list_chunks(const PostingRange& range, size_t count_max) const = 0;

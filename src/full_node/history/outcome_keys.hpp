@@ -23,6 +23,15 @@ struct AccountKey {
   boost::endian::big_uint16_t chunk_index{};
 };
 
+/// Its value is SlotRow::entries.
+struct SlotKey {
+  char prefix = 'i';
+  boost::endian::big_uint32_t account_id{};
+  boost::endian::big_uint32_t time{};
+  boost::endian::big_uint64_t fingerprint{};
+  boost::endian::big_uint64_t last_height{};
+};
+
 struct RunKey {
   char prefix = 'n';
   boost::endian::big_uint32_t sender{};
@@ -53,6 +62,11 @@ inline AccountKey make_account_key(AccountId account_id, const ChunkLocation& lo
   return {.account_id = account_id,
           .height = location.height,
           .chunk_index = static_cast<uint16_t>(std::min<uint32_t>(location.chunk_index, UINT16_MAX))};
+}
+
+inline SlotKey make_slot_key(const SlotPrefix& slot, Height last_height) {
+  return {
+      .account_id = slot.account_id, .time = slot.time, .fingerprint = slot.fingerprint, .last_height = last_height};
 }
 
 template <typename Key>

@@ -33,6 +33,10 @@ constexpr std::array routes{
     Route{"POST", "/v1/transactions/batch", RouteKind::batch, submit_batch},
     Route{"POST", "/v1/transactions/status", RouteKind::bulk_read, get_transaction_statuses},
     Route{"GET", "/v1/transactions/*/*", RouteKind::lookup, get_transaction},
+    Route{"GET", "/v1/accounts/*/payment", RouteKind::lookup, get_payment},
+    Route{"POST", "/v1/payments/status", RouteKind::bulk_read, get_payment_statuses},
+    Route{"GET", "/v1/headers", RouteKind::bulk_read, get_headers},
+    Route{"POST", "/v1/conflicts", RouteKind::submission, report_conflict},
     Route{"GET", "/v1/accounts/*", RouteKind::lookup, get_account},
     Route{"GET", "/v1/accounts/*/statement", RouteKind::bulk_read, get_statement},
     Route{"GET", "/v1/registry", RouteKind::lookup, get_registry},
@@ -66,6 +70,26 @@ size_t estimate_memory(RouteKind kind, const HttpRequest& request) {
   const size_t row_size = 2 * request.body.size();
   if (kind != RouteKind::bulk_read) return request_base_size + row_size;
   return 16 * request_base_size + row_size + page_entry_size * HttpParameters({}, request.query).take_limit();
+}
+
+/// A header that is pruned, unreadable or not final here contradicts nothing.
+Status check_known_block(const HeaderStore& header_store, const KnownBlock& block) {
+  const Result<std::string> prefix = read_hash_prefix(header_store, block.height);
+  if (!prefix || *prefix == block.hash_prefix) return {};
+  return make_error("chain_mismatch", "the final header at height {} has the hash prefix {}, but known_block has {}",
+                    block.height, *prefix, block.hash_prefix);
+}
+
+void start_after_check(const Route& route, const HttpExchangePtr& exchange, const KnownBlock& known_block,
+                       const HttpParameters& parameters, const std::string& body) {
+  exchange->run_on_worker(
+      std::bind_front(check_known_block, std::cref(exchange->get_service().get_header_store()), known_block),
+      [&route, exchange, parameters = parameters, body = body](const Status& status) mutable {
+        if (!status) return exchange->finish([status] { return make_problem_response(409, status.error(), false); });
+        if (const Status start_status = route.start(exchange, parameters, body); !start_status) {
+          exchange->reject_request(start_status.error());
+        }
+      });
 }
 
 class ClientApi {
@@ -114,7 +138,9 @@ class ClientApi {
     if (!exchange->reserve_memory(estimate_memory(route.kind, request))) {
       return make_query_error_response({"overloaded", "too many requests of this kind are unfinished", true});
     }
-    if (const Status status = route.start(exchange, parameters, request.body); !status) {
+    if (const std::optional<KnownBlock> known_block = parameters.take_known_block()) {
+      start_after_check(route, exchange, *known_block, parameters, request.body);
+    } else if (const Status status = route.start(exchange, parameters, request.body); !status) {
       return make_problem_response(400, status.error(), false);
     }
     return std::nullopt;

@@ -17,15 +17,17 @@ constexpr size_t decoded_size_factor = 2;
 HttpExchange::HttpExchange(Dependencies dependencies, std::string quota_owner)
     : dependencies_(std::move(dependencies)), reservation_(dependencies_.workers.quota, std::move(quota_owner)) {}
 
-void HttpExchange::open_session(ResponseHandler on_response, std::function<void()> on_overflow) {
+void HttpExchange::open_session(ResponseHandler on_notice, std::function<void()> on_overflow) {
   if (!on_overflow) on_overflow = [this] { finish_with_overflow(); };
   const auto self = shared_from_this();
   session_ = get_service().open_local_session(
       dependencies_.grant,
       {.on_response =
-           [self, on_response = std::move(on_response), on_overflow = std::move(on_overflow)](
+           [self, on_notice = std::move(on_notice), on_overflow = std::move(on_overflow)](
                const ClientResponse& response, size_t encoded_size) {
-             self->charge_response(encoded_size) ? on_response(response) : on_overflow();
+             if (!self->charge_response(encoded_size)) return on_overflow();
+             const auto* answer = std::get_if<QueryResponse>(&response);
+             answer != nullptr ? self->handle_answer(*answer) : on_notice(response);
            },
        .on_unauthenticated =
            [self](const Error& error) { self->finish([error] { return make_access_problem(error); }); }});
@@ -38,7 +40,7 @@ bool HttpExchange::charge_response(size_t encoded_size) {
 
 void HttpExchange::finish_with_overflow() {
   if (response_memory_size_ > response_size_max) return finish(make_too_large_response);
-  finish([] { return make_query_error_response({"overloaded", "too many large responses are unfinished", true}); });
+  finish_with_error({"overloaded", "too many large responses are unfinished", true});
 }
 
 void HttpExchange::send_request(ClientRequest request) {
@@ -56,40 +58,44 @@ void HttpExchange::schedule(Duration delay, Callback callback) {
   });
 }
 
+void HttpExchange::handle_answer(const QueryResponse& response) {
+  if (const auto handler = answer_handlers_.extract(response.request_id)) handler.mapped()(response.answer);
+}
+
 void HttpExchange::send_query(Query query, std::function<void(const Answer&)> on_answer) {
-  if (!session_) {
-    open_session([this](const ClientResponse& response) {
-      std::exchange(on_answer_, {})(std::get<QueryResponse>(response).answer);
-    });
-  }
-  if (query_count_ == 0 || !get_grant().queries_per_second) {
-    on_answer_ = std::move(on_answer);
+  if (!session_) open_session([](const ClientResponse&) {});
+  const uint64_t request_id = query_count_++;
+  if (request_id == 0 || !get_grant().queries_per_second) {
+    answer_handlers_[request_id] = std::move(on_answer);
   } else {
-    on_answer_ = [this, query, on_answer = std::move(on_answer)](const Answer& answer) {
+    answer_handlers_[request_id] = [this, query, on_answer = std::move(on_answer)](const Answer& answer) {
       const auto* error = std::get_if<QueryError>(&answer);
       if (error == nullptr || error->code != "quota_exceeded") return on_answer(answer);
       schedule(quota_retry_interval, [this, query, on_answer, refusal = *error] {
-        if (is_cancelled()) return finish([refusal] { return make_query_error_response(refusal); });
-        send_query(query, on_answer);
+        is_cancelled() ? finish_with_error(refusal) : send_query(query, on_answer);
       });
     };
   }
-  schedule(query_timeout, [this, query_count = ++query_count_] {
-    if (query_count != query_count_ || !on_answer_) return;
-    const QueryError error{"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true};
-    finish([error] { return make_query_error_response(error); });
+  schedule(query_timeout, [this, request_id] {
+    if (!answer_handlers_.contains(request_id)) return;
+    finish_with_error({"timeout", fmt::format("the query took longer than {} ms", query_timeout / 1ms), true});
   });
-  send_request(QueryRequest{.query = std::move(query)});
+  send_request(QueryRequest{request_id, std::move(query)});
 }
 
 void HttpExchange::finish(std::function<HttpResponse()> format_response) {
   const auto self = shared_from_this();
   timers_.clear();
-  on_answer_ = {};
+  answer_handlers_.clear();
+  is_finished_ = true;
   if (session_) get_service().on_disconnected(*session_);
   dependencies_.workers.job_queue.submit(
       [self, format_response = std::move(format_response)] { self->dependencies_.responder(format_response()); },
       [] {});
+}
+
+void HttpExchange::finish_with_error(const QueryError& error) {
+  finish([error] { return make_query_error_response(error); });
 }
 
 void HttpExchange::reject_request(const Error& error) {

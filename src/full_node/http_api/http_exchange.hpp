@@ -36,45 +36,58 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   bool is_cancelled() const { return is_request_cancelled(dependencies_.responder); }
   size_t get_submit_capacity() const { return get_service().get_submit_capacity(session_.value()); }
 
+  /// Runs `work` on a worker, and passes its result to `on_done` unless the exchange has finished by then.
+  template <typename Work, typename OnDone>
+  void run_on_worker(Work work, OnDone on_done) {
+    run_job(dependencies_.workers.job_queue, std::move(work),
+            [self = shared_from_this(), on_done = std::move(on_done)](auto result) mutable {
+              if (!self->is_finished_) on_done(std::move(result));
+            });
+  }
+
   /// Runs `parse` on a worker, and passes its value to `on_parsed` or responds with its error.
   template <typename Parse, typename OnParsed>
   void parse_body(std::string body, Parse parse, OnParsed on_parsed) {
-    run_job(
-        dependencies_.workers.job_queue, [body = std::move(body), parse] { return parse(body); },
-        [self = shared_from_this(), on_parsed = std::move(on_parsed)](auto value) mutable {
-          value ? on_parsed(std::move(*value)) : self->reject_request(value.error());
-        });
+    run_on_worker([body = std::move(body), parse] { return parse(body); },
+                  [this, on_parsed = std::move(on_parsed)](auto value) mutable {
+                    value ? on_parsed(std::move(*value)) : reject_request(value.error());
+                  });
   }
 
-  /// The exchange owns the handlers until finish(). `on_overflow` replaces the error response if the session's
-  /// responses exceed the memory limits, and must call finish().
-  void open_session(ResponseHandler on_response, std::function<void()> on_overflow = {});
+  /// The exchange owns the handlers until finish(). `on_notice` gets every response but those to queries.
+  /// `on_overflow` replaces the error response if the session's responses exceed the memory limits, and must lead to
+  /// finish().
+  void open_session(ResponseHandler on_notice, std::function<void()> on_overflow = {});
   void send_request(ClientRequest request);
   /// Calls `callback` after `delay`, unless the exchange has finished. The exchange owns it until then.
   void schedule(Duration delay, Callback callback);
 
-  /// Sends the query, and passes its answer or QueryError to `on_answer`, which may send the next one. Responds with
+  /// Sends the query, and passes its answer or QueryError to `on_answer`, which may send more. Responds with
   /// "timeout" if a query takes too long. Only the first query can fail with "quota_exceeded": later ones wait for the
   /// quota. If the request is cancelled meanwhile, it responds with that error.
   void send_query(Query query, std::function<void(const Answer&)> on_answer);
 
   /// Closes the session, and responds with what `format_response` returns on a worker.
   void finish(std::function<HttpResponse()> format_response);
+  void finish_with_error(const QueryError& error);
   void reject_request(const Error& error);
 
  private:
   /// Reserves memory for a response of the session. Returns false if it is not available.
   bool charge_response(size_t encoded_size);
   void finish_with_overflow();
+  void handle_answer(const QueryResponse& response);
 
   Dependencies dependencies_;
   MemoryReservation reservation_;
   size_t response_memory_size_ = 0;
   std::optional<NodeId> session_;
-  std::function<void(const Answer&)> on_answer_;
+  /// By request id.
+  std::map<uint64_t, std::function<void(const Answer&)>> answer_handlers_;
   uint64_t query_count_ = 0;
   std::map<uint64_t, Callback> timers_;
   uint64_t next_timer_id_ = 0;
+  bool is_finished_ = false;
 };
 
 using HttpExchangePtr = std::shared_ptr<HttpExchange>;

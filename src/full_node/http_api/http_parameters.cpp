@@ -1,15 +1,29 @@
 #include "http_api/http_parameters.hpp"
 
-#include <boost/algorithm/string/split.hpp>
-
 #include "api/utc_time.hpp"
 #include "chain/json_codec.hpp"
+#include "ledger/address.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr uint64_t timeout_ms_max = 25'000;
 constexpr uint32_t default_limit = 100;
+constexpr std::string_view date_example = "2027-01-31";
+constexpr uint64_t day_ms = 86'400'000;
+
+std::optional<KnownBlock> parse_known_block(std::string_view text) {
+  const size_t separator_offset = text.find('-');
+  const auto height = parse_decimal(text.substr(0, separator_offset));
+  const std::string_view hash_prefix = text.substr(separator_offset + 1);
+  if (separator_offset == std::string_view::npos || !height || !is_hash_prefix(hash_prefix)) return std::nullopt;
+  return KnownBlock{*height, std::string(hash_prefix)};
+}
+
+std::optional<PaymentId> parse_payment_id(std::string_view text) {
+  const auto id = read_json<PaymentId>(boost::json::value(text), "id");
+  return id ? std::optional(*id) : std::nullopt;
+}
 
 }  // namespace
 
@@ -23,6 +37,24 @@ uint64_t HttpParameters::parse_number(std::string_view name, std::string_view te
 
 uint64_t HttpParameters::take_path_number(std::string_view name, uint64_t maximum) {
   return parse_number(name, path_values_.at(next_path_index_++), 0, maximum);
+}
+
+AccountId HttpParameters::parse_account_id(std::string_view name, std::string_view text) {
+  const Result<AccountId> account_id = parse_address(text);
+  if (!account_id) {
+    reject_value(name, text, fmt::format("an integer from 0 to {}, or an address with a correct checksum", UINT32_MAX));
+  }
+  return account_id.value_or(0);
+}
+
+AccountId HttpParameters::take_path_account_id(std::string_view name) {
+  return parse_account_id(name, path_values_.at(next_path_index_++));
+}
+
+std::optional<AccountId> HttpParameters::take_account_id(const std::string& name) {
+  const auto text = take_text(name);
+  if (!text) return std::nullopt;
+  return parse_account_id(name, *text);
 }
 
 std::optional<std::string> HttpParameters::take_text(const std::string& name) {
@@ -58,49 +90,76 @@ Duration HttpParameters::take_timeout(Duration default_timeout) {
   return timeout_ms ? std::chrono::milliseconds(*timeout_ms) : default_timeout;
 }
 
-std::optional<RangeBound> HttpParameters::take_range_bound(const std::string& prefix) {
-  const auto height = take_number(prefix + "_height");
-  const auto text = take_text(prefix + "_time");
-  if (!text) return height ? std::optional(RangeBound{RangeBound::Unit::height, *height}) : std::nullopt;
-  if (height) reject_value(prefix + "_time", *text, fmt::format("no value together with {}_height", prefix));
-  const auto time_ms = parse_utc_time(*text);
-  if (!time_ms) reject_value(prefix + "_time", *text, "a UTC time such as 2027-01-31 or 2027-01-31T12:00:00Z");
-  return RangeBound{RangeBound::Unit::time_ms, time_ms.value_or(0)};
-}
-
-std::optional<std::pair<OutcomePosition, std::string>> HttpParameters::take_cursor(size_t field_count_min) {
-  const auto text = take_text("cursor");
-  if (!text) return std::nullopt;
-  std::vector<std::string> fields;
-  boost::split(fields, *text, [](char character) { return character == '-'; });
-  if (fields.size() < field_count_min || fields.size() > 3 || fields.back().empty())
-    reject_value("cursor", *text, "the next_cursor of an earlier page");
-  fields.resize(3);
-  const OutcomePosition position{parse_number("the height of cursor", fields[0], 1, UINT64_MAX),
-                                 static_cast<uint32_t>(parse_number("the index of cursor", fields[1], 0, UINT32_MAX))};
-  return std::pair(position, fields[2]);
-}
-
-StreamCursor HttpParameters::take_stream_cursor() {
-  const auto cursor = take_cursor(2);
-  if (!cursor) return {};
-  const auto& [position, hash_prefix] = *cursor;
-  if (!hash_prefix.empty() && (hash_prefix.size() != cursor_hash_digit_count ||
-                               hash_prefix.find_first_not_of("0123456789abcdef") != std::string::npos)) {
-    reject_value("the hash of cursor", hash_prefix,
-                 fmt::format("{} lowercase hexadecimal digits", cursor_hash_digit_count));
+RangeBound HttpParameters::parse_range_bound(const std::string& name, std::string text) {
+  if (name.ends_with("_height")) return {RangeBound::Unit::height, parse_number(name, text, 0, UINT64_MAX)};
+  // An unescaped + arrives as a space.
+  std::ranges::replace(text, ' ', '+');
+  const auto time_ms = parse_utc_time(text);
+  if (name != "through_date") {
+    if (!time_ms) reject_value(name, text, "a UTC time such as 2027-01-31 or 2027-01-31T12:00:00Z");
+    return {RangeBound::Unit::time_ms, time_ms.value_or(0)};
   }
-  return {position, hash_prefix};
+  if (!time_ms || text.size() != date_example.size())
+    reject_value(name, text, fmt::format("a UTC date such as {}", date_example));
+  return {RangeBound::Unit::time_ms, time_ms.value_or(0) + day_ms};
 }
 
-std::optional<StatementCursor> HttpParameters::take_statement_cursor() {
-  const auto cursor = take_cursor(3);
-  if (!cursor) return std::nullopt;
-  return StatementCursor{cursor->first, parse_number("the last height of cursor", cursor->second, 0, UINT64_MAX)};
+std::optional<RangeBound> HttpParameters::take_range_bound(std::initializer_list<std::string> names) {
+  std::optional<RangeBound> bound;
+  std::string_view bound_name;
+  for (const std::string& name : names) {
+    const auto text = take_text(name);
+    if (!text) continue;
+    if (bound) reject_value(name, *text, fmt::format("no value together with {}", bound_name));
+    bound = parse_range_bound(name, *text);
+    bound_name = name;
+  }
+  return bound;
+}
+
+std::optional<RangeBound> HttpParameters::take_range_start() {
+  return take_range_bound({"from_height", "from_time"});
+}
+
+std::optional<RangeBound> HttpParameters::take_range_end() {
+  return take_range_bound({"to_height", "through_date", "before_time", "to_time"});
+}
+
+template <typename Value>
+std::optional<Value> HttpParameters::take_value(const std::string& name,
+                                                std::optional<Value> (*parse)(std::string_view),
+                                                std::string_view expected) {
+  const auto text = take_text(name);
+  if (!text) return std::nullopt;
+  std::optional<Value> value = parse(*text);
+  if (!value) reject_value(name, *text, expected);
+  return value;
+}
+
+std::optional<StreamCursor> HttpParameters::take_stream_cursor() {
+  return take_value("cursor", parse_stream_cursor, "the resume_cursor of an earlier page");
+}
+
+std::optional<StatementPageCursor> HttpParameters::take_statement_cursor() {
+  return take_value("cursor", parse_statement_cursor, "the next_cursor of an earlier page");
+}
+
+std::optional<KnownBlock> HttpParameters::take_known_block() {
+  return take_value("known_block", parse_known_block, "a height, a hyphen and 16 lowercase hexadecimal digits");
+}
+
+PaymentId HttpParameters::take_payment_id(const Hash& chain_id, AccountId account_id,
+                                          const std::optional<std::string>& key) {
+  const auto id = take_value("id", parse_payment_id, "56 hexadecimal digits");
+  if (id.has_value() == key.has_value()) reject_value("key", "", "exactly one of key and id");
+  if (!key) return id.value_or(PaymentId());
+  const Result<PaymentId> derived_id = derive_payment_id(chain_id, account_id, *key);
+  if (!derived_id && status_) status_ = make_error("parameter_invalid", "key: {}", derived_id.error().message);
+  return derived_id.value_or(PaymentId());
 }
 
 std::optional<Operation> HttpParameters::take_transfer() {
-  const auto recipient = take_uint32("recipient");
+  const auto recipient = take_account_id("recipient");
   const auto amount = take_number("amount");
   const auto text = take_text("reference");
   if (!recipient && !amount && !text) return std::nullopt;
@@ -120,14 +179,6 @@ void HttpParameters::reject_value(std::string_view name, std::string_view value,
 Status HttpParameters::finish() {
   if (!query_.empty()) reject_value(query_.begin()->first, query_.begin()->second, "no parameter of that name");
   return status_;
-}
-
-std::string format_cursor(const OutcomePosition& position) {
-  return fmt::format("{}-{}", position.height, position.index);
-}
-
-std::string format_cursor(const StatementCursor& cursor) {
-  return fmt::format("{}-{}", format_cursor(cursor.position), cursor.last_height);
 }
 
 }  // namespace proofledger

@@ -3,6 +3,7 @@
 #include "api/batch_json.hpp"
 #include "api/bulk_lookup.hpp"
 #include "http_api/http_responses.hpp"
+#include "http_api/payment_lookup.hpp"
 
 namespace proofledger {
 namespace {
@@ -11,15 +12,11 @@ constexpr Duration stream_poll_interval = 20ms;
 /// At a quota of one query a second. The probes of a long poll take at most a quarter of any quota.
 constexpr Duration unit_quota_probe_interval = 4s;
 
-void finish_with_error(HttpExchange& exchange, const QueryError& error) {
-  exchange.finish([error] { return make_query_error_response(error); });
-}
-
 /// Passes the answer to `on_answer`, or responds with the query's error.
 template <typename Value, typename OnAnswer>
 void run_query(HttpExchange& exchange, Query query, OnAnswer on_answer) {
   exchange.send_query(std::move(query), [&exchange, on_answer = std::move(on_answer)](const Answer& answer) {
-    if (const auto* error = std::get_if<QueryError>(&answer)) return finish_with_error(exchange, *error);
+    if (const auto* error = std::get_if<QueryError>(&answer)) return exchange.finish_with_error(*error);
     on_answer(std::get<Value>(answer));
   });
 }
@@ -46,29 +43,61 @@ void continue_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>
   }
   exchange.send_query(state->lookup.get_next_query(), [&exchange, state](const Answer& answer) {
     const auto* error = std::get_if<QueryError>(&answer);
-    if (error != nullptr && !state->lookup.try_shrink_query(error->code)) return finish_with_error(exchange, *error);
+    if (error != nullptr && !state->lookup.try_shrink_query(error->code)) return exchange.finish_with_error(*error);
     if (error == nullptr) state->lookup.add_answer(std::get<BulkLookupAnswer>(answer));
     continue_lookup(exchange, state);
   });
 }
 
 /// Refuses a look-up whose last query could not start before the server's timeout, even with the token's whole quota.
-void start_lookup(HttpExchange& exchange, const std::shared_ptr<StatusLookup>& state) {
-  if (const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second) {
-    const auto timeout_seconds = static_cast<size_t>(HttpLimits().handler_timeout / 1s);
-    const size_t row_count_max = (*quota * timeout_seconds / lookup_key_count_max + 1) * lookup_key_count_max;
-    if (state->requests.size() > row_count_max) {
-      return exchange.reject_request(
-          {"batch_too_large",
-           fmt::format("transactions has {} rows, expected at most {} with the token's quota of {} queries a second",
-                       state->requests.size(), row_count_max, *quota)});
-    }
-  }
-  continue_lookup(exchange, state);
+Status check_row_count(const HttpExchange& exchange, std::string_view field_name, size_t row_count) {
+  const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
+  if (!quota) return {};
+  const auto timeout_seconds = static_cast<size_t>(HttpLimits().handler_timeout / 1s);
+  const size_t row_count_max = (*quota * timeout_seconds / lookup_key_count_max + 1) * lookup_key_count_max;
+  if (row_count <= row_count_max) return {};
+  return make_error("batch_too_large",
+                    "{} has {} rows, expected at most {} with the token's quota of {} queries a second", field_name,
+                    row_count, row_count_max, *quota);
 }
+
+ProofScope take_proof_scope(HttpParameters& parameters) {
+  return parameters.take_boolean("proof") ? ProofScope::all_ids : ProofScope::failed_ids;
+}
+
+/// Responds with what `format_result` makes of the rows, or with the error of any query.
+void respond_to_lookup(HttpExchange& exchange, const std::shared_ptr<PaymentLookup>& lookup,
+                       const std::function<HttpResponse(const BatchResult&)>& format_result) {
+  lookup->send_queries(exchange, [&exchange, lookup, format_result] {
+    if (const auto& error = lookup->get_error()) return exchange.finish_with_error(*error);
+    exchange.finish([lookup, format_result, height = exchange.get_service().get_heights().finalized_height] {
+      BatchResult result{.finalized_height = height};
+      for (std::optional<RowResult>& row : lookup->take_rows(result)) result.rows.push_back(std::move(row).value());
+      remove_unused_proofs(result);
+      return format_result(result);
+    });
+  });
+}
+
+/// What the cursors of a page are checked against and refer to. A worker may use it.
+struct CursorChain {
+  /// Call it after the page is read, so that it has every generation up to the page's end.
+  explicit CursorChain(const ClientService& service)
+      : header_store(service.get_header_store()),
+        generations(service.get_executor().get_finalized_registry().generations),
+        finalized_height(service.get_executor().get_finalized_height()) {}
+
+  uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
+
+  const HeaderStore& header_store;
+  std::vector<Generation> generations;
+  Height finalized_height;
+};
 
 struct StreamPoll {
   StreamCursor cursor;
+  /// False for a start that the client chose by its height, which depends on no earlier block.
+  bool is_resumed = false;
   OutcomesQuery query;
   TimePoint deadline;
   /// The latest answer that has no entry and covers all final blocks.
@@ -76,20 +105,43 @@ struct StreamPoll {
 };
 using StreamPollPtr = std::shared_ptr<StreamPoll>;
 
-void finish_with_page(HttpExchange& exchange, const StreamCursor& cursor, const OutcomesAnswer& page) {
-  exchange.finish([&header_store = exchange.get_service().get_header_store(), cursor, page] {
-    const Status status = check_stream_cursor(header_store, cursor, page.finalized_height);
-    if (status) return make_outcomes_response(page, read_hash_prefixes(header_store, cursor.position, page));
-    if (status.error().code == "parameter_invalid") return make_problem_response(400, status.error(), false);
-    return make_query_error_response({status.error().code, status.error().message, true});
+void finish_with_page(HttpExchange& exchange, const StreamPollPtr& poll, const OutcomesAnswer& page) {
+  exchange.finish([chain = CursorChain(exchange.get_service()), cursor = poll->cursor, is_resumed = poll->is_resumed,
+                   page] {
+    const Height height = get_cursor_height(cursor.position);
+    const auto error =
+        is_resumed ? check_cursor(chain.header_store, chain.generations, cursor.origin, height, page.finalized_height)
+                   : std::nullopt;
+    if (error) return make_cursor_error_response(*error);
+    return make_outcomes_response(page, read_hash_prefixes(chain.header_store, cursor.position, page),
+                                  chain.get_generation());
   });
+}
+
+/// A cursor that a restore has invalidated explains the answer's error, so it is checked first.
+HttpResponse format_statement(const CursorChain& chain, AccountId account_id,
+                              const std::optional<StatementPageCursor>& cursor, const Answer& answer) {
+  const auto* query_error = std::get_if<QueryError>(&answer);
+  const bool is_state_current =
+      query_error == nullptr || query_error->code == "not_found" || query_error->code == "invalid_query";
+  if (cursor && is_state_current) {
+    const auto error = check_cursor(chain.header_store, chain.generations, cursor->origin, cursor->cursor.last_height,
+                                    chain.finalized_height);
+    if (error) return make_cursor_error_response(*error);
+  }
+  if (query_error != nullptr) return make_query_error_response(*query_error);
+  const auto& page = std::get<StatementAnswer>(answer);
+  std::optional<std::string> next_cursor;
+  if (page.next_cursor)
+    next_cursor = format_statement_cursor(chain.header_store, *page.next_cursor, chain.get_generation());
+  return make_statement_response(account_id, page, next_cursor);
 }
 
 void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_probe);
 
 /// Queries again only once there is a new block.
 void wait_for_block(HttpExchange& exchange, const StreamPollPtr& poll) {
-  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, poll->cursor, *poll->empty_page);
+  if (poll->empty_page && exchange.is_cancelled()) return finish_with_page(exchange, poll, *poll->empty_page);
   if (exchange.get_service().get_heights().finalized_height >= poll->query.first_position.height ||
       exchange.get_time() >= poll->deadline) {
     return poll_stream(exchange, poll, /*is_probe=*/exchange.get_grant().queries_per_second.has_value());
@@ -106,17 +158,18 @@ void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_prob
   }
   run_query<OutcomesAnswer>(exchange, query, [&exchange, poll, is_probe](const OutcomesAnswer& answer) {
     if (!answer.entries.empty())
-      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false)
-                      : finish_with_page(exchange, poll->cursor, answer);
+      return is_probe ? poll_stream(exchange, poll, /*is_probe=*/false) : finish_with_page(exchange, poll, answer);
     poll->query.first_position = answer.next_position;
+    const auto& last_height = poll->query.last_height;
+    if (last_height && answer.next_position.height > *last_height) return finish_with_page(exchange, poll, answer);
     // One query reads a limited number of blocks, but an empty page tells the client that it has read all of them.
     if (answer.next_position.height <= answer.finalized_height) return wait_for_block(exchange, poll);
-    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, poll->cursor, answer);
+    if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, poll, answer);
     const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
     if (!quota) return wait_for_block(exchange, poll);
     if (!std::exchange(poll->empty_page, answer)) {
       exchange.schedule(poll->deadline - exchange.get_time(),
-                        [&exchange, poll] { finish_with_page(exchange, poll->cursor, poll->empty_page.value()); });
+                        [&exchange, poll] { finish_with_page(exchange, poll, poll->empty_page.value()); });
     }
     exchange.schedule(unit_quota_probe_interval / *quota, [&exchange, poll] { wait_for_block(exchange, poll); });
   });
@@ -140,7 +193,10 @@ Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters&
     return parse_status_requests_json(text).map(
         [](std::vector<StatusRequest> requests) { return std::make_shared<StatusLookup>(std::move(requests)); });
   };
-  exchange->parse_body(body, parse, std::bind_front(start_lookup, std::ref(*exchange)));
+  exchange->parse_body(body, parse, [&exchange = *exchange](const std::shared_ptr<StatusLookup>& state) {
+    const Status status = check_row_count(exchange, "transactions", state->requests.size());
+    status ? continue_lookup(exchange, state) : exchange.reject_request(status.error());
+  });
   return {};
 }
 
@@ -163,28 +219,98 @@ Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters,
   return {};
 }
 
-Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
-  const StatementQuery query{.account_id = parameters.take_path_account_id("account id"),
-                             .from = parameters.take_range_bound("from"),
-                             .to = parameters.take_range_bound("to"),
-                             .cursor = parameters.take_statement_cursor(),
-                             .entry_count_max = parameters.take_limit(),
-                             .is_descending = parameters.take_is_descending()};
+Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  const AccountId account_id = parameters.take_path_account_id("account id");
+  const std::optional<std::string> key = parameters.take_text("key");
+  const PaymentRequest request{account_id,
+                               parameters.take_payment_id(exchange->get_service().get_chain_id(), account_id, key),
+                               parameters.take_transfer()};
+  const ProofScope proof_scope = take_proof_scope(parameters);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  respond_to_query<StatementAnswer>(*exchange, query, std::bind_front(make_statement_response, query.account_id));
+  respond_to_lookup(*exchange, std::make_shared<PaymentLookup>(std::vector{request}, proof_scope),
+                    std::bind_front(make_payment_response, key));
+  return {};
+}
+
+Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body) {
+  const ProofScope proof_scope = take_proof_scope(parameters);
+  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
+  const auto parse = [chain_id = exchange->get_service().get_chain_id(),
+                      proof_scope](std::string_view text) -> Result<std::shared_ptr<PaymentLookup>> {
+    auto requests = parse_payment_requests_json(chain_id, text);
+    PROOFLEDGER_RETURN_IF_ERROR(requests);
+    auto lookup = std::make_shared<PaymentLookup>(std::move(*requests), proof_scope);
+    if (lookup->count_accounts() <= lookup_account_count_max) return lookup;
+    return make_error("batch_too_large", "payments names {} accounts, expected at most {}", lookup->count_accounts(),
+                      lookup_account_count_max);
+  };
+  exchange->parse_body(body, parse, [&exchange = *exchange](const std::shared_ptr<PaymentLookup>& lookup) {
+    const Status status = check_row_count(exchange, "payments", lookup->get_request_count());
+    status ? respond_to_lookup(exchange, lookup, make_lookup_response) : exchange.reject_request(status.error());
+  });
+  return {};
+}
+
+Status get_headers(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  const std::optional<Height> first_height = parameters.take_number("from_height", 1);
+  if (!first_height) parameters.reject_value("from_height", "", "a height");
+  const HeaderRangeQuery query{first_height.value_or(0),
+                               parameters.take_number("to_height").value_or(first_height.value_or(0))};
+  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
+  respond_to_query<FinalityProof>(*exchange, query, make_headers_response);
+  return {};
+}
+
+Status report_conflict(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body) {
+  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
+  exchange->parse_body(body, parse_conflict_report_json, [&exchange = *exchange](ConflictReport report) {
+    respond_to_query<StatusAnswer>(exchange, std::move(report),
+                                   [](const StatusAnswer&) { return HttpResponse{.status = 202, .body = "{}"}; });
+  });
+  return {};
+}
+
+Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
+  const std::optional<StatementPageCursor> cursor = parameters.take_statement_cursor();
+  const StatementQuery query{.account_id = parameters.take_path_account_id("account id"),
+                             .from = parameters.take_range_start(),
+                             .to = parameters.take_range_end(),
+                             .cursor = cursor ? std::optional(cursor->cursor) : std::nullopt,
+                             .entry_count_max = parameters.take_limit(),
+                             .is_descending = parameters.take_is_descending(),
+                             .includes_currencies = true};
+  PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
+  exchange->send_query(query, [&exchange = *exchange, account_id = query.account_id, cursor](const Answer& answer) {
+    exchange.finish(std::bind_front(format_statement, CursorChain(exchange.get_service()), account_id, cursor, answer));
+  });
   return {};
 }
 
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string&) {
-  const StreamCursor cursor = parameters.take_stream_cursor();
-  const OutcomesQuery query{.first_position = cursor.position,
-                            .account_id = parameters.take_uint32("account"),
+  const std::optional<StreamCursor> cursor = parameters.take_stream_cursor();
+  const std::optional<Height> first_height = parameters.take_number("from_height", 1);
+  if (cursor && first_height)
+    parameters.reject_value("from_height", std::to_string(*first_height), "no value together with cursor");
+  const StreamCursor start = cursor.value_or(StreamCursor{{.height = first_height.value_or(1)}});
+  const Height start_height = get_cursor_height(start.position);
+  const OutcomesQuery query{.first_position = start.position,
+                            .last_height = parameters.take_number("to_height", start_height),
+                            .account_id = parameters.take_account_id("account"),
                             .entry_count_max = parameters.take_limit(),
-                            .includes_receipts = parameters.take_boolean("receipts")};
-  const Duration timeout = parameters.take_timeout(0s);
+                            .includes_receipts = parameters.take_boolean("receipts"),
+                            .includes_currencies = true};
+  Duration timeout = parameters.take_timeout(0s);
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
-  poll_stream(*exchange, std::make_shared<StreamPoll>(StreamPoll{cursor, query, exchange->get_time() + timeout}),
-              /*is_probe=*/exchange->get_grant().queries_per_second.has_value());
+  // A cursor that is certain to fail does not wait for an outcome first.
+  const CursorChain chain(exchange->get_service());
+  if (cursor && start_height > find_surviving_height(chain.generations, start.origin.generation).value_or(UINT64_MAX) &&
+      start.origin.hash_prefix.empty()) {
+    timeout = 0s;
+  }
+  poll_stream(
+      *exchange,
+      std::make_shared<StreamPoll>(StreamPoll{start, cursor.has_value(), query, exchange->get_time() + timeout}),
+      /*is_probe=*/exchange->get_grant().queries_per_second.has_value());
   return {};
 }
 
@@ -194,7 +320,8 @@ Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& param
   const OutcomesQuery query{
       .first_position = {std::max<Height>(height, 1), parameters.take_uint32("offset").value_or(0)},
       .last_height = height,
-      .entry_count_max = parameters.take_limit()};
+      .entry_count_max = parameters.take_limit(),
+      .includes_currencies = true};
   PROOFLEDGER_RETURN_IF_ERROR(parameters.finish());
   respond_to_query<OutcomesAnswer>(*exchange, query, std::bind_front(make_block_outcomes_response, height));
   return {};

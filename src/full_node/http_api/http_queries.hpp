@@ -11,6 +11,10 @@ Status get_transaction(const HttpExchangePtr& exchange, HttpParameters& paramete
 Status get_transaction_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_account(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_registry(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_payment(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_payment_statuses(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status get_headers(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
+Status report_conflict(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_statement(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);
 Status get_block_outcomes(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body);

@@ -6,9 +6,10 @@
 
 #include "access/http_authentication.hpp"
 #include "api/batch_json.hpp"
+#include "api/consumed_keys.hpp"
 #include "api/json.hpp"
 #include "base/hex.hpp"
-#include "http_api/http_parameters.hpp"
+#include "ledger/effects.hpp"
 
 namespace proofledger {
 namespace {
@@ -19,10 +20,10 @@ HttpResponse make_json_response(unsigned status, const json::object& body) {
   return {.status = status, .body = json::serialize(body)};
 }
 
-/// Adds an extension member to problem details.
-HttpResponse add_problem_member(HttpResponse problem, std::string_view name, json::value value) {
+/// Adds those of `members` that the problem details lack.
+HttpResponse add_problem_members(HttpResponse problem, const json::object& members) {
   json::value body = json::parse(problem.body);
-  body.as_object()[name] = std::move(value);
+  body.as_object().insert(members.begin(), members.end());
   problem.body = json::serialize(body);
   return problem;
 }
@@ -35,12 +36,13 @@ const char* get_refusal_detail(RefusalReason reason) {
       "the signature or a cosignature does not verify under its public_key for this chain id",
       "the sender account does not exist",
       "public_key is not the key of the sender account",
-      "expiry_height is at or below the finalized height",
-      "amount, nonce, last_nonce, legs, cosignatures, a change or a new key is invalid, or a cancelled nonce is used",
+      "expiry_height is at or below the finalized height, or expiry_time_ms is before the last final block",
+      "amount, currency, nonce, id, legs, cosignatures, a change or a new key is invalid, or a cancelled nonce or an "
+      "imported id is used",
       "the producer requires a valid API token",
       "the token may not submit for the sender account",
       "the token exceeds its quota of submissions a second",
-      "the nonce is used, and this producer has pruned its outcome",
+      "the nonce or attempt is used, and this producer has pruned its outcome",
       "the change lacks the governance signatures of the current epoch, or does not name the current sequence",
       "unfinalized blocks, which may be dropped, make the transaction invalid",
       "the previous attempt of the id has not failed",
@@ -59,12 +61,39 @@ json::object make_status_object(const TransactionStatus& status) {
   return object;
 }
 
-HttpResponse make_single_response(unsigned code, const TransactionStatus& status,
-                                  const std::optional<Receipt>& receipt) {
-  json::object body = make_status_object(status);
-  body["finalized_height"] = status.finalized_height;
-  if (receipt) body["receipt"] = to_json(*receipt);
-  return make_json_response(code, body);
+void add_receipt_index(ReceiptIndex index, json::object& object) {
+  object["proof_index"] = index.proof_index;
+  object["record_index"] = index.record_index;
+}
+
+void add_payment_members(const TransactionStatus& status, const PaymentDetails& payment, json::object& object) {
+  object["id"] = format_hex(payment.id);
+  if (payment.attempt) object["attempt"] = *payment.attempt;
+  if (payment.state != AttemptState::unused) object["state"] = get_attempt_state_name(payment.state);
+  if (status.state == TransactionState::conflict) object["code"] = "idempotency_conflict";
+}
+
+json::object make_id_proof_object(const IdProofAnswer& answer) {
+  return {{"proof", to_json(answer.proof)}, {"finality", to_json(answer.finality)}};
+}
+
+/// Describes the one row of `result`. `submitted` stands in for a transaction that the row omits.
+json::object make_single_object(const BatchResult& result, const Transaction* submitted = nullptr) {
+  const auto& [status, refusal, payment, pending_transaction] = result.rows.front();
+  json::object object = make_status_object(status);
+  object["finalized_height"] = status.finalized_height;
+  if (const auto& index = status.receipt_index) {
+    object["receipt"] =
+        to_json(Receipt{status.transaction ? *status.transaction : *submitted, result.proofs[index->proof_index]});
+  }
+  if (pending_transaction) object["pending_transaction"] = to_json(*pending_transaction);
+  if (!payment) return object;
+  add_payment_members(status, *payment, object);
+  if (const auto& original = payment->original) {
+    object["original_receipt"] = to_json(Receipt{original->second, result.proofs[original->first.proof_index]});
+  }
+  if (payment->id_proof_index) object["id_proof"] = make_id_proof_object(result.id_proofs[*payment->id_proof_index]);
+  return object;
 }
 
 /// Omits the transaction.
@@ -77,19 +106,46 @@ json::object make_row_object(const RowResult& row) {
     return object;
   }
   json::object object = make_status_object(row.status);
-  if (const auto& index = row.status.receipt_index) {
-    object["proof_index"] = index->proof_index;
-    object["record_index"] = index->record_index;
+  if (const auto& index = row.status.receipt_index) add_receipt_index(*index, object);
+  if (!row.payment) return object;
+  add_payment_members(row.status, *row.payment, object);
+  if (const auto& original = row.payment->original) {
+    json::object& original_object = object["original"].emplace_object();
+    add_receipt_index(original->first, original_object);
+    original_object["transaction"] = to_json(original->second);
   }
+  if (row.payment->id_proof_index) object["id_proof_index"] = *row.payment->id_proof_index;
   return object;
 }
 
+json::array make_postings_array(const OutcomeEntry& entry) {
+  json::array postings;
+  visit_postings(entry.record.sender, entry.operation, [&](const Posting& posting) {
+    const CurrencyCode& currency = entry.currencies.at(postings.size());
+    json::object object{{"amount", std::to_string(posting.amount)},
+                        {"currency", std::string(currency.begin(), currency.end())}};
+    if (posting.debited_account) object["debited_account"] = *posting.debited_account;
+    if (posting.credited_account) object["credited_account"] = *posting.credited_account;
+    postings.push_back(std::move(object));
+  });
+  return postings;
+}
+
 json::object make_entry_object(const OutcomeEntry& entry) {
-  json::object object{
-      {"height", entry.position.height},       {"index", entry.position.index},
-      {"time_ms", entry.ledger_time_ms},       {"transaction_hash", format_hex(entry.record.transaction_hash)},
-      {"sender", entry.record.sender},         {"nonce", std::to_string(entry.record.first_nonce)},
-      {"operation", to_json(entry.operation)}, {"outcome", get_outcome_name(entry.record.outcome)}};
+  json::object object{{"height", entry.position.height},
+                      {"index", entry.position.index},
+                      {"time_ms", entry.ledger_time_ms},
+                      {"transaction_hash", format_hex(entry.record.transaction_hash)},
+                      {"sender", entry.record.sender},
+                      {"operation", to_json(entry.operation)},
+                      {"outcome", get_outcome_name(entry.record.outcome)}};
+  if (entry.format == TransactionFormat::version_2) object["format"] = 2;
+  if (entry.payment) {
+    object["payment"] = json::object{{"id", format_hex(entry.payment->id)}, {"attempt", entry.payment->attempt}};
+  } else {
+    object["nonce"] = std::to_string(entry.record.first_nonce);
+  }
+  if (!entry.currencies.empty()) object["postings"] = make_postings_array(entry);
   if (entry.record.outcome == Outcome::applied && std::holds_alternative<OpenAccount>(entry.operation)) {
     object["opened_account"] = entry.record.opened_account;
   }
@@ -167,27 +223,23 @@ void append_batch_object(const BatchResult& result, JsonFragments& output) {
     if (index > 0) output.append_view(",");
     output.append_view(output.store_text(json::serialize(to_json(result.proofs[index]))));
   }
-  output.append_view("]}");
+  output.append_view("]");
+  if (!result.id_proofs.empty() && !output.is_too_large()) {
+    output.append_view(R"(,"id_proofs":)");
+    output.append_view(output.store_text(json::serialize(make_array(result.id_proofs, make_id_proof_object))));
+  }
+  output.append_view("}");
 }
 
 /// Replaces the later half of the receipts by retryable refusals, and removes the proofs that no row needs then.
 void halve_receipts(BatchResult& result) {
   auto remaining_count =
       std::ranges::count_if(result.rows, [](const RowResult& row) { return row.status.receipt_index.has_value(); }) / 2;
-  std::vector<OutcomeProof> proofs;
-  std::map<uint32_t, uint32_t> new_proof_indexes;
   for (RowResult& row : result.rows) {
-    auto& index = row.status.receipt_index;
-    if (!index) continue;
-    if (remaining_count-- <= 0) {
+    if (row.status.receipt_index && remaining_count-- <= 0)
       row = {.refusal = Refusal{.reason = RefusalReason::not_ready}};
-      continue;
-    }
-    const auto [entry, is_new] = new_proof_indexes.try_emplace(index->proof_index, proofs.size());
-    if (is_new) proofs.push_back(std::move(result.proofs[index->proof_index]));
-    index->proof_index = entry->second;
   }
-  result.proofs = std::move(proofs);
+  remove_unused_proofs(result);
 }
 
 BatchResult make_statuses_result(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
@@ -205,8 +257,7 @@ json::object make_account_state(Height height, const Account& account) {
 
 HttpResponse make_refusal_response(const Refusal& refusal, std::string_view pruned_hint) {
   const Error error{ErrorCode::from_name(get_refusal_name(refusal.reason)),
-                    fmt::format("sender {}, nonce {}: {}", refusal.key.sender, refusal.key.nonce,
-                                get_refusal_detail(refusal.reason))};
+                    fmt::format("{}: {}", format_transaction_key(refusal.key), get_refusal_detail(refusal.reason))};
   if (!is_retryable(refusal.reason))
     return make_problem_response(find_access_status(error.code).value_or(422), error, false);
   if (requires_account_change(refusal.reason)) return make_problem_response(422, error, true);
@@ -214,7 +265,7 @@ HttpResponse make_refusal_response(const Refusal& refusal, std::string_view prun
     return make_problem_response(410, {error.code, fmt::format("{}; {}", error.message, pruned_hint)}, true);
   const unsigned status =
       refusal.reason == RefusalReason::not_ready || refusal.reason == RefusalReason::awaiting_finality ? 503 : 429;
-  return add_problem_member(make_problem_response(status, error, true), "retry_after_ms", refusal.retry_after_ms);
+  return add_problem_members(make_problem_response(status, error, true), {{"retry_after_ms", refusal.retry_after_ms}});
 }
 
 }  // namespace
@@ -237,15 +288,18 @@ HttpResponse make_too_large_response() {
 
 HttpResponse make_submission_response(const Transaction& submitted, const BatchResult& result,
                                       std::string_view pruned_hint) {
-  const auto& [status, refusal] = result.rows.front();
+  const auto& [status, refusal, payment, pending_transaction] = result.rows.front();
   if (refusal) return make_refusal_response(*refusal, pruned_hint);
-  if (!status.receipt_index) return make_single_response(202, status, std::nullopt);
-  const Receipt receipt{status.transaction.value_or(submitted), result.proofs.front()};
-  if (status.state == TransactionState::final) return make_single_response(200, status, receipt);
-  const Error error{"nonce_conflict",
-                    fmt::format("nonce {} of sender {} was consumed by the different transaction {}", submitted.nonce,
-                                submitted.sender, format_hex(receipt.proof.records.front().transaction_hash))};
-  return add_problem_member(make_problem_response(409, error, false), "receipt", to_json(receipt));
+  json::object body = make_single_object(result, &submitted);
+  if (!status.receipt_index) return make_json_response(202, body);
+  if (status.state == TransactionState::final) return make_json_response(200, body);
+  TransactionKey key = get_transaction_key(submitted);
+  if (payment) key.payment = PaymentAttempt{payment->id, payment->attempt.value()};
+  const Error error{payment ? ErrorCode("idempotency_conflict") : ErrorCode("nonce_conflict"),
+                    fmt::format("{} was consumed by the different transaction {}", format_transaction_key(key),
+                                format_hex(hash_transaction(status.transaction.value_or(submitted))))};
+  for (const char* name : {"resubmit", "height", "finalized_height"}) body.erase(name);
+  return add_problem_members(make_problem_response(409, error, false), body);
 }
 
 HttpResponse make_batch_response(BatchResult result) {
@@ -261,16 +315,41 @@ HttpResponse make_status_response(const StatusRequest& request, const LookupAnsw
   BulkLookupAnswer bulk{.finalized_height = answer.finalized_height};
   if (answer.receipt) bulk.receipts.push_back({answer.receipt->proof, {answer.receipt->transaction}});
   if (answer.pending) bulk.pending_transactions.push_back(*answer.pending);
-  return make_single_response(200, classify_transactions({&request, 1}, bulk).front(), answer.receipt);
+  BatchResult result = make_statuses_result({&request, 1}, bulk);
+  if (answer.pending) result.rows.front().pending_transaction = answer.pending->transaction;
+  return make_json_response(200, make_single_object(result));
 }
 
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer) {
+  return make_lookup_response(make_statuses_result(requests, answer));
+}
+
+HttpResponse make_payment_response(const std::optional<std::string>& key, const BatchResult& result) {
+  json::object body = make_single_object(result);
+  if (key) body["key"] = *key;
+  return make_json_response(200, body);
+}
+
+HttpResponse make_lookup_response(const BatchResult& result) {
   JsonFragments output;
-  append_batch_object(make_statuses_result(requests, answer), output);
+  append_batch_object(result, output);
   return output.make_response();
 }
 
-HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer) {
+HttpResponse make_cursor_error_response(const CursorError& error) {
+  if (error.cause.code != "parameter_invalid")
+    return make_query_error_response({error.cause.code, error.cause.message, true});
+  HttpResponse problem = make_problem_response(400, error.cause, false);
+  if (!error.last_common_height) return problem;
+  return add_problem_members(std::move(problem), {{"last_common_height", *error.last_common_height}});
+}
+
+HttpResponse make_headers_response(const FinalityProof& finality) {
+  return make_json_response(200, to_json(finality).as_object());
+}
+
+HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer,
+                                     const std::optional<std::string>& next_cursor) {
   json::object body{{"account_id", account_id},
                     {"currency", std::string(answer.currency.begin(), answer.currency.end())},
                     {"from_height", answer.first_height},
@@ -282,25 +361,26 @@ HttpResponse make_statement_response(AccountId account_id, const StatementAnswer
   if (const auto& range = answer.covering_range) {
     body["covering_range"] = json::object{{"from_height", range->first_height}, {"to_height", range->last_height}};
   }
-  if (answer.next_cursor) body["next_cursor"] = format_cursor(*answer.next_cursor);
+  if (next_cursor) body["next_cursor"] = *next_cursor;
   return make_json_response(200, body);
 }
 
-HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes) {
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes,
+                                    uint64_t generation) {
+  const StreamCursor resume_cursor = make_resume_cursor(answer.next_position, hash_prefixes, generation);
   json::object body{{"outcomes", make_array(answer.entries, make_entry_object)},
-                    {"next_cursor", format_cursor(answer.next_position)},
+                    {"next_cursor", format_stream_cursor(shorten_cursor(resume_cursor))},
+                    {"resume_cursor", format_stream_cursor(resume_cursor)},
+                    {"generation", std::to_string(generation)},
                     {"finalized_height", answer.finalized_height}};
   json::array& blocks = body["blocks"].emplace_array();
   for (const auto& [height, prefix] : hash_prefixes)
     blocks.push_back(json::object{{"height", height}, {"hash_prefix", prefix}});
-  body["resume_cursor"] = format_cursor(answer.next_position);
-  if (const auto last = hash_prefixes.find(get_cursor_height(answer.next_position)); last != hash_prefixes.end())
-    body["resume_cursor"].as_string().append("-").append(last->second);
   if (answer.receipts.empty()) return make_json_response(200, body);
   std::vector<StatusRequest> requests;
   requests.reserve(answer.entries.size());
   for (const OutcomeEntry& entry : answer.entries)
-    requests.push_back({.key = {entry.record.sender, entry.record.first_nonce}});
+    requests.push_back({.key = {entry.record.sender, entry.record.first_nonce, entry.payment}});
   JsonFragments output;
   output.begin_object(body);
   output.append_view(R"(,"receipts":)");

@@ -2,8 +2,8 @@
 
 // The HTTP form of the client protocol's responses; docs/openapi.yaml has the schemas.
 
+#include "http_api/batch_result.hpp"
 #include "http_api/stream_cursor.hpp"
-#include "http_api/submitted_rows.hpp"
 #include "net/http.hpp"
 
 namespace proofledger {
@@ -24,11 +24,19 @@ HttpResponse make_batch_response(BatchResult result);
 HttpResponse make_status_response(const StatusRequest& request, const LookupAnswer& answer);
 HttpResponse make_statuses_response(std::span<const StatusRequest> requests, const BulkLookupAnswer& answer);
 
-HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer);
-HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes);
+/// `result` has one row. The response repeats `key`, if the request has one.
+HttpResponse make_payment_response(const std::optional<std::string>& key, const BatchResult& result);
+HttpResponse make_lookup_response(const BatchResult& result);
+
+HttpResponse make_cursor_error_response(const CursorError& error);
+HttpResponse make_statement_response(AccountId account_id, const StatementAnswer& answer,
+                                     const std::optional<std::string>& next_cursor);
+HttpResponse make_outcomes_response(const OutcomesAnswer& answer, const HashPrefixes& hash_prefixes,
+                                    uint64_t generation);
+HttpResponse make_headers_response(const FinalityProof& finality);
 HttpResponse make_block_outcomes_response(Height height, const OutcomesAnswer& answer);
-/// `executed` has the one account that `finalized` proves.
 HttpResponse make_registry_response(const RegistryAnswer& answer);
+/// `executed` has the one account that `finalized` proves.
 HttpResponse make_account_response(const AccountProofAnswer& finalized, const AccountsAnswer& executed);
 
 }  // namespace proofledger

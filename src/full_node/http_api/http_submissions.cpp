@@ -5,6 +5,8 @@
 #include "api/batch_json.hpp"
 #include "api/json.hpp"
 #include "http_api/http_responses.hpp"
+#include "http_api/last_attempts.hpp"
+#include "http_api/submitted_rows.hpp"
 
 namespace proofledger {
 namespace {
@@ -31,11 +33,14 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
 
   void start() {
     const auto on_response = [self = shared_from_this()](const ClientResponse& response) {
+      if (self->is_reconciled_) return;
       self->add_response(response);
       if (self->is_due_ || self->rows_.is_complete(self->options_.waits_for_finality)) self->finish_after_receipts();
     };
     // Rows may have been executed, so each gets a result even if its receipt exceeds the memory limits.
     exchange_.open_session(on_response, [self = shared_from_this()] {
+      if (self->last_attempts_) return self->respond_with_last_attempts();
+      if (self->is_reconciled_) return;
       self->refuse_unsent_rows();
       self->finish();
     });
@@ -70,7 +75,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   }
 
   void send_rows() {
-    if (is_due_) return;
+    if (is_due_ || is_reconciled_) return;
     const auto transactions = rows_.get_transactions();
     // A single transaction gets its refusal at once, and so does a batch at a producer that is catching up.
     const bool waits_for_capacity = options_.is_batch && exchange_.get_service().get_heights().is_ready;
@@ -89,7 +94,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   SubmittedRows::NonceStateLookup make_state_lookup() const {
     return [nonces = NonceStateReader(exchange_.get_service().get_executor()),
             &grant = exchange_.get_grant()](const TransactionKey& key) {
-      // The row of a sender outside the token's scope awaits its refusal, and must not reveal whether its nonce is
+      // The row of a sender outside the token's scope awaits its refusal, and must not reveal whether its key is
       // used.
       return grant.can_submit_for(key.sender) ? nonces.get_state(key) : NonceState::finalized;
     };
@@ -102,6 +107,7 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
 
   // A receipt arrives some time after its block is final. Meanwhile, its row is neither pending nor unknown.
   void finish_after_receipts() {
+    if (is_reconciled_) return;
     if (!std::exchange(is_due_, true)) {
       refuse_unsent_rows();
       exchange_.schedule(receipt_timeout, [this] { finish(); });
@@ -110,12 +116,32 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   }
 
   void finish() {
+    if (std::exchange(is_reconciled_, true)) return;
     const Height height = exchange_.get_service().get_executor().get_finalized_height();
     rows_.reconcile_rows(make_state_lookup(), height);
     // During the load of a snapshot, the executor has its height but no accounts.
     if (!exchange_.get_service().get_heights().is_ready) rows_.refuse_rows(0, RefusalReason::not_ready);
-    exchange_.finish([self = shared_from_this(), height, hint = exchange_.get_service().get_pruned_hint()] {
-      BatchResult result = self->rows_.take_result(height);
+    const auto self = shared_from_this();
+    if (!rows_.has_attempts()) return respond([self, height] { return self->rows_.take_result(height); });
+    exchange_.run_on_worker(
+        [self, height] {
+          return std::make_shared<LastAttemptLookup>(self->rows_.get_transactions(), self->rows_.take_result(height));
+        },
+        [self](std::shared_ptr<LastAttemptLookup> lookup) {
+          self->last_attempts_ = std::move(lookup);
+          self->last_attempts_->get_lookup().send_queries(self->exchange_,
+                                                          [self] { self->respond_with_last_attempts(); });
+        });
+  }
+
+  void respond_with_last_attempts() {
+    respond([lookup = last_attempts_] { return lookup->take_result(); });
+  }
+
+  void respond(std::function<BatchResult()> take_result) {
+    exchange_.finish([self = shared_from_this(), take_result = std::move(take_result),
+                      hint = exchange_.get_service().get_pruned_hint()] {
+      BatchResult result = take_result();
       return self->options_.is_batch ? make_batch_response(std::move(result))
                                      : make_submission_response(self->rows_.get_transactions().front(), result, hint);
     });
@@ -133,6 +159,9 @@ class HttpSubmission : public std::enable_shared_from_this<HttpSubmission> {
   bool is_poll_scheduled_ = false;
   /// All rows have an answer, or the timeout has passed.
   bool is_due_ = false;
+  /// The rows take no more notices, and a worker may be reading them.
+  bool is_reconciled_ = false;
+  std::shared_ptr<LastAttemptLookup> last_attempts_;
 };
 
 Status start_submission(const HttpExchangePtr& exchange, HttpParameters& parameters, const std::string& body,

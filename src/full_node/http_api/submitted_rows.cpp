@@ -2,12 +2,11 @@
 
 #include <map>
 
+#include "api/consumed_keys.hpp"
 #include "base/overloaded.hpp"
 
 namespace proofledger {
 namespace {
-
-constexpr uint32_t retry_delay_ms = 100;
 
 bool is_settled(const RowResult& row) {
   return row.refusal || row.status.receipt_index;
@@ -22,6 +21,16 @@ SubmittedRows::SubmittedRows(std::vector<Transaction> transactions)
   std::ranges::sort(entries_, [this](const KeyEntry& left, const KeyEntry& right) {
     return std::tie(left.key, hashes_[left.row]) < std::tie(right.key, hashes_[right.row]);
   });
+  for (const auto& [key, row] : entries_) {
+    if (key.payment) attempt_rows_.push_back(row);
+  }
+  std::ranges::sort(attempt_rows_, {}, [this](uint32_t row) -> const Hash& { return hashes_[row]; });
+}
+
+const Transaction* SubmittedRows::find_row_with_attempt(const Hash& hash) const {
+  const auto row = std::ranges::lower_bound(attempt_rows_, hash, {},
+                                            [this](uint32_t index) -> const Hash& { return hashes_[index]; });
+  return row != attempt_rows_.end() && hashes_[*row] == hash ? &transactions_[*row] : nullptr;
 }
 
 std::span<const SubmittedRows::KeyEntry> SubmittedRows::find_rows(const TransactionKey& first,
@@ -68,7 +77,7 @@ void SubmittedRows::add_notice(const PendingNotice& notice) {
       TransactionStatus& status = rows_[entry.row].status;
       if (status.state == TransactionState::unknown) ++answered_count_;
       status = {.state = TransactionState::pending, .height = notice.height};
-      // The notice does not say which of several transactions with one nonce was executed.
+      // The notice does not say which of several transactions with one key was executed.
       if (hashes_[entries.front().row] == hashes_[entries.back().row]) status.outcome = outcome;
     }
   }
@@ -76,10 +85,25 @@ void SubmittedRows::add_notice(const PendingNotice& notice) {
 
 void SubmittedRows::add_notice(const ReceiptNotice& notice) {
   const size_t initial_settled_count = settled_count_;
+  // They are in the order of their records.
+  const std::vector<Hash> other_hashes =
+      has_attempts() ? hash_transactions(notice.other_transactions) : std::vector<Hash>();
+  size_t other_index = 0;
   for (uint32_t index = 0; index < notice.proof.records.size(); ++index) {
     const OutcomeRecord& record = notice.proof.records[index];
-    for (const KeyEntry& entry : find_rows({record.sender, record.first_nonce}, {record.sender, record.last_nonce})) {
-      if (settle_row(entry.row)) rows_[entry.row].status.receipt_index = {static_cast<uint32_t>(proofs_.size()), index};
+    const auto settle_range = [&](const TransactionKey& first, const TransactionKey& last) {
+      for (const KeyEntry& entry : find_rows(first, last)) {
+        if (settle_row(entry.row))
+          rows_[entry.row].status.receipt_index = {static_cast<uint32_t>(proofs_.size()), index};
+      }
+    };
+    const bool is_other = other_index < other_hashes.size() && other_hashes[other_index] == record.transaction_hash;
+    const Transaction* consumer =
+        is_other ? &notice.other_transactions[other_index++] : find_row_with_attempt(record.transaction_hash);
+    if (consumer != nullptr) {
+      visit_consumed_keys(*consumer, record.outcome, settle_range);
+    } else if (record.first_nonce != no_nonce) {
+      settle_range({record.sender, record.first_nonce}, {record.sender, record.last_nonce});
     }
   }
   if (settled_count_ == initial_settled_count) return;
@@ -88,7 +112,7 @@ void SubmittedRows::add_notice(const ReceiptNotice& notice) {
 }
 
 void SubmittedRows::refuse_row(uint32_t row, RefusalReason reason) {
-  if (settle_row(row)) rows_[row].refusal = {get_key(row), hashes_[row], reason, retry_delay_ms};
+  if (settle_row(row)) rows_[row] = make_refused_row(get_key(row), reason);
 }
 
 void SubmittedRows::refuse_rows(size_t first_row, RefusalReason reason) {
@@ -128,13 +152,20 @@ BatchResult SubmittedRows::take_result(Height finalized_height) {
   for (size_t row = 0; row < rows_.size(); ++row) {
     TransactionStatus& status = rows_[row].status;
     status.finalized_height = finalized_height;
+    const Transaction& submitted = transactions_[row];
+    if (submitted.payment && !rows_[row].refusal) {
+      rows_[row].payment = PaymentDetails{submitted.payment->id, submitted.payment->attempt};
+    }
     if (!status.receipt_index) continue;
     const OutcomeProof& proof = proofs_[status.receipt_index->proof_index];
     const OutcomeRecord& record = proof.records[status.receipt_index->record_index];
     if (record.transaction_hash != hashes_[row]) status.transaction = find_transaction(record.transaction_hash);
-    const Transaction& submitted = transactions_[row];
-    const StatusRequest request{.key = {submitted.sender, submitted.nonce}, .operation = submitted.operation};
-    const bool is_conflict = status.transaction && !is_requested_operation(request, *status.transaction);
+    const StatusRequest request{.key = get_transaction_key(submitted), .operation = submitted.operation};
+    const bool is_conflict =
+        status.transaction && (submitted.payment ? is_payment_conflict(request.operation, *status.transaction)
+                                                 : !is_requested_operation(request, *status.transaction));
+    if (auto& payment = rows_[row].payment)
+      payment->state = get_attempt_state(record.outcome, payment->attempt.value());
     status.state = is_conflict ? TransactionState::conflict : TransactionState::final;
     status.height = proof.finality.headers.front().height;
     status.outcome = is_conflict ? std::nullopt : std::optional(record.outcome);

@@ -1,22 +1,9 @@
 #pragma once
 
-#include "api/transaction_status.hpp"
+#include "http_api/batch_result.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
-
-/// What is known about one submitted transaction.
-struct RowResult {
-  /// Without a transaction if the submitted one consumed the nonce.
-  TransactionStatus status;
-  std::optional<Refusal> refusal;
-};
-
-struct BatchResult {
-  Height finalized_height = 0;
-  std::vector<RowResult> rows;
-  std::vector<OutcomeProof> proofs;
-};
 
 /// Matches the notices of a session with the rows that it submitted. Rows may repeat or contradict each other.
 class SubmittedRows {
@@ -25,6 +12,7 @@ class SubmittedRows {
   explicit SubmittedRows(std::vector<Transaction> transactions);
 
   std::span<const Transaction> get_transactions() const { return transactions_; }
+  bool has_attempts() const { return !attempt_rows_.empty(); }
   /// Returns true if every row is refused, final or, unless `requires_finality`, pending.
   bool is_complete(bool requires_finality) const {
     return (requires_finality ? settled_count_ : answered_count_) == rows_.size();
@@ -37,7 +25,7 @@ class SubmittedRows {
   void refuse_rows(size_t first_row, RefusalReason reason);
 
   using NonceStateLookup = std::function<NonceState(const TransactionKey&)>;
-  /// Returns true if a row has a final nonce, and neither a receipt nor a refusal yet.
+  /// Returns true if a row has a final key, and neither a receipt nor a refusal yet.
   bool awaits_receipt(const NonceStateLookup& get_state) const;
   /// Makes the rows true at `finalized_height`: refuses as not_ready those that await a receipt, and
   /// withdraws the pending outcomes of dropped blocks. No response may follow.
@@ -56,15 +44,19 @@ class SubmittedRows {
   void add_notice(const RefusalNotice& notice);
   void add_notice(const PendingNotice& notice);
   void add_notice(const ReceiptNotice& notice);
+  /// Returns null unless a row has an attempt and the transaction `hash`.
+  const Transaction* find_row_with_attempt(const Hash& hash) const;
   /// Counts the row as refused or final. Returns false if it was already.
   bool settle_row(uint32_t row);
   void refuse_row(uint32_t row, RefusalReason reason);
-  TransactionKey get_key(uint32_t row) const { return {transactions_[row].sender, transactions_[row].nonce}; }
+  TransactionKey get_key(uint32_t row) const { return get_transaction_key(transactions_[row]); }
 
   std::vector<Transaction> transactions_;
   std::vector<Hash> hashes_;
   /// By ascending key.
   std::vector<KeyEntry> entries_;
+  /// The rows that have an attempt, by ascending hash. A record does not name its attempts.
+  std::vector<uint32_t> attempt_rows_;
   std::vector<RowResult> rows_;
   std::vector<OutcomeProof> proofs_;
   std::vector<Transaction> other_transactions_;

@@ -24,7 +24,8 @@ Status check_request_limit(std::string_view unit, size_t count, size_t count_max
 class ClientServiceImplementation final : public ClientService {
  public:
   explicit ClientServiceImplementation(const Dependencies& dependencies)
-      : outcome_index_(dependencies.outcome_index),
+      : chain_id_(dependencies.chain.chain_id),
+        outcome_index_(dependencies.outcome_index),
         host_(dependencies.host),
         activity_(dependencies),
         sessions_(dependencies.runtime),
@@ -63,6 +64,7 @@ class ClientServiceImplementation final : public ClientService {
   }
 
   const HeaderStore& get_header_store() const override { return reader_.get_stores().header_store; }
+  const Hash& get_chain_id() const override { return chain_id_; }
   std::string get_pruned_hint() const override { return reader_.get_stores().header_store.get_pruned_hint(); }
 
   const Executor& get_executor() const override { return host_.get_executor(); }
@@ -113,9 +115,10 @@ class ClientServiceImplementation final : public ClientService {
   void on_block_finalized(const CommittedBlockPtr& block) override {
     index_writer_.add_block(block);
     lookup_.retain_pending_blocks(block->header.height + 1, height_max);
-    admission_.refuse_skipped_submissions(delivery_.handle_final_block(block));
-    activity_.add_final_block(block->header);
+    const std::vector<SkippedSubmission> skipped = delivery_.handle_final_block(block);
     admission_.handle_final_block(*block);
+    admission_.refuse_skipped_submissions(skipped);
+    activity_.add_final_block(block->header);
   }
 
   void index_old_block(const CommittedBlockPtr& block) override { index_writer_.add_block(block); }
@@ -140,6 +143,7 @@ class ClientServiceImplementation final : public ClientService {
   }
 
  private:
+  const Hash chain_id_;
   const OutcomeIndex& outcome_index_;
   const IngressHost& host_;
   ChainActivity activity_;

@@ -82,6 +82,9 @@ class ProducerNode final : public Producer, private ConsensusHost, private Ingre
   const Executor& get_executor() const override { return pipeline_.get_executor(); }
   void finish_running_block() override;
   void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) override;
+  void prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) override {
+    pipeline_.prove_finalized_ids(account_id, std::move(ids), std::move(on_done));
+  }
   void request_repair(const BlockKey& key) override { recovery_.check_block(key.height); }
   bool removes_needed_copies(const MembershipDelta& delta) const override {
     if (!check_quorum_continuity(holder_.chain->membership, delta)) return true;

@@ -296,7 +296,7 @@ Status add_receipts(HistoryReader& reader, OutcomesAnswer& answer) {
   while (true) {
     BulkLookupInput input{.finalized_height = answer.finalized_height};
     for (const OutcomeEntry& entry : answer.entries)
-      input.final_keys.push_back({entry.record.sender, entry.record.first_nonce});
+      input.final_keys.push_back({entry.record.sender, entry.record.first_nonce, entry.payment});
     Result<BulkLookupAnswer> lookup = answer_bulk_lookup(reader, std::move(input));
     if (lookup || lookup.error().code != "answer_too_large" || answer.entries.size() == 1) {
       return lookup.map([&](BulkLookupAnswer& found) { answer.receipts = std::move(found.receipts); });

@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include "api/consumed_keys.hpp"
+#include "api/payment_status.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -19,14 +22,66 @@ std::map<TransactionKey, PendingTransaction> find_pending_transactions(std::vect
       const auto* outcome = std::get_if<Outcome>(&executed.results.results[index]);
       if (outcome == nullptr) continue;
       const Transaction& transaction = executed.block->transactions[index];
-      const TransactionKey last_key{transaction.sender, get_last_nonce(transaction)};
-      for (auto key = std::ranges::lower_bound(keys, TransactionKey{transaction.sender, transaction.nonce});
-           key != keys.end() && *key <= last_key; ++key) {
-        found[*key] = {executed.block->descriptor.height, transaction, *outcome};
-      }
+      visit_consumed_keys(transaction, *outcome, [&](const TransactionKey& first_key, const TransactionKey& last_key) {
+        for (auto key = std::ranges::lower_bound(keys, first_key); key != keys.end() && *key <= last_key; ++key) {
+          found[*key] = {executed.block->descriptor.height, transaction, *outcome};
+        }
+      });
     }
   }
   return found;
+}
+
+/// Sorts nonces. Attempts keep their order, which tends to be that of their execution.
+std::pair<AccountId, Nonce> get_read_order(const TransactionKey& key) {
+  return {key.sender, key.nonce};
+}
+
+/// Outcomes to prove, by height.
+class OutcomeSelection {
+ public:
+  void add_outcome(const LoadedOutcome& outcome) {
+    BlockSelection& selection = blocks_[outcome.block->get_header().height];
+    selection.block = outcome.block;
+    selection.indexes.insert(outcome.index);
+  }
+
+  /// Calls `on_receipts` for each block, until it fails.
+  Status create_receipts(const HistoryReader& history, const std::function<Status(BlockReceipts)>& on_receipts) const {
+    for (const auto& [height, selection] : blocks_) {
+      const auto finality = history.read_finality_proof(height);
+      PROOFLEDGER_RETURN_IF_ERROR(finality);
+      const auto& [block, indexes] = selection;
+      BlockReceipts receipts{.proof = create_outcome_proof(*block, *finality, {indexes.begin(), indexes.end()})};
+      receipts.transactions.reserve(indexes.size());
+      for (const uint32_t index : indexes) receipts.transactions.push_back(block->get_transaction(index));
+      PROOFLEDGER_RETURN_IF_ERROR(on_receipts(std::move(receipts)));
+    }
+    return {};
+  }
+
+ private:
+  struct BlockSelection {
+    const StoredOutcomes* block = nullptr;
+    std::set<uint32_t> indexes;
+  };
+
+  std::map<Height, BlockSelection> blocks_;
+};
+
+/// An import may name any transaction, so one that the wallet did not sign is treated like one that does not exist.
+Status select_original(HistoryReader& history, const TransactionKey& key, const Transaction& consumer,
+                       Height finalized_height, OutcomeSelection& originals) {
+  const ImportedId* imported = key.payment ? find_imported_id(consumer, key.payment->id) : nullptr;
+  if (imported == nullptr || !imported->original) return {};
+  const auto outcome =
+      history.search_outcome({imported->original->sender, imported->original->nonce}, finalized_height);
+  PROOFLEDGER_RETURN_IF_ERROR(outcome);
+  const std::optional<LoadedOutcome>& original = *outcome;
+  if (!original || !is_signer(original->get_transaction(), key.sender))
+    return history.check_heights(1, finalized_height);
+  originals.add_outcome(*original);
+  return {};
 }
 
 class LookupJob {
@@ -35,7 +90,7 @@ class LookupJob {
       : reader_(reader), history_(history), may_defer_(may_defer) {}
 
   LookupJobResult answer_requests(std::vector<LookupRequest> requests, const PendingBlocks& pending_blocks) && {
-    std::ranges::sort(requests, {}, &LookupRequest::key);
+    std::ranges::stable_sort(requests, {}, [](const LookupRequest& request) { return get_read_order(request.key); });
     std::vector<TransactionKey> pending_keys;
     for (const LookupRequest& request : requests) {
       if (request.is_pending) pending_keys.push_back(request.key);
@@ -59,7 +114,7 @@ class LookupJob {
   };
 
   void find_final_outcome(const LookupRequest& request) {
-    const auto outcome = history_.find_outcome(request.key.sender, request.key.nonce, request.finalized_height);
+    const auto outcome = history_.find_outcome(request.key, request.finalized_height);
     if (outcome) {
       matches_by_height_[outcome->block->get_header().height].push_back({&request, *outcome});
     } else if (may_defer_ && (request.is_pending || outcome.error().code == "index_lagging")) {
@@ -132,19 +187,17 @@ LookupJobResult answer_lookups(const FinalBlockReader& reader, HistoryReader& hi
 }
 
 Result<BulkLookupAnswer> answer_bulk_lookup(HistoryReader& history, BulkLookupInput input) {
-  struct BlockSelection {
-    const StoredOutcomes* block = nullptr;
-    std::set<uint32_t> indexes;
-  };
-  std::map<Height, BlockSelection> selections;
-  std::ranges::sort(input.final_keys);
-  for (const auto& [sender, nonce, payment] : input.final_keys) {
-    const auto outcome = history.find_outcome(sender, nonce, input.finalized_height);
-    if (!outcome && history.has_pending_reads()) continue;
-    PROOFLEDGER_RETURN_IF_ERROR(outcome);
-    BlockSelection& selection = selections[outcome->block->get_header().height];
-    selection.block = outcome->block;
-    selection.indexes.insert(outcome->index);
+  OutcomeSelection consumers;
+  // Apart, so that the look-up of one id has one record in each proof.
+  OutcomeSelection originals;
+  std::ranges::stable_sort(input.final_keys, {}, get_read_order);
+  for (const TransactionKey& key : input.final_keys) {
+    const Status status = history.find_outcome(key, input.finalized_height).and_then([&](const LoadedOutcome& outcome) {
+      consumers.add_outcome(outcome);
+      if (!input.includes_originals) return Status();
+      return select_original(history, key, outcome.get_transaction(), input.finalized_height, originals);
+    });
+    if (!history.has_pending_reads()) PROOFLEDGER_RETURN_IF_ERROR(status);
   }
 
   BulkLookupAnswer answer{.finalized_height = input.finalized_height};
@@ -154,15 +207,11 @@ Result<BulkLookupAnswer> answer_bulk_lookup(HistoryReader& history, BulkLookupIn
     if (answer_size <= answer_size_max) return {};
     return make_error("answer_too_large", "the answer exceeds {} bytes; query fewer keys", answer_size_max);
   };
-  for (const auto& [height, selection] : selections) {
-    const auto finality = history.read_finality_proof(height);
-    PROOFLEDGER_RETURN_IF_ERROR(finality);
-    const auto& [block, indexes] = selection;
-    BlockReceipts receipts{.proof = create_outcome_proof(*block, *finality, {indexes.begin(), indexes.end()})};
-    for (const uint32_t index : indexes) receipts.transactions.push_back(block->get_transaction(index));
-    PROOFLEDGER_RETURN_IF_ERROR(add_size(receipts));
-    answer.receipts.push_back(std::move(receipts));
-  }
+  const auto add_receipts = [&](BlockReceipts receipts) {
+    return add_size(answer.receipts.emplace_back(std::move(receipts)));
+  };
+  PROOFLEDGER_RETURN_IF_ERROR(consumers.create_receipts(history, add_receipts));
+  PROOFLEDGER_RETURN_IF_ERROR(originals.create_receipts(history, add_receipts));
   for (auto& [key, pending] : find_pending_transactions(std::move(input.pending_keys), input.pending_blocks)) {
     PROOFLEDGER_RETURN_IF_ERROR(add_size(pending));
     answer.pending_transactions.push_back(std::move(pending));

@@ -16,7 +16,7 @@ struct LookupRequest {
   std::variant<Hash, uint64_t> origin;
   /// The finalized height when the request was made.
   Height finalized_height = 0;
-  /// The nonce was used above finalized_height. Only for a query.
+  /// The key was used above finalized_height. Only for a query.
   bool is_pending = false;
 };
 
@@ -31,12 +31,14 @@ LookupJobResult answer_lookups(const FinalBlockReader& reader, HistoryReader& hi
                                std::vector<LookupRequest> requests, const PendingBlocks& pending_blocks,
                                bool may_defer);
 
-/// The used nonces of a BulkLookupQuery, and the state in which they were classified.
+/// The used keys of a query, and the state in which they were classified.
 struct BulkLookupInput {
   Height finalized_height = 0;
   std::vector<TransactionKey> final_keys;
   std::vector<TransactionKey> pending_keys;
   PendingBlocks pending_blocks;
+  /// Also adds the originals that the imports of final_keys name, where the importing wallet is a signer.
+  bool includes_originals = false;
 };
 
 /// Fails like HistoryReader, or with "answer_too_large".

@@ -1,6 +1,7 @@
 #include "queries/query_server.hpp"
 
 #include "ledger/nonce_growth.hpp"
+#include "queries/posting_currencies.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
@@ -38,6 +39,15 @@ QueryError make_genesis_height_error() {
   return {"invalid_query", "height is 0, expected at least 1: the genesis has no data and no certificate"};
 }
 
+QueryError make_no_certificate_error() {
+  return make_retryable_error("not_ready", "the finalized height is 0, which has no certificate");
+}
+
+QueryError make_key_count_error(std::string_view field_name, size_t count) {
+  return {"invalid_query",
+          fmt::format("{} has {} entries, expected at most {}", field_name, count, lookup_key_count_max)};
+}
+
 QueryError make_unconfirmed_error(const Executor& executor) {
   return make_retryable_error("not_ready", "too few holders confirm that finalized height {} is current",
                               executor.get_finalized_height());
@@ -49,7 +59,8 @@ bool has_permanent_answer(const Executor& executor, const Query& query) {
     return NonceStateReader(executor).get_state(lookup->key) == NonceState::finalized;
   }
   if (const auto* outcomes = std::get_if<OutcomesQuery>(&query)) return outcomes->last_height.has_value();
-  return std::holds_alternative<HeadersQuery>(query) || std::holds_alternative<BlockQuery>(query);
+  return std::holds_alternative<HeadersQuery>(query) || std::holds_alternative<HeaderRangeQuery>(query) ||
+         std::holds_alternative<BlockQuery>(query);
 }
 
 }  // namespace
@@ -73,9 +84,11 @@ QueryServer::QueryServer(const ClientService::Dependencies& dependencies, Client
 void QueryServer::answer_query(NodeId client, QueryRequest request) {
   ++query_count_;
   const Ticket ticket{client, request.request_id};
-  const IngressHost& host = dependencies_.host;
+  IngressHost& host = dependencies_.host;
   const Executor& executor = host.get_executor();
-  if (std::holds_alternative<StatusQuery>(request.query)) {
+  const auto* report = std::get_if<ConflictReport>(&request.query);
+  if (report != nullptr) host.report_conflict(report->finality);
+  if (report != nullptr || std::holds_alternative<StatusQuery>(request.query)) {
     return send_answer(ticket,
                        StatusAnswer{host.is_ready(), executor.get_executed_height(), executor.get_finalized_height()});
   }
@@ -138,15 +151,52 @@ void QueryServer::read_history(const Ticket& ticket, Read read) {
   });
 }
 
+template <typename Read>
+void QueryServer::read_page(const Ticket& ticket, bool includes_currencies, Read read) {
+  if (!includes_currencies) return read_history(ticket, std::move(read));
+  lookup_.wait_for_index([this, ticket, read = std::move(read)] {
+    reader_.run_read_job(job_queue_, read, [this, ticket](auto page) {
+      if (!page) return finish_query(ticket, reader_.make_query_error(page.error()));
+      // During the load of a snapshot, the executor has no accounts.
+      if (auto error = find_obstacle(ticket.client)) return finish_query(ticket, std::move(*error));
+      add_currencies(dependencies_.host.get_executor(), *page);
+      finish_query(ticket, std::move(*page));
+    });
+  });
+}
+
 void QueryServer::look_up_keys(const Ticket& ticket, const BulkLookupQuery& query) {
   if (query.keys.size() > lookup_key_count_max) {
-    const auto message =
-        fmt::format("keys has {} entries, expected at most {}", query.keys.size(), lookup_key_count_max);
-    return finish_query(ticket, QueryError{"invalid_query", message});
+    return finish_query(ticket, make_key_count_error("keys", query.keys.size()));
   }
   read_history(ticket, [input = lookup_.prepare_bulk_lookup(query.keys)](HistoryReader& history) {
     return answer_bulk_lookup(history, input);
   });
+}
+
+void QueryServer::look_up_payments(const Ticket& ticket, const PaymentsQuery& query) {
+  if (query.ids.size() > lookup_key_count_max)
+    return finish_query(ticket, make_key_count_error("ids", query.ids.size()));
+  const Executor& executor = dependencies_.host.get_executor();
+  const Height height = executor.get_finalized_height();
+  if (!executor.find_finalized_key(query.account_id)) {
+    return finish_query(ticket, make_unknown_account_error(query.account_id, height));
+  }
+  PaymentsLookupInput input = lookup_.prepare_payments_lookup(query);
+  auto read_receipts = [this, ticket, height, keys = std::move(input.transactions)](std::optional<IdProof> proof) {
+    read_history(ticket, [height, keys, proof = std::move(proof)](HistoryReader& history) -> Result<PaymentsAnswer> {
+      auto transactions = answer_bulk_lookup(history, keys);
+      PROOFLEDGER_RETURN_IF_ERROR(transactions);
+      if (!proof) return PaymentsAnswer{std::move(*transactions)};
+      return history.read_finality_proof(height).map([&](const FinalityProof& finality) {
+        return PaymentsAnswer{std::move(*transactions), IdProofAnswer{*proof, finality}};
+      });
+    });
+  };
+  if (input.proven_ids.empty()) return read_receipts(std::nullopt);
+  if (height == 0) return finish_query(ticket, make_no_certificate_error());
+  if (auto error = check_proof_privacy(ticket.client, query.account_id)) return finish_query(ticket, std::move(*error));
+  dependencies_.host.prove_ids(query.account_id, std::move(input.proven_ids), std::move(read_receipts));
 }
 
 TimeSource QueryServer::get_time_source() const {
@@ -158,9 +208,10 @@ void QueryServer::start_statement(const Ticket& ticket, const StatementQuery& qu
   const Height height = executor.get_finalized_height();
   const auto account = executor.find_finalized_account(query.account_id);
   if (!account) return finish_query(ticket, make_unknown_account_error(query.account_id, height));
-  read_history(ticket, [time_source = get_time_source(), query, height, account = *account](HistoryReader& history) {
-    return read_statement(history, time_source, query, height, account);
-  });
+  read_page(ticket, query.includes_currencies,
+            [time_source = get_time_source(), query, height, account = *account](HistoryReader& history) {
+              return read_statement(history, time_source, query, height, account);
+            });
 }
 
 void QueryServer::start_metered_query(NodeId client, const QueryRequest& request) {
@@ -188,15 +239,20 @@ void QueryServer::start_query(NodeId client, const QueryRequest& request) {
     prove_registry(ticket);
   } else if (const auto* lookup = std::get_if<BulkLookupQuery>(&request.query)) {
     look_up_keys(ticket, *lookup);
+  } else if (const auto* payments = std::get_if<PaymentsQuery>(&request.query)) {
+    look_up_payments(ticket, *payments);
   } else if (const auto* statement = std::get_if<StatementQuery>(&request.query)) {
     start_statement(ticket, *statement);
   } else if (const auto* outcomes = std::get_if<OutcomesQuery>(&request.query)) {
-    read_history(ticket, [time_source = get_time_source(), query = *outcomes,
-                          height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
-      return read_outcomes(history, time_source, query, height);
-    });
+    read_page(ticket, outcomes->includes_currencies,
+              [time_source = get_time_source(), query = *outcomes,
+               height = dependencies_.host.get_executor().get_finalized_height()](HistoryReader& history) {
+                return read_outcomes(history, time_source, query, height);
+              });
   } else if (const auto* headers = std::get_if<HeadersQuery>(&request.query)) {
     finish_query(ticket, [this, height = headers->first_height](HistoryReader&) { return read_headers(height); });
+  } else if (const auto* range = std::get_if<HeaderRangeQuery>(&request.query)) {
+    finish_query(ticket, [this, query = *range](HistoryReader&) { return read_header_range(query); });
   } else {
     finish_query(ticket, [this, height = std::get<BlockQuery>(request.query).height](HistoryReader& history) {
       return read_block(history, height);
@@ -278,10 +334,7 @@ void QueryServer::prove_registry(const Ticket& ticket) {
 void QueryServer::send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
                                    const std::function<Answer(AccountProofAnswer)>& make_answer) {
   const Height height = dependencies_.host.get_executor().get_finalized_height();
-  if (height == 0) {
-    return finish_query(ticket,
-                        make_retryable_error("not_ready", "the finalized height is 0, which has no certificate"));
-  }
+  if (height == 0) return finish_query(ticket, make_no_certificate_error());
   dependencies_.host.prove_account(
       query.account_id, query.first_nonce, [this, ticket, height, make_answer](AccountProof proof) {
         finish_query(ticket, [this, height, make_answer, proof = std::move(proof)](HistoryReader&) mutable -> Answer {
@@ -299,6 +352,26 @@ Answer QueryServer::read_headers(Height first_height) const {
   auto finality = dependencies_.header_store.read_finality_proof(first_height, header_count_target);
   if (!finality) return make_read_error(first_height, finality.error());
   return std::move(*finality);
+}
+
+Answer QueryServer::read_header_range(const HeaderRangeQuery& query) const {
+  if (query.first_height == 0) return make_genesis_height_error();
+  if (query.first_height > query.last_height) {
+    return QueryError{"invalid_query", fmt::format("the range begins at height {}, after its end {}",
+                                                   query.first_height, query.last_height)};
+  }
+  const Height finalized_height = dependencies_.header_store.get_last_header().height;
+  if (query.last_height > finalized_height) return make_not_final_error(query.last_height, finalized_height);
+  const Height last_height = std::min(query.last_height, query.first_height + header_range_size_max - 1);
+  FinalityProof finality;
+  for (Height height = query.first_height; height <= last_height; height = finality.headers.back().height + 1) {
+    auto part = dependencies_.header_store.read_finality_proof(height, last_height - height + 1);
+    if (!part) return make_read_error(height, part.error());
+    if (!finality.headers.empty() && part->headers.front().epoch != finality.headers.back().epoch) break;
+    finality.headers.insert(finality.headers.end(), part->headers.begin(), part->headers.end());
+    finality.certificate = std::move(part->certificate);
+  }
+  return finality;
 }
 
 Answer QueryServer::read_block(const HistoryReader& history, Height height) const {

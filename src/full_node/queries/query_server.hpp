@@ -38,12 +38,17 @@ class QueryServer {
   void send_state_proof(const Ticket& ticket, const AccountProofQuery& query,
                         const std::function<Answer(AccountProofAnswer)>& make_answer);
   void look_up_keys(const Ticket& ticket, const BulkLookupQuery& query);
+  void look_up_payments(const Ticket& ticket, const PaymentsQuery& query);
   void start_statement(const Ticket& ticket, const StatementQuery& query);
   TimeSource get_time_source() const;
   /// Runs `read`, which takes a HistoryReader and returns a Result, once the index has the blocks finalized so far.
   template <typename Read>
   void read_history(const Ticket& ticket, Read read);
+  /// The same for a page. With `includes_currencies`, its entries get them on the protocol thread.
+  template <typename Read>
+  void read_page(const Ticket& ticket, bool includes_currencies, Read read);
   Answer read_headers(Height first_height) const;
+  Answer read_header_range(const HeaderRangeQuery& query) const;
   Answer read_block(const HistoryReader& history, Height height) const;
 
   /// Runs `read_answer` on a reader thread, sends the result and starts the next query.

@@ -1,5 +1,6 @@
 #include "queries/receipt_lookup.hpp"
 
+#include "api/consumed_keys.hpp"
 #include "sessions/nonce_state.hpp"
 
 namespace proofledger {
@@ -56,6 +57,31 @@ BulkLookupInput ReceiptLookup::prepare_bulk_lookup(std::span<const TransactionKe
     if (state == NonceState::pending) input.pending_keys.push_back(key);
   }
   if (!input.pending_keys.empty()) input.pending_blocks = pending_blocks_;
+  return input;
+}
+
+PaymentsLookupInput ReceiptLookup::prepare_payments_lookup(const PaymentsQuery& query) const {
+  const Executor& executor = dependencies_.host.get_executor();
+  const auto pause = executor.pause_execution();
+  const AccountId account_id = query.account_id;
+  PaymentsLookupInput input{{.finalized_height = executor.get_finalized_height(), .includes_originals = true}};
+  BulkLookupInput& transactions = input.transactions;
+  for (const PaymentId& id : query.ids) {
+    const IdStatus status = executor.find_finalized_id_status(account_id, id);
+    const bool is_failed = status.state == AttemptState::failed;
+    if (status.state != AttemptState::unused) {
+      transactions.final_keys.push_back(make_attempt_key(account_id, {id, status.attempt}));
+    }
+    const PaymentAttempt open_attempt{id, static_cast<uint16_t>(is_failed ? status.attempt + 1 : 0)};
+    if ((is_failed || status.state == AttemptState::unused) &&
+        executor.get_attempt_use(account_id, open_attempt) == NonceState::pending) {
+      transactions.pending_keys.push_back(make_attempt_key(account_id, open_attempt));
+    }
+    if (query.proof_scope == ProofScope::all_ids || (query.proof_scope == ProofScope::failed_ids && is_failed)) {
+      input.proven_ids.push_back(id);
+    }
+  }
+  if (!transactions.pending_keys.empty()) transactions.pending_blocks = pending_blocks_;
   return input;
 }
 

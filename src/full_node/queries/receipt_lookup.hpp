@@ -7,20 +7,28 @@
 
 namespace proofledger {
 
-/// Finds the outcomes of used nonces: final ones through the index, pending ones in the pending blocks.
+struct PaymentsLookupInput {
+  BulkLookupInput transactions;
+  /// The ids in the query's proof_scope.
+  std::vector<PaymentId> proven_ids;
+};
+
+/// Finds the outcomes of used nonces and attempts: final ones through the index, pending ones in the pending blocks.
 ///
-/// The executor, not the index, decides whether a nonce is used. A final nonce that the index lacks is therefore
+/// The executor, not the index, decides whether a key is used. A final key that the index lacks is therefore
 /// reported as an error to retry, never as unknown.
 class ReceiptLookup {
  public:
   ReceiptLookup(const ClientService::Dependencies& dependencies, ClientSessions& sessions, FinalBlockReader& reader,
                 IndexWriter& index_writer);
 
-  /// Answers with a receipt notice or a retryable refusal. The transaction's nonce must be final.
+  /// Answers with a receipt notice or a retryable refusal. The transaction's key must be final.
   void find_receipt(NodeId client, const SubmittedTransaction& transaction);
   void answer_query(NodeId client, uint64_t request_id, const TransactionKey& key);
   /// Classifies the keys, for answer_bulk_lookup() once the index has the blocks finalized so far.
   BulkLookupInput prepare_bulk_lookup(std::span<const TransactionKey> keys) const;
+  /// The same for the last used and the open attempt of each id.
+  PaymentsLookupInput prepare_payments_lookup(const PaymentsQuery& query) const;
   /// Calls `on_done`, possibly at once, when the index has the blocks finalized so far or a timeout has passed.
   void wait_for_index(Callback on_done);
 

@@ -48,8 +48,12 @@ class IngressHost {
   virtual void finish_running_block() {}
   /// Proves an account against the state at the executor's finalized height at the time of the call.
   virtual void prove_account(AccountId account_id, Nonce first_nonce, std::function<void(AccountProof)> on_done) = 0;
+  /// The same for ids of an existing account.
+  virtual void prove_ids(AccountId account_id, std::vector<PaymentId> ids, std::function<void(IdProof)> on_done) = 0;
   /// Reports that the stored copy of a final block is missing or corrupt.
   virtual void request_repair(const BlockKey& key) = 0;
+  /// Passes on the unverified proof of a ConflictReport.
+  virtual void report_conflict(const FinalityProof&) {}
 };
 
 /// Fetches the pending reads from other holders, and calls back when the query should run again.
@@ -100,6 +104,7 @@ class ClientService : public TransportHandler {
   virtual StatusAnswer get_heights() const = 0;
   virtual const Executor& get_executor() const = 0;
   virtual const HeaderStore& get_header_store() const = 0;
+  virtual const Hash& get_chain_id() const = 0;
   /// See HeaderStore::get_pruned_hint().
   virtual std::string get_pruned_hint() const = 0;
   /// Returns how many new transactions the session can submit now without a refusal as `overloaded`.

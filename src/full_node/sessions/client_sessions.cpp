@@ -108,7 +108,7 @@ void ClientSessions::send_refusal(NodeId client, const SubmittedTransaction& tra
 void ClientSessions::send_refusals(NodeId client, std::span<const Transaction> transactions, RefusalReason reason) {
   const std::vector<Hash> hashes = hash_transactions(transactions);
   for (size_t index = 0; index < transactions.size(); ++index) {
-    send_refusal(client, {{transactions[index].sender, transactions[index].nonce}, hashes[index]}, reason);
+    send_refusal(client, {get_transaction_key(transactions[index]), hashes[index]}, reason);
   }
 }
 

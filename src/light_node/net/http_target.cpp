@@ -1,5 +1,7 @@
 #include "net/http_target.hpp"
 
+#include <algorithm>
+
 #include "base/hex.hpp"
 
 namespace proofledger {
@@ -38,7 +40,10 @@ Result<HttpRequest> parse_request_target(std::string_view target) {
   while (!target.empty()) {
     std::string_view parameter = take_until(target, '&');
     const auto name = decode_percent_escapes(take_until(parameter, '='));
-    const auto value = decode_percent_escapes(parameter);
+    // Form encoders write a space as +.
+    std::string encoded_value(parameter);
+    std::ranges::replace(encoded_value, '+', ' ');
+    const auto value = decode_percent_escapes(encoded_value);
     PROOFLEDGER_RETURN_IF_ERROR(name);
     PROOFLEDGER_RETURN_IF_ERROR(value);
     if (!name->empty() && !request.query.emplace(*name, *value).second) {

@@ -34,8 +34,11 @@ struct OutcomeEntry {
   /// Of the transaction.
   TransactionFormat format = TransactionFormat::version_1;
   std::optional<PaymentAttempt> payment;
+  /// One for each posting, if the outcome is applied and the query has includes_currencies.
+  std::vector<CurrencyCode> currencies;
 
-  /// In format 2, format_2_marker and `payment` precede the operation.
+  /// The operation is preceded by the byte 254 and `currencies` unless they are empty, and then in format 2 by
+  /// format_2_marker and `payment`.
   void encode_to(Writer& writer) const;
   void decode_from(Reader& reader);
 };
@@ -56,6 +59,11 @@ struct OutcomesQuery {
   uint32_t entry_count_max = 100;
   /// The only way to a receipt for a token that covers the recipient and not the sender.
   bool includes_receipts = false;
+  bool includes_currencies = false;
+
+  /// The two flags are bits 0 and 1 of one byte.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 struct OutcomesAnswer {
@@ -96,6 +104,11 @@ struct StatementQuery {
   uint32_t entry_count_max = 100;
   /// Lists the newest entry first.
   bool is_descending = false;
+  bool includes_currencies = false;
+
+  /// The two flags are bits 0 and 1 of one byte.
+  void encode_to(Writer& writer) const;
+  void decode_from(Reader& reader);
 };
 
 struct StatementEntry {

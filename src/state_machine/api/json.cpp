@@ -8,6 +8,7 @@
 
 #include "api/batch_json.hpp"
 #include "api/registry_json.hpp"
+#include "ledger/address.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
@@ -330,8 +331,33 @@ json::value to_json(const std::vector<Handover>& handovers) {
   return write_json(handovers);
 }
 
+/// An id as a number, or an address as a string.
+struct AccountName {
+  AccountId id = 0;
+};
+
+template <>
+struct JsonCodec<AccountName> {
+  static Status read(const json::value& value, const std::string& path, AccountName& name) {
+    if (!value.is_string()) return JsonCodec<AccountId>::read(value, path, name.id);
+    const Result<AccountId> account_id = parse_address(value.get_string());
+    if (!account_id) return make_json_error(path, value, "an account id, or an address with a correct checksum");
+    name.id = *account_id;
+    return {};
+  }
+};
+
+struct PaymentRequestRow {
+  AccountName account_id;
+  std::optional<std::string> key;
+  std::optional<PaymentId> id;
+  std::optional<Operation> operation;
+};
+BOOST_DESCRIBE_STRUCT(PaymentRequestRow, (), (account_id, key, id, operation))
+BOOST_DESCRIBE_STRUCT(ConflictReport, (), (finality))
+
 struct StatusRequestRow {
-  AccountId sender = 0;
+  AccountName sender;
   Nonce nonce = 0;
   std::optional<Height> expiry_height;
   std::optional<Operation> operation;
@@ -340,23 +366,23 @@ BOOST_DESCRIBE_STRUCT(StatusRequestRow, (), (sender, nonce, expiry_height, opera
 
 namespace {
 
-/// Parses {"transactions": [...]}.
+/// Parses an object whose only field, `name`, is a list of rows.
 template <typename Row>
-Result<std::vector<Row>> parse_rows(std::string_view text) {
+Result<std::vector<Row>> parse_rows(std::string_view text, const std::string& name) {
   // Bounds the size of the document tree before it is built. A transfer has 11 such characters, and the legs of an
   // atomic transfer have at most one in 10 bytes.
   const auto starts_value = [](char character) { return character == ',' || character == '[' || character == '{'; };
   const size_t value_count_max = std::max(16 * bulk_row_count_max, text.size() / 10);
-  const auto too_large = make_error("batch_too_large", "transactions has more than {} rows or {} JSON values",
+  const auto too_large = make_error("batch_too_large", "{} has more than {} rows or {} JSON values", name,
                                     bulk_row_count_max, value_count_max);
   if (std::cmp_greater(std::ranges::count_if(text, starts_value), value_count_max)) return too_large;
   const auto document = parse_json(text);
   PROOFLEDGER_RETURN_IF_ERROR(document);
   const json::object* object = document->if_object();
-  const json::value* rows = object != nullptr && object->size() == 1 ? object->if_contains("transactions") : nullptr;
-  if (rows == nullptr) return make_error("json_invalid", "the body must be an object with the one field transactions");
+  const json::value* rows = object != nullptr && object->size() == 1 ? object->if_contains(name) : nullptr;
+  if (rows == nullptr) return make_error("json_invalid", "the body must be an object with the one field {}", name);
   if (rows->is_array() && rows->get_array().size() > bulk_row_count_max) return too_large;
-  return read_json<std::vector<Row>>(*rows, "transactions");
+  return read_json<std::vector<Row>>(*rows, name);
 }
 
 }  // namespace
@@ -367,6 +393,10 @@ json::value to_json(const Operation& operation) {
 
 json::value to_json(const OutcomeProof& proof) {
   return write_json(proof);
+}
+
+json::value to_json(const FinalityProof& finality) {
+  return write_json(finality);
 }
 
 Result<Transaction> read_transaction_json(const json::value& json) {
@@ -385,17 +415,37 @@ std::string format_batch_json(std::span<const Transaction> transactions) {
 }
 
 Result<std::vector<Transaction>> parse_batch_json(std::string_view text) {
-  return parse_rows<Transaction>(text);
+  return parse_rows<Transaction>(text, "transactions");
 }
 
 Result<std::vector<StatusRequest>> parse_status_requests_json(std::string_view text) {
-  const auto rows = parse_rows<StatusRequestRow>(text);
+  const auto rows = parse_rows<StatusRequestRow>(text, "transactions");
   PROOFLEDGER_RETURN_IF_ERROR(rows);
   std::vector<StatusRequest> requests;
   requests.reserve(rows->size());
   for (const StatusRequestRow& row : *rows)
-    requests.push_back({{row.sender, row.nonce}, row.expiry_height, row.operation});
+    requests.push_back({{row.sender.id, row.nonce}, row.expiry_height, row.operation});
   return requests;
+}
+
+Result<std::vector<PaymentRequest>> parse_payment_requests_json(const Hash& chain_id, std::string_view text) {
+  auto rows = parse_rows<PaymentRequestRow>(text, "payments");
+  PROOFLEDGER_RETURN_IF_ERROR(rows);
+  std::vector<PaymentRequest> requests;
+  requests.reserve(rows->size());
+  for (PaymentRequestRow& row : *rows) {
+    if (row.key.has_value() == row.id.has_value()) {
+      return make_error("json_invalid", "payments[{}] must have exactly one of key and id", requests.size());
+    }
+    const Result<PaymentId> id = row.key ? derive_payment_id(chain_id, row.account_id.id, *row.key) : row.id.value();
+    if (!id) return make_error("json_invalid", "payments[{}].key: {}", requests.size(), id.error().message);
+    requests.push_back({row.account_id.id, *id, std::move(row.operation)});
+  }
+  return requests;
+}
+
+Result<ConflictReport> parse_conflict_report_json(std::string_view text) {
+  return parse_json(text).and_then([](const json::value& body) { return read_json<ConflictReport>(body, "body"); });
 }
 
 Result<Transaction> parse_transaction_json(std::string_view text) {

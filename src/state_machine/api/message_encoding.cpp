@@ -1,9 +1,25 @@
-// The messages whose encoding omits the fields of format 2 if they concern a transaction of format 1.
+// The messages in whose encoding the fields that version 0.2.1 lacks take no bytes while they are unset.
 
 #include "api/messages.hpp"
 #include "ledger/transaction_format.hpp"
 
 namespace proofledger {
+namespace {
+
+constexpr uint8_t currencies_marker = 254;
+
+void write_flags(Writer& writer, bool first, bool second) {
+  writer.write(static_cast<uint8_t>((first ? 1 : 0) | (second ? 2 : 0)));
+}
+
+void read_flags(Reader& reader, bool& first, bool& second) {
+  const auto flags = reader.read<uint8_t>();
+  if (flags > 3) reader.fail("the flags of a query exceed 3");
+  first = (flags & 1) != 0;
+  second = (flags & 2) != 0;
+}
+
+}  // namespace
 
 void TransactionKey::encode_to(Writer& writer) const {
   writer.write(sender);
@@ -22,6 +38,10 @@ void OutcomeEntry::encode_to(Writer& writer) const {
   writer.write(position);
   writer.write(ledger_time_ms);
   writer.write(record);
+  if (!currencies.empty()) {
+    writer.write(currencies_marker);
+    writer.write(currencies);
+  }
   if (format == TransactionFormat::version_2) {
     writer.write(format_2_marker);
     writer.write(payment);
@@ -35,7 +55,13 @@ void OutcomeEntry::decode_from(Reader& reader) {
   reader.read(position);
   reader.read(ledger_time_ms);
   reader.read(record);
-  if (const auto kind = reader.read<uint8_t>(); kind == format_2_marker) {
+  auto kind = reader.read<uint8_t>();
+  if (kind == currencies_marker) {
+    reader.read(currencies);
+    if (currencies.empty()) reader.fail("the currencies of an entry are marked but empty");
+    reader.read(kind);
+  }
+  if (kind == format_2_marker) {
     format = TransactionFormat::version_2;
     reader.read(payment);
     reader.read(operation);
@@ -43,6 +69,40 @@ void OutcomeEntry::decode_from(Reader& reader) {
     operation = read_format_1_fields(reader, kind);
   }
   reader.read(time_range);
+}
+
+void OutcomesQuery::encode_to(Writer& writer) const {
+  writer.write(first_position);
+  writer.write(last_height);
+  writer.write(account_id);
+  writer.write(entry_count_max);
+  write_flags(writer, includes_receipts, includes_currencies);
+}
+
+void OutcomesQuery::decode_from(Reader& reader) {
+  reader.read(first_position);
+  reader.read(last_height);
+  reader.read(account_id);
+  reader.read(entry_count_max);
+  read_flags(reader, includes_receipts, includes_currencies);
+}
+
+void StatementQuery::encode_to(Writer& writer) const {
+  writer.write(account_id);
+  writer.write(from);
+  writer.write(to);
+  writer.write(cursor);
+  writer.write(entry_count_max);
+  write_flags(writer, is_descending, includes_currencies);
+}
+
+void StatementQuery::decode_from(Reader& reader) {
+  reader.read(account_id);
+  reader.read(from);
+  reader.read(to);
+  reader.read(cursor);
+  reader.read(entry_count_max);
+  read_flags(reader, is_descending, includes_currencies);
 }
 
 }  // namespace proofledger

@@ -9,6 +9,7 @@
 
 #include "api/history_messages.hpp"
 #include "ledger/account.hpp"
+#include "ledger/id_proof.hpp"
 #include "ordering/manifest.hpp"
 
 namespace proofledger {
@@ -37,7 +38,7 @@ inline TransactionKey get_transaction_key(const Transaction& transaction) {
 }
 
 /// Each transaction is answered by a refusal or, eventually, by the receipt of whichever transaction consumed its
-/// nonce.
+/// nonce or attempt.
 struct SubmitRequest {
   std::vector<Transaction> transactions;
   /// Also send a PendingNotice once a transaction's block is executed and has custody.
@@ -79,8 +80,35 @@ struct BlockQuery {
 /// Proves the final registry: the currencies, their supplies, the issuers and the compliance authorities.
 struct RegistryQuery {};
 
-using Query = std::variant<StatusQuery, LookupQuery, AccountsQuery, AccountProofQuery, HeadersQuery, BlockQuery,
-                           BulkLookupQuery, StatementQuery, OutcomesQuery, RegistryQuery>;
+/// The ids of a PaymentsQuery that its IdProof covers.
+enum class ProofScope : uint8_t { none, failed_ids, all_ids };
+constexpr ProofScope get_last_enumerator(ProofScope) {
+  return ProofScope::all_ids;
+}
+
+/// Looks up at most lookup_key_count_max ids of one wallet. It is cheapest in the order in which they were submitted.
+struct PaymentsQuery {
+  AccountId account_id = 0;
+  std::vector<PaymentId> ids;
+  ProofScope proof_scope = ProofScope::none;
+};
+
+/// Reads final headers from `first_height` on, up to the first certificate at or above `last_height`. The answer ends
+/// earlier at the end of an epoch, or at the first certificate after header_range_size_max headers.
+struct HeaderRangeQuery {
+  Height first_height = 0;
+  Height last_height = 0;
+};
+inline constexpr Height header_range_size_max = 1024;
+
+/// Reports headers that the client has verified, and that the running chain lacks. Its answer is a StatusAnswer.
+struct ConflictReport {
+  FinalityProof finality;
+};
+
+using Query =
+    std::variant<StatusQuery, LookupQuery, AccountsQuery, AccountProofQuery, HeadersQuery, BlockQuery, BulkLookupQuery,
+                 StatementQuery, OutcomesQuery, RegistryQuery, PaymentsQuery, HeaderRangeQuery, ConflictReport>;
 
 struct QueryRequest {
   uint64_t request_id = 0;
@@ -107,7 +135,7 @@ enum class RefusalReason : uint8_t {
   unauthenticated,
   forbidden,
   quota_exceeded,
-  /// The nonce is used, and only an archive still has its outcome.
+  /// The nonce or attempt is used, and only an archive still has its outcome.
   pruned,
   not_authorized,
   /// Only unfinalized blocks, which may be dropped, make the transaction invalid.
@@ -121,10 +149,11 @@ constexpr RefusalReason get_last_enumerator(RefusalReason) {
   return RefusalReason::format_not_accepted;
 }
 
-/// Returns true if the reason holds in the current state, and ends only if another transaction opens the account or
-/// changes its key. Retrying alone does not help, so a client reports it.
+/// Returns true if the reason holds in the current state, and ends only if another transaction opens the account,
+/// changes its key or mode, or fails the previous attempt. Retrying alone does not help, so a client reports it.
 constexpr bool requires_account_change(RefusalReason reason) {
-  return reason == RefusalReason::unknown_sender || reason == RefusalReason::wrong_key;
+  return reason == RefusalReason::unknown_sender || reason == RefusalReason::wrong_key ||
+         reason == RefusalReason::attempt_not_open || reason == RefusalReason::import_required;
 }
 
 /// Returns true if the same bytes, with the same token, may be accepted later.
@@ -166,14 +195,15 @@ struct PendingNotice {
   std::vector<PendingOutcome> outcomes;
 };
 
-/// The final outcomes, in one block, of nonces that the client submitted.
+/// The final outcomes, in one block, of the keys that the client submitted.
 struct ReceiptNotice {
   OutcomeProof proof;
   /// Those transactions of proof.records whose hash differs from that of a transaction which the client submitted.
   std::vector<Transaction> other_transactions;
 };
 
-/// The transaction that consumed a nonce, with the proof of its one outcome. It verifies against the genesis alone.
+/// The transaction that consumed a nonce or attempt, with the proof of its one outcome. It verifies against the genesis
+/// alone.
 struct Receipt {
   Transaction transaction;
   OutcomeProof proof;
@@ -199,7 +229,7 @@ struct LookupAnswer {
   std::optional<PendingTransaction> pending;
 };
 
-/// Has the transactions that consumed the requested nonces. Every other nonce is unused at finalized_height.
+/// Has the transactions that consumed the requested keys. Every other key is unused at finalized_height.
 /// classify_transactions() turns it into one status for each key.
 struct BulkLookupAnswer {
   Height finalized_height = 0;
@@ -225,6 +255,21 @@ struct RegistryAnswer {
   FinalityProof finality;
 };
 
+/// The proof is against the state root of finality.headers.front().
+struct IdProofAnswer {
+  IdProof proof;
+  FinalityProof finality;
+};
+
+/// classify_payments() turns it into one status for each id.
+struct PaymentsAnswer {
+  /// The receipt of each id's last used attempt, and the pending transaction of its open one. For an imported id it
+  /// also has the receipt of the original, if the wallet signed or cosigned that.
+  BulkLookupAnswer transactions;
+  /// At transactions.finalized_height. Empty if no id is in the query's proof_scope.
+  std::optional<IdProofAnswer> id_proof;
+};
+
 struct QueryError {
   /// For example "not_ready", "overloaded", "not_found" or "unknown_account".
   ErrorCode code;
@@ -232,8 +277,9 @@ struct QueryError {
   bool is_retryable = false;
 };
 
-using Answer = std::variant<QueryError, StatusAnswer, LookupAnswer, AccountsAnswer, AccountProofAnswer, FinalityProof,
-                            BlockData, BulkLookupAnswer, StatementAnswer, OutcomesAnswer, RegistryAnswer>;
+using Answer =
+    std::variant<QueryError, StatusAnswer, LookupAnswer, AccountsAnswer, AccountProofAnswer, FinalityProof, BlockData,
+                 BulkLookupAnswer, StatementAnswer, OutcomesAnswer, RegistryAnswer, PaymentsAnswer>;
 
 struct QueryResponse {
   uint64_t request_id = 0;

@@ -2,27 +2,10 @@
 
 #include <map>
 
+#include "api/consumed_keys.hpp"
+
 namespace proofledger {
 namespace {
-
-/// Finds the value of the transaction that consumed a nonce. The nonce ranges of the transactions do not overlap.
-template <typename Value>
-class NonceRangeMap {
- public:
-  void add_transaction(const Transaction& transaction, Value value) {
-    entries_.insert({{transaction.sender, get_last_nonce(transaction)}, {transaction.nonce, value}});
-  }
-
-  const Value* find_value(const TransactionKey& key) const {
-    const auto entry = entries_.lower_bound(key);
-    if (entry == entries_.end() || entry->first.sender != key.sender || entry->second.first > key.nonce) return nullptr;
-    return &entry->second.second;
-  }
-
- private:
-  /// The first nonce and the value, by the last nonce.
-  std::map<TransactionKey, std::pair<Nonce, Value>> entries_;
-};
 
 void set_outcome(const StatusRequest& request, const Transaction& consumer, Outcome outcome,
                  TransactionStatus& status) {
@@ -45,22 +28,19 @@ void set_final_state(const StatusRequest& request, const BulkLookupAnswer& answe
 }  // namespace
 
 bool is_requested_operation(const StatusRequest& request, const Transaction& consumer) {
-  return !request.operation ||
-         (consumer.nonce == request.key.nonce && is_same_operation(consumer.operation, *request.operation));
+  return !request.operation || ((request.key.payment || consumer.nonce == request.key.nonce) &&
+                                is_same_operation(consumer.operation, *request.operation));
 }
 
 std::vector<TransactionStatus> classify_transactions(std::span<const StatusRequest> requests,
                                                      const BulkLookupAnswer& answer) {
-  NonceRangeMap<ReceiptIndex> receipts;
-  for (uint32_t proof_index = 0; proof_index < answer.receipts.size(); ++proof_index) {
-    const std::vector<Transaction>& transactions = answer.receipts[proof_index].transactions;
-    for (uint32_t index = 0; index < transactions.size(); ++index) {
-      receipts.add_transaction(transactions[index], {proof_index, index});
-    }
-  }
-  NonceRangeMap<const PendingTransaction*> pending_transactions;
+  ConsumedKeyMap<ReceiptIndex> receipts;
+  visit_receipts(answer, [&](const Transaction& transaction, Outcome outcome, ReceiptIndex index) {
+    receipts.add_transaction(transaction, outcome, index);
+  });
+  ConsumedKeyMap<const PendingTransaction*> pending_transactions;
   for (const PendingTransaction& pending : answer.pending_transactions) {
-    pending_transactions.add_transaction(pending.transaction, &pending);
+    pending_transactions.add_transaction(pending.transaction, pending.outcome, &pending);
   }
 
   std::vector<TransactionStatus> statuses;
@@ -89,6 +69,10 @@ Result<std::vector<TransactionStatus>> verify_statuses(
   for (size_t index = 0; index < requests.size(); ++index) {
     if (statuses[index].state != TransactionState::expired) continue;
     const auto& [sender, nonce, payment] = requests[index].key;
+    if (payment) {
+      statuses[index].state = TransactionState::unknown;
+      continue;
+    }
     const auto [entry, is_new] = proofs.try_emplace(sender);
     Result<AccountProofAnswer>& proof = entry->second;
     if (is_new || (proof && proof->proof.account.is_nonce_omitted(nonce))) proof = prove_account({sender, nonce});

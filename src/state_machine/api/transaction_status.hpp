@@ -40,6 +40,22 @@ struct ReceiptIndex {
   uint32_t record_index = 0;
 };
 
+/// Calls visit(transaction, outcome, index) for each receipt of `answer`, which must have a transaction for each
+/// record.
+template <typename Visitor>
+void visit_receipts(const BulkLookupAnswer& answer, const Visitor& visit) {
+  for (uint32_t proof_index = 0; proof_index < answer.receipts.size(); ++proof_index) {
+    const auto& [proof, transactions] = answer.receipts[proof_index];
+    for (uint32_t index = 0; index < transactions.size(); ++index) {
+      visit(transactions[index], proof.records[index].outcome, ReceiptIndex{proof_index, index});
+    }
+  }
+}
+
+inline const Transaction& get_receipt_transaction(const BulkLookupAnswer& answer, ReceiptIndex index) {
+  return answer.receipts[index.proof_index].transactions[index.record_index];
+}
+
 struct TransactionStatus {
   TransactionState state = TransactionState::unknown;
   /// The height at which the state is valid.
@@ -55,7 +71,7 @@ struct TransactionStatus {
   bool is_cancelled = false;
 };
 
-/// Returns true if `consumer`, which consumed the requested nonce, is the requested operation. Another expiry height or
+/// Returns true if `consumer`, which consumed the requested key, is the requested operation. Another expiry height or
 /// signature makes no difference.
 bool is_requested_operation(const StatusRequest& request, const Transaction& consumer);
 
@@ -64,7 +80,7 @@ std::vector<TransactionStatus> classify_transactions(std::span<const StatusReque
                                                      const BulkLookupAnswer& answer);
 
 /// Like classify_transactions(), but a state is `expired` only if the verified proof from `prove_account` shows it, and
-/// `unknown` otherwise.
+/// `unknown` otherwise. It never shows that for an attempt.
 Result<std::vector<TransactionStatus>> verify_statuses(
     std::span<const StatusRequest> requests, const BulkLookupAnswer& answer,
     const std::function<Result<AccountProofAnswer>(const AccountProofQuery&)>& prove_account);

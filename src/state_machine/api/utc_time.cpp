@@ -11,9 +11,11 @@ namespace proofledger {
 std::optional<uint64_t> parse_utc_time(std::string_view text) {
   // Each 0 stands for a digit. The shorter forms are completed from it.
   constexpr std::string_view pattern = "0000-00-00T00:00:00.000Z";
+  constexpr std::string_view zero_offset = "+00:00";
   std::string full(text);
-  if (text.size() == 10) full += pattern.substr(10);
-  if (text.size() == 20) full.insert(19, pattern.substr(19, 4));
+  if (full.ends_with(zero_offset)) full.replace(full.size() - zero_offset.size(), zero_offset.size(), "Z");
+  if (full.size() == 10) full += pattern.substr(10);
+  if (full.size() == 20) full.insert(19, pattern.substr(19, 4));
   const auto matches = [](char actual, char expected) {
     return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
   };

@@ -3,13 +3,18 @@ export class ApiError extends Error {
    * @param {string} message
    * @param {number} status
    * @param {string} code
+   * @param {boolean} isRetryable
    */
-  constructor(message, status, code) {
+  constructor(message, status, code, isRetryable) {
     super(message);
     this.status = status;
     this.code = code;
+    this.isRetryable = isRetryable;
   }
 }
+
+/** A look-up yields this if its result can still change. */
+export const refreshRequest = Symbol("refresh");
 
 const quotaRetryIntervalMs = 250;
 const quotaTimeoutMs = 60_000;
@@ -37,10 +42,16 @@ export function setToken(value) {
  */
 export async function fetchJson(path, headers = {}) {
   const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(5000) }).catch(() => {
-    throw new Error("The producer did not respond.");
+    throw new ApiError("The producer did not respond.", 0, "no_response", true);
   });
   const json = await response.json();
-  if (!response.ok) throw new ApiError(`${json.title}: ${json.detail}`, response.status, json.code);
+  if (!response.ok)
+    throw new ApiError(
+      `${json.title}: ${json.detail}`,
+      response.status,
+      json.code,
+      json.retryable && response.status !== 410,
+    );
   return json;
 }
 

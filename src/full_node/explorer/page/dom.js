@@ -35,18 +35,20 @@ export function replaceChangedContent(element, content) {
 }
 
 /**
- * Keeps each child that is unchanged, and with it the focus and the input of a form.
+ * Keeps each descendant that is unchanged, and with it the selection, the focus and the input of a form.
  *
- * @param {HTMLElement} element
- * @param {Element[]} children
+ * @param {Node} parent
+ * @param {ChildNode[]} children
  */
-export function replaceChangedChildren(element, children) {
+export function replaceChangedChildren(parent, children) {
   for (const [index, child] of children.entries()) {
-    const previous = element.children.item(index);
-    if (previous === null) element.append(child);
-    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
+    const previous = /** @type {ChildNode | null} */ (parent.childNodes.item(index));
+    if (previous === null) parent.appendChild(child);
+    else if (previous.cloneNode().isEqualNode(child.cloneNode()))
+      replaceChangedChildren(previous, [...child.childNodes]);
+    else previous.replaceWith(child);
   }
-  for (const child of [...element.children].slice(children.length)) child.remove();
+  for (const child of [...parent.childNodes].slice(children.length)) child.remove();
 }
 
 /** @param {(string | number)[]} segments */

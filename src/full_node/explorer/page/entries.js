@@ -6,13 +6,13 @@ import { formatAddress, formatCount, formatName, formatReference } from "./forma
 const payoutLogRecipient = 2 ** 32 - 1;
 
 /**
- * Returns the fields to show. `proofledger payout` keeps its log in transfers that always fail, whose amount and
- * reference encode the entry and are not money.
+ * Returns the fields to show. Payouts of versions 0.2.0 and 0.2.1 kept a log in transfers that always fail, whose
+ * amount and reference encode the entry and are not money.
  *
- * @param {any} entry Has `nonce`, `operation` and `outcome`.
+ * @param {any} entry Has `sender`, `operation`, `outcome`, and `nonce` or `payment`.
  */
 export function describeEntry(entry) {
-  const { nonce, operation } = entry;
+  const { nonce = "0", operation } = entry;
   if (operation.recipient === payoutLogRecipient && BigInt(nonce) >> 32n === 2n ** 31n) {
     return { ...entry, kind: "payout_log_entry", outcome: "recorded" };
   }
@@ -28,6 +28,7 @@ export function describeEntry(entry) {
     recipient,
     account,
     amount,
+    currency: operation.currency ?? entry.postings?.[0].currency,
     currencyAccount,
     reference: reference && formatReference(reference),
   };
@@ -60,7 +61,7 @@ export function createBlockLink(height) {
 export function createOutcome(outcome) {
   return createElement(
     "span",
-    { applied: "good", recorded: "", cancelled: "" }[outcome] ?? "error",
+    { applied: "good", recorded: "", cancelled: "", aborted: "" }[outcome] ?? "error",
     formatName(outcome),
   );
 }

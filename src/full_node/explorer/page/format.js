@@ -53,18 +53,18 @@ export function formatAddress(accountId) {
 
 /** @param {string} text */
 export function parseAccountId(text) {
-  const accountId = Number(/^pl-(\d{10})-\d{4}$/.exec(text)?.[1]);
-  if (formatAddress(accountId) === text && accountId < 2 ** 32) return accountId;
+  const accountId = Number(/^pl-(\d{10})-\d{4}$/i.exec(text)?.[1]);
+  if (formatAddress(accountId) === text.toLowerCase() && accountId < 2 ** 32) return accountId;
   if (/^\d{1,10}$/.test(text) && Number(text) < 2 ** 32) return Number(text);
   throw new Error(`“${text.slice(0, 60)}” is not an account id or an address with valid check digits.`);
 }
 
 /**
- * @param {string} text
+ * @param {string} text It may begin with the apostrophe that keeps a spreadsheet from rounding it.
  * @param {string} name
  */
 export function parseUint64(text, name) {
-  const digits = /^\d{1,3}(,\d{3})+$/.test(text) ? text.replaceAll(",", "") : text;
+  const digits = /^\d{1,3}(,\d{3})+$/.test(text) ? text.replaceAll(",", "") : text.replace(/^'/, "");
   if (/^\d{1,20}$/.test(digits) && BigInt(digits) < 2n ** 64n) return BigInt(digits);
   throw new Error(`“${text.slice(0, 60)}” is not a ${name}: expected a whole number below 2^64.`);
 }

@@ -4,14 +4,13 @@ import { ApiError, fetchJson, fetchPaymentData } from "./api.js";
 import { createCode, createElement, createFieldList, createLink, createTable, getElement } from "./dom.js";
 import { createAccountLink, createOutcome, describeEntry, listCounterparties } from "./entries.js";
 import { formatAddress, formatCount, formatName, formatTime, parseAccountId } from "./format.js";
+import { listHashedReferences, referenceSize } from "./reference.js";
 
 /** @typedef {{fromDate: string, toDate: string, text: string}} Filter Both dates are inclusive, in UTC. */
 
 const pageSize = 20;
 const searchPageSize = 200;
 const searchedEntryCountMax = 5000;
-const referenceSize = 16;
-const dayMs = 86_400_000;
 
 /** @type {{key: string, result: Awaited<ReturnType<typeof fetchRows>>} | undefined} */
 let lastSearch;
@@ -26,7 +25,10 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   yield createElement("h2", "", "Statement, newest first");
   yield createFilterForm(accountId, filter);
   // Such a text is too long for a reference, so it must be a valid address.
-  if (/^pl-[\d-]{14,}$/i.test(filter.text)) parseAccountId(filter.text.toLowerCase());
+  if (/^pl-[\d-]{14,}$/i.test(filter.text)) parseAccountId(filter.text);
+  for (const date of [filter.fromDate, filter.toDate]) checkDate(date);
+  if (filter.toDate !== "" && filter.fromDate > filter.toDate)
+    throw new Error(`The period begins on ${filter.fromDate}, after its last day ${filter.toDate}.`);
   const { query, firstPage, pruningNote } = await fetchFirstPage(accountId, filter, cursor);
   if (pruningNote !== undefined) yield createElement("p", "warning", pruningNote);
   // A refresh searches the older pages again only if the first one has changed.
@@ -34,7 +36,7 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   const search =
     lastSearch?.key === key ? lastSearch : { key, result: await fetchRows(accountId, query, filter.text, firstPage) };
   lastSearch = search;
-  const { rows, searchedCount, nextCursor, isRangeUncertain } = search.result;
+  const { rows, searchedCount, hashedCount, nextCursor, isRangeUncertain } = search.result;
   if (isRangeUncertain) {
     const note = "Some entries have estimated times, so this period may lack some. Clear the dates to list them all.";
     yield createElement("p", "warning", note);
@@ -42,8 +44,10 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   if (filter.text !== "") {
     const scope = nextCursor === undefined ? "" : " Older entries have not been searched.";
     yield createElement("p", "note", `${rows.length} of ${formatCount(searchedCount)} entries match.${scope}`);
-    if (rows.length === 0 && new TextEncoder().encode(filter.text).length > referenceSize) {
-      const note = `The ledger has only the hash of a reference of over ${referenceSize} bytes, so its text cannot match.`;
+    if (hashedCount > 0) {
+      const note =
+        `${formatCount(hashedCount)} of the other entries may have the hash of a reference of over ${referenceSize} ` +
+        "bytes, which only its whole text matches, in the same letter case. No match does not show non-payment.";
       yield createElement("p", "warning", note);
     }
   } else if (rows.length === 0) {
@@ -57,7 +61,7 @@ export async function* renderStatement(accountId, filter, cursor, formatMoney) {
   }
   if (rows.length > 0) {
     yield createTable(rows, [
-      { title: "Time", render: (row) => createLink(row.timeText, "transfer", row.sender, row.nonce) },
+      { title: "Time", render: (row) => createLink(row.timeText, "entry", accountId, row.height, row.index) },
       {
         title: "Counterparty",
         render: (row) =>
@@ -95,7 +99,7 @@ async function fetchFirstPage(accountId, { fromDate, toDate, text }, cursor) {
   const commonQuery = {
     order: "descending",
     limit: String(text === "" ? pageSize : searchPageSize),
-    ...(toDate && { to_time: addDays(toDate, 1) }),
+    ...(toDate && { through_date: toDate }),
     ...(cursor && { cursor }),
   };
   const fetchFrom = async (/** @type {Record<string, string>} */ start) => {
@@ -103,8 +107,12 @@ async function fetchFirstPage(accountId, { fromDate, toDate, text }, cursor) {
     return { query, firstPage: await fetchPaymentData(`v1/accounts/${accountId}/statement`, query) };
   };
   try {
-    return { ...(await fetchFrom(fromDate ? { from_time: addDays(fromDate, 0) } : {})), pruningNote: undefined };
+    return { ...(await fetchFrom(fromDate ? { from_time: fromDate } : {})), pruningNote: undefined };
   } catch (error) {
+    if (error instanceof ApiError && error.status === 400 && cursor !== "")
+      throw new Error("This link to older entries is incomplete or out of date. Open the account again.", {
+        cause: error,
+      });
     if (!(error instanceof ApiError && error.status === 410)) throw error;
   }
   const { pruned_height: prunedHeight, archives } = await fetchJson("v1/status");
@@ -127,7 +135,9 @@ async function fetchFirstPage(accountId, { fromDate, toDate, text }, cursor) {
  */
 async function fetchRows(accountId, query, text, firstPage) {
   const rows = [];
+  const hashedReferences = listHashedReferences(text);
   let searchedCount = 0;
+  let hashedCount = 0;
   let isRangeUncertain = false;
   /** @type {string | undefined} */
   let nextCursor = "";
@@ -139,13 +149,15 @@ async function fetchRows(accountId, query, text, firstPage) {
       const timeText = formatTime(entry.time_ms) + (entry.latest_time_ms === undefined ? "" : " (estimated)");
       const row = { ...describeEntry(entry), change, balance, timeText };
       row.counterparties = listCounterparties(row, accountId);
-      if (matchesText(row, text.toLowerCase())) rows.push(row);
+      const { reference } = row.operation;
+      if (matchesText(row, text.toLowerCase()) || hashedReferences.includes(reference)) rows.push(row);
+      else if (reference !== undefined && row.reference === reference) hashedCount++;
     }
     searchedCount += page.entries.length;
     isRangeUncertain ||= page.covering_range !== undefined;
     nextCursor = page.next_cursor;
   }
-  return { rows, searchedCount, nextCursor, isRangeUncertain };
+  return { rows, searchedCount, hashedCount, nextCursor, isRangeUncertain };
 }
 
 /**
@@ -161,13 +173,8 @@ function matchesText({ counterparties, reference = "", operation }, text) {
   );
 }
 
-/**
- * @param {string} date
- * @param {number} dayCount
- */
-function addDays(date, dayCount) {
-  const formatDate = (/** @type {number} */ timeMs) => new Date(timeMs).toJSON()?.slice(0, 10);
-  const timeMs = Date.parse(date);
-  if (formatDate(timeMs) !== date) throw new Error(`“${date.slice(0, 60)}” is not a date: expected YYYY-MM-DD.`);
-  return formatDate(timeMs + dayCount * dayMs);
+/** @param {string} date It may be empty. */
+function checkDate(date) {
+  if (date !== "" && new Date(date).toJSON()?.slice(0, 10) !== date)
+    throw new Error(`“${date.slice(0, 60)}” is not a date: expected YYYY-MM-DD.`);
 }

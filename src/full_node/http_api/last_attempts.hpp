@@ -1,0 +1,27 @@
+#pragma once
+
+// A failed attempt does not show that its id is unpaid, and an import does not show what was paid. The response to a
+// submission therefore describes such a row by a look-up of its id.
+
+#include "http_api/payment_lookup.hpp"
+
+namespace proofledger {
+
+class LastAttemptLookup {
+ public:
+  /// `result` has a row for each of `submitted`. It belongs on a worker thread, like take_result().
+  LastAttemptLookup(std::span<const Transaction> submitted, BatchResult result);
+
+  PaymentLookup& get_lookup() { return *lookup_; }
+  /// Refuses the rows whose look-up has no answer.
+  BatchResult take_result();
+
+ private:
+  std::span<const Transaction> submitted_;
+  BatchResult result_;
+  /// The row of each request of lookup_.
+  std::vector<size_t> row_indexes_;
+  std::shared_ptr<PaymentLookup> lookup_;
+};
+
+}  // namespace proofledger
