@@ -61,6 +61,7 @@ TEST_F(PaymentsQueryTest, AnswerHasTheLastAttemptOfEachId) {
       look_up_payments(make_query({"retried", "failed", "cancelled", "deal", "pending", "unused", "retried"}));
   using enum AttemptState;
   std::vector<std::pair<AttemptState, int>> states;
+  states.reserve(statuses.size());
   for (const PaymentStatus& status : statuses) states.emplace_back(status.state, status.attempt);
   EXPECT_EQ(states,
             (decltype(states){

@@ -40,8 +40,8 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   template <typename Work, typename OnDone>
   void run_on_worker(Work work, OnDone on_done) {
     run_job(dependencies_.workers.job_queue, std::move(work),
-            [self = shared_from_this(), on_done = std::move(on_done)](auto result) mutable {
-              if (!self->is_finished_) on_done(std::move(result));
+            [self = shared_from_this(), on_done = std::move(on_done)](auto&& result) mutable {
+              if (!self->is_finished_) on_done(std::forward<decltype(result)>(result));
             });
   }
 
