@@ -34,6 +34,32 @@ groups:
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the stake votes. Finality needs more than two-thirds.
 
+      - alert: ProofledgerStakeAbsent
+        expr: quantile by (job) (0.5, proofledger_online_stake / proofledger_membership_stake) < 0.9
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: For an hour, under 90% of the stake has voted. Remove the validators that are gone for good.
+
+      - alert: ProofledgerProducerFaulty
+        expr: max by (job) (proofledger_faulty_producers) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A producer has signed a forgery or conflicting proposals. Run `proofledger diagnose`.
+
+      - alert: ProofledgerKeyInUseTwice
+        expr: max_over_time(proofledger_key_in_use_twice[1m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another process uses the key of the node at {{ $labels.instance }}.
+
+      - alert: ProofledgerRelaysUnreachable
+        expr: sum by (job) (proofledger_unreachable_relays) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays forward no vote of their group. Run `proofledger diagnose`."
+
       - alert: ProofledgerCustodyShort
         expr: max by (job) (proofledger_custody_satisfiable) == 0
         for: 5s

@@ -63,6 +63,43 @@ tests:
               summary: Only 70% of the stake votes. Finality needs more than two-thirds.
       - {alertname: ProofledgerStakeLow, eval_time: 6m}
 
+  - interval: 1m
+    input_series:
+      - {series: 'proofledger_online_stake{job="proofledger", instance="a"}', values: 100 83x70}
+      - {series: 'proofledger_membership_stake{job="proofledger", instance="a"}', values: 100x71}
+      - {series: 'proofledger_faulty_producers{job="proofledger", instance="a"}', values: 0 0 1}
+      - {series: 'proofledger_key_in_use_twice{job="proofledger", instance="v"}', values: 0 0 1}
+      - {series: 'proofledger_unreachable_relays{job="proofledger", instance="a"}', values: 0 2x9}
+    alert_rule_test:
+      - {alertname: ProofledgerStakeAbsent, eval_time: 55m}
+      - alertname: ProofledgerStakeAbsent
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning}
+            exp_annotations:
+              summary: For an hour, under 90% of the stake has voted. Remove the validators that are gone for good.
+      - {alertname: ProofledgerProducerFaulty, eval_time: 1m}
+      - alertname: ProofledgerProducerFaulty
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: critical}
+            exp_annotations:
+              summary: A producer has signed a forgery or conflicting proposals. Run `proofledger diagnose`.
+      - {alertname: ProofledgerKeyInUseTwice, eval_time: 1m}
+      - alertname: ProofledgerKeyInUseTwice
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofledger, instance: v, severity: critical}
+            exp_annotations:
+              summary: Another process uses the key of the node at v.
+      - {alertname: ProofledgerRelaysUnreachable, eval_time: 4m}
+      - alertname: ProofledgerRelaysUnreachable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: proofledger, severity: warning}
+            exp_annotations:
+              summary: 2 relays forward no vote of their group. Run `proofledger diagnose`.
+
   # Producer b is cut off.
   - interval: 1m
     input_series:

@@ -84,6 +84,8 @@ class LeaderFaultTest(ClusterTestCase):
         faulty_name = self.make_faulty_producer_lead("forge-proof", "proof")
         self.cluster.wait_for_leader(other_than=faulty_name)
         self.assert_each_transfer_has_one_outcome()
+        findings = self.cluster.run_command("diagnose", expected_exit_code=1)["findings"]
+        self.assertIn(("producers_faulty", [faulty_name]), [(entry["code"], entry["nodes"]) for entry in findings])
 
     def test_forging_leader_of_a_later_epoch_is_replaced(self):
         self.assertEqual(self.cluster.run_command("cluster", "remove", "validator-3")["epoch"], 1)

@@ -10,7 +10,8 @@ namespace {
 class VoteParticipationTest : public testing::Test {
  protected:
   void note_vote(uint32_t index) {
-    participation.note_part({.group = topology.get_group(index), .members = topology.get_member_bit(index)});
+    participation.note_part(make_validator_id(index),
+                            {.group = topology.get_group(index), .members = topology.get_member_bit(index)});
   }
 
   TestChain chain;
@@ -19,6 +20,26 @@ class VoteParticipationTest : public testing::Test {
   VoteParticipation participation{topology, validator_count};
   const TimePoint start_time{100s};
 };
+
+TEST(RelayParticipationTest, RelayIsUnreachableOnlyWhileItsGroupVotesWithoutIt) {
+  const TestChain chain({.validator_count = 6, .relay_indexes = {0, 1}});
+  const Topology topology(chain.get_context(), false);
+  VoteParticipation participation(topology, 6);
+  TimePoint now{100s};
+  const auto run_periods = [&](const std::vector<std::pair<uint32_t, uint32_t>>& senders_and_voters) {
+    for (int period = 0; period < 5; ++period) {
+      participation.note_ballot(now += 3s);
+      for (const auto& [sender, voter] : senders_and_voters) {
+        participation.note_part(make_validator_id(sender), {.members = topology.get_member_bit(voter)});
+      }
+    }
+    return participation.list_unreachable_relays();
+  };
+  EXPECT_TRUE(run_periods({{0, 0}, {1, 1}}).empty());
+  EXPECT_EQ(run_periods({{0, 0}, {1, 1}, {1, 4}}), std::vector{make_validator_id(0)});
+  EXPECT_TRUE(run_periods({{0, 0}, {0, 4}, {1, 1}, {1, 4}}).empty());
+  EXPECT_TRUE(run_periods({{1, 1}, {1, 4}}).empty());
+}
 
 TEST_F(VoteParticipationTest, ValidatorIsAbsentOnlyAfterItMissesBallot) {
   participation.note_ballot(start_time);

@@ -7,6 +7,7 @@
 #include "chain/membership.hpp"
 #include "diagnosis/fork_findings.hpp"
 #include "diagnosis/history_findings.hpp"
+#include "diagnosis/member_findings.hpp"
 #include "diagnosis/report_fields.hpp"
 #include "diagnosis/voting_record_check.hpp"
 #include "net/http_json.hpp"
@@ -17,8 +18,8 @@
 namespace proofledger {
 namespace {
 
-/// The same as in the alert rules.
-constexpr double low_stake_percent = 80;
+/// The same as in the alert ProofledgerStakeAbsent.
+constexpr double low_stake_percent = 90;
 
 /// Returns the running producer that knows most, or null. One that has just started understates every age.
 const NodeReport* find_reference_producer(std::span<const NodeReport> reports) {
@@ -292,6 +293,7 @@ Diagnosis diagnose_ledger(std::span<const NodeReport> reports, Duration stall_du
                      format_names(names)),
          names});
   }
+  for (Finding& finding : list_member_findings(reports)) diagnosis.findings.push_back(std::move(finding));
   if (auto finding = find_expiring_certificates(reports)) diagnosis.findings.push_back(std::move(*finding));
   if (const NodeReport* producer = find_reference_producer(reports)) {
     Examination(reports, *producer, stall_duration).complete_diagnosis(diagnosis);

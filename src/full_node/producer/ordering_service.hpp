@@ -90,6 +90,7 @@ class OrderingService {
 
   const std::optional<ActiveView>& get_view() const { return view_; }
   const ProducerContext& get_context() const { return context_; }
+  const EvidenceStore& get_evidence_store() const { return evidence_store_; }
   BlockTree& get_tree() { return tree_; }
   const BlockTree& get_tree() const { return tree_; }
   ReleaseTracker& get_releases() { return releases_; }

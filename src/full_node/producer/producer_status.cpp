@@ -67,6 +67,12 @@ void ProducerNode::add_holder_status(NodeStatus& status) const {
       status.absent_members.push_back({make_producer_id(index)});
     }
   }
+  std::vector<NodeId>& faulty_producers = status.node_lists["faulty_producers"];
+  for (const auto& [index, evidence] : ordering_.get_evidence_store().get_evidence()) {
+    if (std::ranges::count(faulty_producers, make_producer_id(index)) == 0)
+      faulty_producers.push_back(make_producer_id(index));
+  }
+  status.numbers["faulty_producer_count"] = faulty_producers.size();
   const AnswerQuorums quorums = compute_answer_quorums(membership);
   status.numbers["answer_holder_count_min"] = std::max(quorums.release_count, quorums.read_count);
   status.numbers["custody_signer_count_min"] = membership.custody_policy.signer_count_min;

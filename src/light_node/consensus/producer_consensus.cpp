@@ -55,6 +55,7 @@ class EngineSequence final : public ProducerConsensus {
     NodeStatus own_status = epochs_.get_status();
     status.numbers.merge(own_status.numbers);
     status.labels.merge(own_status.labels);
+    status.node_lists.merge(own_status.node_lists);
     status.absent_members = std::move(own_status.absent_members);
   }
 

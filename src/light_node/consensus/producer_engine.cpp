@@ -118,6 +118,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     status.numbers["views_started_total"] = started_view_count_;
     status.numbers["proposals_rejected_total"] = rejected_proposal_count_;
     status.numbers["equivocations_total"] = equivocation_count_;
+    status.node_lists["faulty_producers"].assign(faulty_leaders_.begin(), faulty_leaders_.end());
     if (reported_view_ != 0 && reported_view_ == pacemaker_.get_view()) {
       status.labels["leader"] = format_node_id(make_producer_id(context_.chain.get_leader(reported_view_)));
     }
@@ -157,6 +158,8 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     }
     status.numbers["ballots_total"] = participation.get_ballot_count();
     status.numbers["stake_online"] = online_stake;
+    status.node_lists["unreachable_relays"] = participation.list_unreachable_relays();
+    status.numbers["unreachable_relay_count"] = status.node_lists["unreachable_relays"].size();
   }
 
   void inherit_voters(const EpochEngine& previous) {
@@ -188,6 +191,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
 
   void on_proposal_rejected(View view, const Error& error) override {
     ++rejected_proposal_count_;
+    faulty_leaders_.insert(make_producer_id(context_.chain.get_leader(view)));
     context_.runtime.logger.warn("rejected a proposal of view {}: {}: {}", view, error.code, error.message);
     if (view == pacemaker_.get_view()) pacemaker_.suspect_leader("the leader signed an invalid proposal", true);
     schedule_update(0ms);
@@ -198,6 +202,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
     if (view <= equivocation_view_) return;
     equivocation_view_ = view;
     ++equivocation_count_;
+    faulty_leaders_.insert(make_producer_id(context_.chain.get_leader(view)));
     save_evidence(context_.chain.get_leader(view),
                   encode(EquivocationEvidence{context_.chain.membership.epoch, first, second}));
     if (view == pacemaker_.get_view()) pacemaker_.suspect_leader("the leader signed conflicting proposals", true);
@@ -579,6 +584,7 @@ class EpochEngine final : public ProducerEngine, private FollowerListener {
   uint64_t started_view_count_ = 0;
   uint64_t rejected_proposal_count_ = 0;
   uint64_t equivocation_count_ = 0;
+  std::set<NodeId> faulty_leaders_;
 };
 
 }  // namespace

@@ -27,6 +27,11 @@ constexpr Duration member_slice_duration = 2ms;
 // Codes of error frames that are part of normal operation.
 constexpr ErrorCode closed_code = "link_closed";
 constexpr ErrorCode duplicate_code = "connection_duplicate";
+/// A process never reads this code on a link that it has replaced itself, unless its two handshakes cross. Two
+/// processes with one key replace each other's link at least once in each redial_delay_max.
+constexpr ErrorCode replaced_code = "link_replaced";
+constexpr size_t conflict_replacement_count_min = 3;
+constexpr Duration conflict_window = 10s;
 
 size_t get_queued_size_max(NodeRole self, NodeRole peer) {
   if (self == NodeRole::validator || peer == NodeRole::validator) return size_t{8} << 20;
@@ -149,6 +154,7 @@ void TlsTransport::set_membership(const std::shared_ptr<const ChainContext>& cha
 }
 
 void TlsTransport::add_status(NodeStatus& status) const {
+  status.numbers["key_in_use_twice"] = is_key_in_use_twice();
   std::array<uint64_t, node_role_count> connection_counts{};
   for (const auto& [id, slot] : slots_) {
     if (slot->peer && find_connection(*slot->peer, Channel::consensus) != nullptr) {
@@ -376,7 +382,9 @@ Status TlsTransport::select_connection(const SlotPtr& slot, const Hello& hello) 
   Link& link = get_link(peer);
   const uint64_t local_session_id = is_selector(peer) ? link.local_session_id : slot->local_session_id;
   if (local_session_id != link.local_session_id || hello.session_id != link.remote_session_id) {
-    close_link(peer, {closed_code, "a newer connection replaces the link"});
+    close_link(peer, hello.session_id != link.remote_session_id
+                         ? Error{replaced_code, "a newer connection with the same key replaces the link"}
+                         : Error{closed_code, "a newer connection replaces the link"});
     link.local_session_id = local_session_id;
     link.remote_session_id = hello.session_id;
   }
@@ -495,6 +503,7 @@ void TlsTransport::handle_failure(const SlotPtr& slot, const ConnectionFailed& f
   if (entry == links_.end()) return;
   Link& link = entry->second;
   if (link.selected[slot->kind] == slot) {
+    if (failure.error.code == replaced_code && slot->kind == ConnectionKind::control) record_replacement();
     end_session(*slot->peer, {closed_code, "the link's other connection failed"});
   } else if (link.dialling[slot->kind] == slot) {
     link.dialling[slot->kind] = nullptr;
@@ -502,13 +511,24 @@ void TlsTransport::handle_failure(const SlotPtr& slot, const ConnectionFailed& f
   }
 }
 
+void TlsTransport::record_replacement() {
+  replacement_times_.push_back(scheduler_.get_time());
+  if (replacement_times_.size() > conflict_replacement_count_min) replacement_times_.pop_front();
+  if (is_key_in_use_twice()) warning_log_.write_line("another process uses the same key; stop one of the two");
+}
+
+bool TlsTransport::is_key_in_use_twice() const {
+  return replacement_times_.size() == conflict_replacement_count_min &&
+         scheduler_.get_time() < replacement_times_.front() + conflict_window;
+}
+
 void TlsTransport::log_failure(const Slot& slot, const ConnectionFailed& failure) {
   const auto& [code, message] = failure.error;
   if (code == duplicate_code) return;
   if (slot.is_dialled && std::exchange(get_link(*slot.peer).last_dial_error_code, code) == code) return;
-  const bool is_routine = failure.origin == FailureOrigin::network || code == closed_code;
+  const bool is_routine = failure.origin == FailureOrigin::network || code == closed_code || code == replaced_code;
   if (is_routine && (!slot.peer || slot.peer->role == NodeRole::client)) return;
-  if (code == closed_code && slot.peer == bootstrap_peer) return;
+  if ((code == closed_code || code == replaced_code) && slot.peer == bootstrap_peer) return;
   constexpr std::array outcomes_by_origin{"failed", "closed by this node", "closed by the peer"};
   (is_routine ? info_log_ : warning_log_)
       .write_line("connection with {} at {} {}: {}: {}", slot.peer ? format_node_id(*slot.peer) : "an unknown peer",

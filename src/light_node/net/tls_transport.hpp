@@ -141,6 +141,8 @@ class TlsTransport final : public Transport {
   void close_slots(SlotsByKind& slots, const Error& reason);
   void remove_slot(const SlotPtr& slot);
   void report_disconnections();
+  void record_replacement();
+  bool is_key_in_use_twice() const;
 
   HostOptions options_;
   const ConnectionEnvironment environment_;
@@ -163,6 +165,8 @@ class TlsTransport final : public Transport {
   /// Connections that may still be sending their error frame.
   std::deque<std::weak_ptr<Connection>> closing_connections_;
   std::deque<NodeId> unreported_disconnections_;
+  /// When a peer last replaced a link of this process by that of another with its key.
+  std::deque<TimePoint> replacement_times_;
   ConnectionId next_connection_id_ = 0;
   uint32_t next_client_index_ = 0;
   uint64_t bootstrap_attempt_count_ = get_native_random_source().draw_uint64() >> 1;

@@ -36,7 +36,7 @@ void VoteAggregator::open_ballot(const Hash& digest, bool is_collector) {
   for (auto& [sender, batches] : early_batches_) {
     for (const VoteBatch& batch : batches) {
       if (batch.digest != digest) continue;
-      for (const VotePart& part : batch.parts) participation_.note_part(part);
+      for (const VotePart& part : batch.parts) participation_.note_part(sender, part);
       queue_batch(ballot, sender, batch);
     }
     std::erase_if(batches, [&](const VoteBatch& batch) { return batch.digest == digest; });
@@ -93,7 +93,7 @@ Status VoteAggregator::add_votes(NodeId sender, VoteBatch batch) {
   PROOFLEDGER_RETURN_IF_ERROR(check_batch(sender, batch));
   if (is_penalized(sender, 0s)) return {};
   if (batch.parts.size() > get_part_quota(sender)) batch.parts.resize(get_part_quota(sender));
-  for (const VotePart& part : batch.parts) participation_.note_part(part);
+  for (const VotePart& part : batch.parts) participation_.note_part(sender, part);
   if (const auto ballot = ballots_.find(batch.digest); ballot != ballots_.end()) {
     queue_batch(ballot->second, sender, batch);
     return {};

@@ -6,6 +6,10 @@ namespace proofledger {
 namespace {
 
 constexpr Duration period_length_min = 3s;
+/// Validators redial a restarted relay within one period.
+constexpr uint32_t unreachable_period_count_min = 3;
+/// The first members of a group are its relays.
+constexpr MemberMask relay_members = (MemberMask{1} << Topology::relays_per_group) - 1;
 
 }  // namespace
 
@@ -21,6 +25,7 @@ bool VoteParticipation::is_period_complete(TimePoint now) const {
 }
 
 void VoteParticipation::note_ballot(TimePoint now) {
+  if (is_period_complete(now)) count_idle_relay_periods(now);
   ++ballot_count_;
   latest_ballot_time_ = now;
   std::ranges::fill(latest_masks_, 0);
@@ -30,6 +35,37 @@ void VoteParticipation::note_ballot(TimePoint now) {
   period_start_ = now;
   previous_masks_ = current_masks_;
   std::ranges::fill(current_masks_, 0);
+}
+
+void VoteParticipation::note_part(NodeId sender, const VotePart& part) {
+  current_masks_[part.group] |= part.members;
+  latest_masks_[part.group] |= part.members;
+  if (topology_.is_relay(sender) && topology_.get_group(sender.index) == part.group) {
+    relayed_masks_[sender.index] |= part.members;
+  }
+}
+
+void VoteParticipation::count_idle_relay_periods(TimePoint now) {
+  std::map<uint32_t, uint32_t> counts;
+  std::optional<SignerSet> voters;
+  for (const auto& [relay_index, members] : std::exchange(relayed_masks_, {})) {
+    if ((members & ~relay_members) != 0) continue;
+    if (!voters) voters = get_voters(now);
+    const uint32_t group = topology_.get_group(relay_index);
+    if (std::ranges::any_of(topology_.list_validators(group, topology_.get_full_mask(group) & ~relay_members),
+                            [&](uint32_t index) { return voters->contains(index); })) {
+      counts[relay_index] = idle_period_counts_[relay_index] + 1;
+    }
+  }
+  idle_period_counts_ = std::move(counts);
+}
+
+std::vector<NodeId> VoteParticipation::list_unreachable_relays() const {
+  std::vector<NodeId> relays;
+  for (const auto& [relay_index, count] : idle_period_counts_) {
+    if (count >= unreachable_period_count_min) relays.push_back(make_validator_id(relay_index));
+  }
+  return relays;
 }
 
 Status VoteParticipation::set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now) {

@@ -16,10 +16,7 @@ class VoteParticipation {
 
   void note_ballot(TimePoint now);
   /// The group and the members of `part` must be in range.
-  void note_part(const VotePart& part) {
-    current_masks_[part.group] |= part.members;
-    latest_masks_[part.group] |= part.members;
-  }
+  void note_part(NodeId sender, const VotePart& part);
   /// Stores the result of another producer's get_local_voters(). Fails if `voters` has another size.
   Status set_peer_voters(uint32_t producer_index, SignerSet voters, TimePoint now);
   /// Counts a validator that voted in the previous epoch until it has had time to answer this epoch's first ballot.
@@ -29,6 +26,8 @@ class VoteParticipation {
   SignerSet get_local_voters(TimePoint now) const;
   /// Returns the validators whose recent votes passed through any producer.
   SignerSet get_voters(TimePoint now) const;
+  /// Returns the relays that send this node votes, but for several periods none of the other voters of their group.
+  std::vector<NodeId> list_unreachable_relays() const;
   uint64_t get_ballot_count() const { return ballot_count_; }
 
  private:
@@ -39,6 +38,7 @@ class VoteParticipation {
 
   /// Returns true once all votes for the first ballot of the current period have had time to arrive.
   bool is_period_complete(TimePoint now) const;
+  void count_idle_relay_periods(TimePoint now);
 
   const Topology& topology_;
   size_t validator_count_;
@@ -50,6 +50,10 @@ class VoteParticipation {
   TimePoint latest_ballot_time_ = TimePoint::min();
   TimePoint period_start_ = TimePoint::min();
   std::map<uint32_t, PeerReport> peer_reports_;
+  /// By validator index: the members of its own group whose votes a relay has sent in the current period.
+  std::map<uint32_t, MemberMask> relayed_masks_;
+  /// By validator index: the consecutive periods in which a relay has forwarded nothing although its group voted.
+  std::map<uint32_t, uint32_t> idle_period_counts_;
   std::vector<uint32_t> inherited_indexes_;
   uint64_t ballot_count_ = 0;
 };
