@@ -1,6 +1,7 @@
 #include "base/hex.hpp"
 #include "http_api/stream_cursor.hpp"
 #include "ingress/http_api_fixture.hpp"
+#include "net/http_cancellation.hpp"
 
 namespace proofledger {
 namespace {
@@ -85,6 +86,33 @@ TEST_F(HttpHistoryTest, StreamEndsAtToHeight) {
   expect_problem(get("/v1/outcomes", 404, {{"to_height", "5"}}), "not_found", true);
   get("/v1/outcomes", 400, {{"cursor", "4-1"}, {"to_height", "3"}});
   get("/v1/outcomes", 400, {{"cursor", "1-0"}, {"from_height", "1"}});
+}
+
+TEST_F(HttpHistoryTest, LongPollEndsWhenItsClientDisconnects) {
+  commit_transfers(1);
+  const std::stop_source connection;
+  const CancellableResponder responder{[this](HttpResponse response) { responses.push_back(std::move(response)); },
+                                       connection.get_token()};
+  handler({"GET", "/v1/outcomes", {{"cursor", "2-0"}, {"timeout_ms", "25000"}}}, responder);
+  run_for(1s);
+  EXPECT_TRUE(responses.empty());
+  connection.request_stop();
+  run_for();
+  EXPECT_EQ(take_body(200).at("next_cursor"), "2-0");
+}
+
+TEST_F(HttpHistoryTest, PageIsRefusedIfTheProducerDropsItsStateMeanwhile) {
+  commit_transfers(1);
+  scheduler->pause_queue("query");
+  for (const char* account : {"0", "5"}) {
+    send({"GET", "/v1/outcomes", {{"account", account}}});
+    send({"GET", fmt::format("/v1/accounts/{}/statement", account)});
+  }
+  ledger.executor = Executor::create(chain.get_context(), 1);
+  scheduler->resume_queue("query");
+  run_for();
+  ASSERT_EQ(responses.size(), 4);
+  for (const HttpResponse& response : responses) expect_problem(json::parse(response.body), "not_ready", true);
 }
 
 TEST_F(HttpHistoryTest, HeaderRangeReachesItsLastHeightAcrossCertificates) {

@@ -4,6 +4,7 @@
 #include "api/bulk_lookup.hpp"
 #include "http_api/http_responses.hpp"
 #include "http_api/payment_lookup.hpp"
+#include "sessions/responses.hpp"
 
 namespace proofledger {
 namespace {
@@ -85,13 +86,17 @@ struct CursorChain {
   explicit CursorChain(const ClientService& service)
       : header_store(service.get_header_store()),
         generations(service.get_executor().get_finalized_registry().generations),
-        finalized_height(service.get_executor().get_finalized_height()) {}
+        finalized_height(service.get_executor().get_finalized_height()),
+        has_state(service.get_executor().get_account_count() != 0) {}
 
+  /// Returns false if `generations` may lack one up to `height`, because the producer is replacing its state.
+  bool covers_height(Height height) const { return has_state && height <= finalized_height; }
   uint64_t get_generation() const { return generations.empty() ? 0 : generations.back().number; }
 
   const HeaderStore& header_store;
   std::vector<Generation> generations;
   Height finalized_height;
+  bool has_state;
 };
 
 struct StreamPoll {
@@ -108,6 +113,7 @@ using StreamPollPtr = std::shared_ptr<StreamPoll>;
 void finish_with_page(HttpExchange& exchange, const StreamPollPtr& poll, const OutcomesAnswer& page) {
   exchange.finish([chain = CursorChain(exchange.get_service()), cursor = poll->cursor, is_resumed = poll->is_resumed,
                    page] {
+    if (!chain.covers_height(page.finalized_height)) return make_query_error_response(make_state_replaced_error());
     const Height height = get_cursor_height(cursor.position);
     const auto error =
         is_resumed ? check_cursor(chain.header_store, chain.generations, cursor.origin, height, page.finalized_height)
@@ -122,6 +128,9 @@ void finish_with_page(HttpExchange& exchange, const StreamPollPtr& poll, const O
 HttpResponse format_statement(const CursorChain& chain, AccountId account_id,
                               const std::optional<StatementPageCursor>& cursor, const Answer& answer) {
   const auto* query_error = std::get_if<QueryError>(&answer);
+  if (query_error == nullptr && !chain.covers_height(std::get<StatementAnswer>(answer).last_height)) {
+    return make_query_error_response(make_state_replaced_error());
+  }
   const bool is_state_current =
       query_error == nullptr || query_error->code == "not_found" || query_error->code == "invalid_query";
   if (cursor && is_state_current) {
@@ -166,8 +175,9 @@ void poll_stream(HttpExchange& exchange, const StreamPollPtr& poll, bool is_prob
     if (answer.next_position.height <= answer.finalized_height) return wait_for_block(exchange, poll);
     if (exchange.get_time() >= poll->deadline) return finish_with_page(exchange, poll, answer);
     const std::optional<uint32_t> quota = exchange.get_grant().queries_per_second;
+    const bool is_first_empty_page = !std::exchange(poll->empty_page, answer);
     if (!quota) return wait_for_block(exchange, poll);
-    if (!std::exchange(poll->empty_page, answer)) {
+    if (is_first_empty_page) {
       exchange.schedule(poll->deadline - exchange.get_time(),
                         [&exchange, poll] { finish_with_page(exchange, poll, poll->empty_page.value()); });
     }

@@ -157,9 +157,9 @@ void QueryServer::read_page(const Ticket& ticket, bool includes_currencies, Read
   lookup_.wait_for_index([this, ticket, read = std::move(read)] {
     reader_.run_read_job(job_queue_, read, [this, ticket](auto page) {
       if (!page) return finish_query(ticket, reader_.make_query_error(page.error()));
-      // During the load of a snapshot, the executor has no accounts.
-      if (auto error = find_obstacle(ticket.client)) return finish_query(ticket, std::move(*error));
-      add_currencies(dependencies_.host.get_executor(), *page);
+      if (!try_add_currencies(dependencies_.host.get_executor(), *page)) {
+        return finish_query(ticket, make_state_replaced_error());
+      }
       finish_query(ticket, std::move(*page));
     });
   });

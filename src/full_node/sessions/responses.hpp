@@ -34,6 +34,10 @@ QueryError make_retryable_error(const ErrorCode& code, fmt::format_string<Argume
   return {code, fmt::format(format, std::forward<Arguments>(arguments)...), true};
 }
 
+inline QueryError make_state_replaced_error() {
+  return make_retryable_error("not_ready", "the producer has begun to replace its state since the query started");
+}
+
 /// Reports stored data that this producer cannot read now, although another one may.
 inline QueryError make_read_error(Height height, const Error& cause) {
   if (cause.code == "pruned") return {cause.code, cause.message, true};

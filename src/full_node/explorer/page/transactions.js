@@ -131,6 +131,11 @@ async function* renderStatus(accountId, result) {
     "Valid at height": isFinal && result.state !== "failed" ? undefined : formatCount(result.finalized_height),
   });
   if (!isFinal || result.state === "failed") yield refreshRequest;
+  if (result.status === "unknown" && result.id !== undefined) {
+    const { final } = await fetchPaymentData(`v1/accounts/${accountId}`);
+    const note = "This wallet has not imported the keys of its earlier payments, so none of them is found here.";
+    if (final.mode !== "ids") yield createElement("p", "warning", note);
+  }
   if (result.pending_transaction) yield* renderTransaction(describeEntry(result.pending_transaction));
   if (result.original_receipt) {
     yield* renderReceipt(accountId, result.original_receipt);
