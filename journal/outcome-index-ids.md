@@ -34,3 +34,15 @@ gives is locality, since each batch's rows of a wallet lie after those of the ba
 
 Bulk look-ups sorted their keys, which is the order of execution for nonces. For ids it is a random order of series, and for UUIDs of single payments. The
 reader now keeps the client's order for attempts, and continues its search in the last chunk from the last match.
+
+## Rate
+
+`payout --dry-run` of a million consecutive keys, which also parses the file and verifies every proof. Four producers and the client shared 32 cores with
+other work, at a load average of 44 to 60.
+
+| Keys | Seconds, three runs | Keys a second | CPU of all producers for each key |
+|---|---|---|---|
+| Unused | 1.8, 1.5, 1.6 | 570,000 to 680,000 | 1.7 µs |
+| Paid, with receipts | 5.8, 5.6, 6.1 | 165,000 to 179,000 | 16 µs |
+
+The CPU time of a paid key is five times my estimate, and I have not profiled it.
