@@ -9,14 +9,25 @@ import { logProgress } from "./support/time.js";
 /** The only account that the scoped token of a probe covers. */
 export const SCOPED_ACCOUNT_ID = 1;
 
+/** It has `key` or `id`. With `transaction_hash`, it also named that transaction's operation. */
+export interface PaymentQuery {
+  account_id: number;
+  key?: string;
+  id?: Hex;
+  transaction_hash?: Hex;
+}
+
 export type Request =
   | { type: "submit"; transaction_hash: Hex; wait: "pending" | "final" }
   | { type: "batch"; transaction_hashes: Hex[]; wait: "pending" | "final" }
   // With `transaction_hash`, the look-up also named that transaction's expiry height and operation.
   | { type: "lookup"; sender: number; nonce?: string; transaction_hash?: Hex }
   | { type: "statuses"; transaction_hashes: Hex[] }
+  | ({ type: "payment"; proof: boolean } & PaymentQuery)
+  | { type: "payments"; proof: boolean; rows: PaymentQuery[] }
   | { type: "statement"; account_id: number; range: StatementRange; cursor?: string; earlier_entry_count: number }
-  | { type: "stream"; cursor: string; account_id?: number; receipts?: boolean }
+  // With `is_new`, the request had the height of `cursor` as `from_height`.
+  | { type: "stream"; cursor: string; is_new?: boolean; account_id?: number; receipts?: boolean }
   | { type: "handovers"; first_epoch: number }
   // The body has only the membership changes among the block's outcomes.
   | { type: "block_changes"; height: number }
@@ -25,7 +36,9 @@ export type Request =
   | { type: "registry" }
   | { type: "status" }
   | { type: "header"; height: number }
-  | { type: "block_data"; height: number };
+  | { type: "block_data"; height: number }
+  // A block that may start a generation.
+  | { type: "generation_block"; height: number };
 
 /** A request and its response, error or timeout. */
 export interface Exchange extends HttpResponse {
@@ -36,6 +49,11 @@ export interface Exchange extends HttpResponse {
   end_ms: number;
   /** Set on the requests of the final sweep, which are retried until they succeed or the recorder's timeout passes. */
   is_sweep?: boolean;
+}
+
+/** Returns whether the sweep needs no retry. A placeholder account has the status 404. */
+export function isConclusive({ type }: Pick<Request, "type">, status: number): boolean {
+  return status === 200 || status === 410 || (status === 404 && (type === "account" || type === "payment"));
 }
 
 /** Written before the transaction is first sent. */
@@ -68,6 +86,20 @@ export interface Restart {
   kind: "restart";
   node: string;
   time_ms: number;
+}
+
+/** No node had a process at `time_ms`. All then started from empty disks or from backups that began after `backup_start_ms`. */
+export interface ClusterRestore {
+  kind: "cluster_restore";
+  backup_start_ms: number;
+  time_ms: number;
+}
+
+/** Workers deliver this payment until the end of the history, so it must be applied exactly once. */
+export interface Obligation {
+  kind: "obligation";
+  key: string;
+  reference: Hex;
 }
 
 /** A result that only the program which ran the cluster can know. */
@@ -113,7 +145,17 @@ export interface ReportedGap {
 }
 
 export type HistoryEvent =
-  ExpectedBalance | Exchange | Signing | Fault | Restart | Assertion | DiskScan | DataLoss | ReportedGap;
+  | ExpectedBalance
+  | Exchange
+  | Signing
+  | Fault
+  | Restart
+  | ClusterRestore
+  | Obligation
+  | Assertion
+  | DiskScan
+  | DataLoss
+  | ReportedGap;
 export type WriteEvent = (event: HistoryEvent) => void;
 
 /** The fields of the events that people write: "type" if required, and "type?" if optional. */
@@ -130,6 +172,8 @@ const FIELD_TYPES: Record<string, Record<string, string> | undefined> = {
   },
   expected_balance: { account_id: "number", balance: "number" },
   restart: { node: "string", time_ms: "number" },
+  cluster_restore: { backup_start_ms: "number", time_ms: "number" },
+  obligation: { key: "string", reference: "string" },
   data_loss: { node: "string", start_ms: "number", end_ms: "number?" },
   reported_gap: { start_ms: "number", end_ms: "number", gap_ms: "number" },
   assertion: { check: "string", is_satisfied: "boolean", description: "string" },

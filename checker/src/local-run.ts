@@ -106,10 +106,8 @@ async function recordWithFaults(
   writeEvent: WriteEvent,
   signal: AbortSignal,
 ) {
-  const { governor, runWorkload, sweep } = await startRecording(
-    await createRecorderSettings(cluster, settings, writeEvent),
-    writeEvent,
-  );
+  const recording = await startRecording(await createRecorderSettings(cluster, settings, writeEvent), writeEvent);
+  const { governor, runWorkload, sweep } = recording;
   // The last genesis wallets are not part of the background load.
   const benchWalletCount = governor.client.chain.genesis.account_count - RESERVED_WALLET_COUNT;
   const [changeSender, payoutSender] = [benchWalletCount, benchWalletCount + 1];
@@ -123,7 +121,7 @@ async function recordWithFaults(
   );
   const changeInjector = new ChangeInjector(cluster, governor, changeSender, writeEvent);
   const controller = new NodeController(cluster, writeEvent);
-  const injector = new FaultInjector(controller, governor.client, changeInjector, settings.timeoutMs);
+  const injector = new FaultInjector(controller, recording, changeInjector, settings.timeoutMs);
   const runFaults = async () => {
     let haveFaultsEnded = false;
     const bench = runBench(controller, settings, benchWalletCount, signal);

@@ -26,7 +26,7 @@ const DEFAULT_NODE_SETTINGS = [
 const RECORDER_OPTIONS = {
   seconds: ["120", "Duration of the load and the faults"],
   seed: [String(randomInt(2 ** 31)), "Seed of the workload and the faults; random unless given"],
-  rate: ["30", "Client scenarios a second"],
+  rate: ["30", "Client scenarios a second; a third as many with keys run beside them"],
   "poll-interval-ms": ["250", "Interval between two polls of a node"],
   "timeout-seconds": ["120", "Limit for each recovery, and for the retries of each step of the sweep"],
   "block-count-max": ["20000", "Most blocks that the sweep reads from each holder"],

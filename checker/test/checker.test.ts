@@ -13,6 +13,7 @@ import {
   type CurrencyCheck,
   type FullHistoryCheck,
   getElement,
+  type KeyOrRestoreCheck,
 } from "./corruptions.js";
 import { OTHER_HASH, type RealTimeCheck, runChecker, testCorruptions, testPermittedChanges } from "./corruptions.js";
 import { type BlockContent, chain, signVote } from "./test-chain.js";
@@ -126,7 +127,10 @@ const removeAccountProofs = corruptEvents((history) => {
 const PAYMENT_LOOKUP = { type: "lookup", sender: 1, nonce: "0" } as const;
 const PRODUCERS_AND_PROVER = [...createRange(5).map((index) => `producer-${index}`), "prover-0"];
 
-const CORRUPTIONS: Omit<CorruptionTable, FullHistoryCheck | RealTimeCheck | CurrencyCheck | "shard-copies"> = {
+const CORRUPTIONS: Omit<
+  CorruptionTable,
+  FullHistoryCheck | RealTimeCheck | CurrencyCheck | KeyOrRestoreCheck | "shard-copies"
+> = {
   evidence: [
     [
       "a changed outcome",

@@ -13,6 +13,9 @@ export type CorruptionTable = Record<CheckName, [string, RegExp, Corruption][]>;
 /** The checks that only a FullHistory exercises. */
 export type FullHistoryCheck = "membership" | "statuses" | "statements" | "stream" | "access" | "retention" | "payouts";
 export type RealTimeCheck = "staleness" | "permanent-answers" | "copies" | "readiness" | "dates" | "reported-gap";
+export const KEY_CHECKS = ["single-payment", "key-answers", "modes", "obligations"] as const;
+export const RESTORE_CHECKS = ["generations", "addresses", "cursors"] as const;
+export type KeyOrRestoreCheck = (typeof KEY_CHECKS | typeof RESTORE_CHECKS)[number];
 export const CURRENCY_CHECKS = ["supply", "cosignatures", "roles", "freezing"] as const;
 export type CurrencyCheck = (typeof CURRENCY_CHECKS)[number];
 

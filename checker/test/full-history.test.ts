@@ -7,6 +7,7 @@ import { applyDelta, createDelta, hashMembership } from "../src/format/membershi
 import { hashTransaction } from "../src/format/transaction.js";
 import { type Corruption, type CorruptionTable, type FullHistoryCheck, getElement } from "./corruptions.js";
 import { OTHER_HASH, runChecker, testCorruptions, testPermittedChanges } from "./corruptions.js";
+import { KEY_CHECKS, RESTORE_CHECKS } from "./corruptions.js";
 import { corrupt, FullHistory, membership, signChange, signDelta, stakeDelta } from "./full-history.js";
 import { signVote } from "./test-chain.js";
 import { expiredPayment, payment } from "./test-history.js";
@@ -347,12 +348,20 @@ test("a range that begins within a provisional timestamp jump may be open", asyn
   assert.doesNotMatch(formatReport(report), /closed is false/);
 });
 
-test("the correct history passes every check, and exercises all but those of currencies and shards", async () => {
+test("the correct history passes every check, and exercises all but those of keys, restores, currencies and shards", async () => {
   const report = await runChecker(new FullHistory());
   assert.ok(report.isSuccess, formatReport(report));
   const unexercised = Object.entries(report.verdicts).flatMap(([check, { caseCount }]) =>
     caseCount > 0 ? [] : [check],
   );
-  assert.deepEqual(unexercised, ["supply", "cosignatures", "freezing", "shard-copies"]);
+  const keyChecks = KEY_CHECKS.filter((check) => check !== "modes");
+  assert.deepEqual(unexercised, [
+    ...keyChecks,
+    ...RESTORE_CHECKS,
+    "supply",
+    "cosignatures",
+    "freezing",
+    "shard-copies",
+  ]);
   assert.deepEqual(report.gaps, [{ name: "test fault", durationMs: 500, gapMs: 1000 }]);
 });

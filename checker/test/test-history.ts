@@ -1,5 +1,5 @@
 // A correct history, which tests corrupt. Block h is ordered at 1000 h ms, and its receipts arrive 100 ms later.
-import type { Account, Operation, Receipt, Transaction } from "../src/format/api.js";
+import type { Account, Operation, Receipt, Transaction, TransactionResponse } from "../src/format/api.js";
 import { hashHeader } from "../src/format/chain.js";
 import { ZERO_HASH } from "../src/format/encoding.js";
 import { deriveDevelopmentKey, hashTransaction, signTransaction } from "../src/format/transaction.js";
@@ -24,7 +24,7 @@ export function createTransfer(recipient: number, amount: number): Operation {
   return { kind: "transfer", recipient, amount: String(amount), reference: "00".repeat(16) };
 }
 
-function createAccount(id: number, balance: number, nextNonce: number, usedRange?: [string, string]): Account {
+export function createAccount(id: number, balance: number, nextNonce: number, usedRange?: [string, string]): Account {
   return {
     key: getKey(id).publicKey,
     balance: String(balance),
@@ -41,8 +41,8 @@ export const expiredPayment = sign(2, 0, createTransfer(1, 5), 1);
 export const forgedPayment = { ...sign(2, 1, createTransfer(1, 6)), signature: payment.signature };
 export const wrongKeyPayment = sign(2, 2, createTransfer(1, 7), 100, 1);
 
-const createOpening = (id: number): Execution => ({
-  transaction: sign(0, id - 1, { kind: "open_account", owner_key: getKey(id).publicKey, currency: "USD" }),
+export const createOpening = (id: number, nonce = id - 1): Execution => ({
+  transaction: sign(0, nonce, { kind: "open_account", owner_key: getKey(id).publicKey, currency: "USD" }),
   outcome: "applied",
   openedAccount: id,
 });
@@ -72,7 +72,9 @@ const BLOCK_CONTENTS: BlockContent[] = [
 
 export class TestHistory {
   events: HistoryEvent[] = [];
-  private readonly blocks: TestBlock[] = [];
+  /** Delays the events of the next blocks. */
+  protected delayMs = 0;
+  protected readonly blocks: TestBlock[] = [];
 
   /** `changeBlock` alters the content of each block before the validators sign it. */
   constructor(changeBlock?: (content: BlockContent, height: number) => void) {
@@ -141,11 +143,16 @@ export class TestHistory {
     this.events = this.events.filter((event) => !events.includes(event));
   }
 
+  /** Returns the response to the submission of an execution. */
+  createResponse(height: number, index: number): TransactionResponse {
+    return createFinalResponse(this.getBlock(height).createReceipt(index));
+  }
+
   private addBlockEvents(height: number): void {
     const block = this.getBlock(height);
-    const timeMs = 1000 * height + 100;
+    const timeMs = 1000 * height + 100 + this.delayMs;
     for (const [index, { transaction }] of block.content.executions.entries()) {
-      this.addSubmission("producer-0", timeMs, transaction, 200, createFinalResponse(block.createReceipt(index)));
+      this.addSubmission("producer-0", timeMs, transaction, 200, this.createResponse(height, index));
     }
     this.addStatus("validator-0", timeMs, height);
     this.addHeader("validator-0", timeMs, block);
@@ -191,7 +198,7 @@ export function createUnknownResponse(finalizedHeight: number) {
 export function createFinalResponse(receipt: Receipt) {
   const { records, finality } = receipt.proof;
   return {
-    status: "final",
+    status: "final" as const,
     resubmit: false,
     outcome: records[0]?.outcome,
     height: Number(finality.headers[0]?.height),

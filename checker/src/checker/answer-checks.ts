@@ -5,7 +5,7 @@ import type { Exchange } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { describeOutcome, type Observations } from "./observations.js";
 import { findWalletOpenings, listKeyPeriods, listSubmissions } from "./outcome-checks.js";
-import { createOrderingTimeBound, HeightTimeline } from "./timeline.js";
+import { createOrderingTimeBound, createReleaseFloor, HeightTimeline } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 /** A holder stops serving 2 s after its last confirmation. The rest allows for that confirmation's own delay. */
@@ -56,18 +56,13 @@ function listStateAnswers(observations: Observations): { exchange: Exchange; hei
 export function checkStaleness(observations: Observations, verdict: Verdict): void {
   const getMajorityFloor = createMajorityFloor(observations);
   const timeline = new HeightTimeline(observations.claims);
-  const releaseTimeline = new HeightTimeline(
-    observations.claims.filter(({ exchange: { request } }) => request.type !== "status" && request.type !== "header"),
-  );
+  const getReleaseFloor = createReleaseFloor(observations);
   let highestAgeMs = 0;
   for (const { exchange, height } of listStateAnswers(observations)) {
     const isStatus = exchange.request.type === "status";
     const floor = isStatus
       ? getMajorityFloor(exchange.start_ms - STATUS_AGE_MAX_MS)
-      : Math.max(
-          getMajorityFloor(exchange.start_ms),
-          releaseTimeline.getHeightBefore(exchange.start_ms - observations.clockSkewMs),
-        );
+      : Math.max(getMajorityFloor(exchange.start_ms), getReleaseFloor(exchange));
     const ageMs = Math.round(exchange.start_ms - timeline.getFirstReportMs(height + 1));
     if (!isStatus) highestAgeMs = Math.max(highestAgeMs, ageMs);
     const { code = "an answer" } = exchange.body as TransactionResponse;
@@ -90,7 +85,7 @@ export function checkPermanentAnswers(observations: Observations, verdict: Verdi
     const describeRefusal = () => `${describeExchange(exchange)} was refused permanently as ${response.code ?? ""}`;
     const outcome = outcomesByHash.get(signed.hash);
     verdict.expect(!outcome, () => `${describeRefusal()}, but has ${outcome ? describeOutcome(outcome) : ""}`);
-    if (response.code !== "expired") continue;
+    if (response.code !== "expired" || Number(signed.transaction.expiry_time_ms ?? 0) > 0) continue;
     const expiryHeight = Number(signed.transaction.expiry_height);
     verdict.expect(
       getOrderingTimeMin(expiryHeight) <= exchange.end_ms + observations.clockSkewMs,

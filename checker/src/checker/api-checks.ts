@@ -5,7 +5,7 @@ import { parseNodeIndex } from "../format/membership.js";
 import { SCOPED_ACCOUNT_ID } from "../history.js";
 import { isOnStatement } from "./listing-checks.js";
 import type { Observations } from "./observations.js";
-import { describeExchange, type Verdict } from "./verdict.js";
+import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 
 const RESUBMIT_BY_STATUS = new Map([
   ["unknown", true],
@@ -25,12 +25,16 @@ const RETRYABLE_REFUSALS = [
 ];
 
 export function checkStatuses(observations: Observations, verdict: Verdict): void {
-  const counts = new Map<string, number>();
+  const statuses: string[] = [];
   for (const exchange of observations.exchanges) {
     const { request } = exchange;
     const { status, resubmit, code = "", finalized_height: height = 0 } = exchange.body as TransactionResponse;
-    if ((request.type !== "submit" && request.type !== "lookup") || typeof status !== "string") continue;
-    counts.set(status, (counts.get(status) ?? 0) + 1);
+    if (
+      (request.type !== "submit" && request.type !== "lookup" && request.type !== "payment") ||
+      typeof status !== "string"
+    )
+      continue;
+    statuses.push(status);
     const describe = (problem: string) => () =>
       `${describeExchange(exchange)} gave ${status} ${code} at height ${height}, ${problem}`;
     const expected = status === "refused" ? RETRYABLE_REFUSALS.includes(code) : RESUBMIT_BY_STATUS.get(status);
@@ -42,7 +46,7 @@ export function checkStatuses(observations: Observations, verdict: Verdict): voi
       verdict.expect(height <= expiryHeight, describe(`after the expiry at ${expiryHeight}`));
     }
   }
-  verdict.note = [...counts].map(([status, count]) => `${count} ${status}`).join(", ");
+  verdict.note = formatCounts(statuses);
 }
 
 /** That a pruned nonce is never `unknown` follows from `negative-answers`, and that copies remain from `availability`. */

@@ -12,26 +12,42 @@ function getSubmissionStatus({ status, resubmit, code = "" }: RowResult): number
   return 202;
 }
 
+/** Returns the request of each row, or undefined if `request` is no batch. */
+function listRowRequests(request: Request, getTransaction: (hash: string) => Transaction): Request[] | undefined {
+  if (request.type === "payments")
+    return request.rows.map((row) => ({ type: "payment", proof: request.proof, ...row }));
+  if (request.type === "batch")
+    return request.transaction_hashes.map((transaction_hash) => ({
+      type: "submit",
+      transaction_hash,
+      wait: request.wait,
+    }));
+  if (request.type !== "statuses") return undefined;
+  return request.transaction_hashes.map((transaction_hash) => {
+    const { sender, nonce } = getTransaction(transaction_hash);
+    return { type: "lookup", sender, nonce, transaction_hash };
+  });
+}
+
 /** Returns `exchange` itself unless it is an answered batch. Throws if a row or its proof is missing. */
 export function splitBatch(exchange: Exchange, getTransaction: (hash: string) => Transaction): Exchange[] {
-  const { request: batch } = exchange;
-  if ((batch.type !== "batch" && batch.type !== "statuses") || exchange.status !== 200) return [exchange];
-  const { results, proofs, finalized_height } = exchange.body as BatchResponse;
-  requireEqual(results.length, batch.transaction_hashes.length, "the row count");
-  return batch.transaction_hashes.map((transaction_hash, index) => {
+  const requests = listRowRequests(exchange.request, getTransaction);
+  if (!requests || exchange.status !== 200) return [exchange];
+  const { results, proofs, id_proofs, finalized_height } = exchange.body as BatchResponse;
+  requireEqual(results.length, requests.length, "the row count");
+  const getProof = (index: number) => requireValue(proofs[index], "the row's proof");
+  return requests.map((request, index) => {
     const row = requireValue(results[index], `row ${index}`);
-    const sent = getTransaction(transaction_hash);
-    const body: TransactionResponse = { ...row, finalized_height };
+    const body: TransactionResponse = { ...row, finalized_height, id_proof: id_proofs?.[row.id_proof_index ?? -1] };
     if (row.proof_index !== undefined) {
-      body.receipt = {
-        transaction: row.transaction ?? sent,
-        proof: requireValue(proofs[row.proof_index], "the row's proof"),
-      };
+      const sentHash = "transaction_hash" in request ? request.transaction_hash : undefined;
+      const transaction = row.transaction ?? getTransaction(requireValue(sentHash, "the row's transaction"));
+      body.receipt = { transaction, proof: getProof(row.proof_index) };
     }
-    const request: Request =
-      batch.type === "batch"
-        ? { type: "submit", transaction_hash, wait: batch.wait }
-        : { type: "lookup", sender: sent.sender, nonce: sent.nonce, transaction_hash };
-    return { ...exchange, request, body, status: batch.type === "batch" ? getSubmissionStatus(row) : 200 };
+    if (row.original) {
+      body.original_receipt = { transaction: row.original.transaction, proof: getProof(row.original.proof_index) };
+      body.original_record_index = row.original.record_index;
+    }
+    return { ...exchange, request, body, status: request.type === "submit" ? getSubmissionStatus(row) : 200 };
   });
 }

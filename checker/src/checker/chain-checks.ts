@@ -3,7 +3,7 @@ import type { Hex } from "../format/api.js";
 import type { BlockSummary } from "../format/block-data.js";
 import { hashHeader } from "../format/chain.js";
 import { parseNodeIndex } from "../format/membership.js";
-import type { Assertion } from "../history.js";
+import { type Assertion, isConclusive } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import type { Observations } from "./observations.js";
 import { createHeightFloor } from "./timeline.js";
@@ -79,7 +79,7 @@ export function checkRecovery(observations: Observations, verdict: Verdict): voi
   checkAssertions(observations, verdict, "recovery");
   const sweep = observations.selectEvents("exchange").filter((exchange) => exchange.is_sweep);
   for (const attempts of groupBy(sweep, ({ node, request }) => node + JSON.stringify(request)).values()) {
-    const isAnswered = attempts.some(({ status }) => status === 200 || status === 410);
+    const isAnswered = attempts.some(({ request, status }) => isConclusive(request, status));
     verdict.expect(isAnswered, () =>
       attempts
         .slice(-1)

@@ -2,16 +2,19 @@ import type { Chain } from "../format/chain.js";
 import type { HistoryEvent } from "../history.js";
 import { checkPermanentAnswers, checkStaleness } from "./answer-checks.js";
 import { checkAccess, checkRetention, checkStatuses } from "./api-checks.js";
+import { type AbandonedBranch, listRestores, selectBranch } from "./branches.js";
 import { checkAgreement, checkAssertions, checkAvailability, checkFreshness, checkRecovery } from "./chain-checks.js";
 import { checkCosignatures, checkFreezing, checkRoles, checkSupply } from "./currency-checks.js";
 import { checkCopies, checkReadiness, checkShardCopies } from "./disk-checks.js";
 import { checkHalt, lacksCustody, lacksProof, lacksQuorum } from "./halt-checks.js";
+import { checkKeyAnswers, checkModes, checkObligations, checkSinglePayment } from "./key-checks.js";
 import { checkStatements, checkStream } from "./listing-checks.js";
 import { checkMembership } from "./membership-checks.js";
 import { checkConservation, checkPayouts, checkReplay } from "./model-checks.js";
 import { Observations } from "./observations.js";
 import { checkNegativeAnswers, checkPendingResults, checkRefusalReasons } from "./outcome-checks.js";
 import { checkResolution, checkSingleOutcome, checkValidity } from "./outcome-checks.js";
+import { checkAddresses, checkCursors, checkGenerations } from "./restore-checks.js";
 import { findInvalidCertificates } from "./signatures.js";
 import { checkDates, checkReportedGaps } from "./time-checks.js";
 import { type FinalityGap, measureFinalityGaps } from "./timeline.js";
@@ -23,7 +26,7 @@ export interface CheckerSettings {
 }
 
 /** docs/history-checker.md states the promise of each. */
-export type CheckName = keyof ReturnType<typeof runChecks>;
+export type CheckName = keyof ReturnType<typeof createChecks>;
 
 export interface Report {
   isSuccess: boolean;
@@ -31,70 +34,117 @@ export interface Report {
   gaps: FinalityGap[];
 }
 
-function runChecks(observations: Observations) {
-  const runCheck = <Rest extends unknown[]>(
-    check: (observations: Observations, verdict: Verdict, ...rest: Rest) => void,
-    ...rest: Rest
-  ) => {
-    const verdict = new Verdict();
-    check(observations, verdict, ...rest);
-    return verdict;
-  };
+function createChecks(observations: Observations, branches: AbandonedBranch[]) {
+  const bindCheck =
+    <Rest extends unknown[]>(
+      check: (observations: Observations, verdict: Verdict, ...rest: Rest) => void,
+      ...rest: Rest
+    ) =>
+    () => {
+      const verdict = new Verdict();
+      check(observations, verdict, ...rest);
+      return verdict;
+    };
   return {
-    evidence: observations.evidenceVerdict,
-    "single-outcome": runCheck(checkSingleOutcome),
-    "negative-answers": runCheck(checkNegativeAnswers),
-    "refusal-reasons": runCheck(checkRefusalReasons),
-    "permanent-answers": runCheck(checkPermanentAnswers),
-    freshness: runCheck(checkFreshness),
-    staleness: runCheck(checkStaleness),
-    replay: runCheck(checkReplay),
-    conservation: runCheck(checkConservation),
-    supply: runCheck(checkSupply),
-    cosignatures: runCheck(checkCosignatures),
-    roles: runCheck(checkRoles),
-    freezing: runCheck(checkFreezing),
-    agreement: runCheck(checkAgreement),
-    validity: runCheck(checkValidity),
-    membership: runCheck(checkMembership),
-    statuses: runCheck(checkStatuses),
-    statements: runCheck(checkStatements),
-    stream: runCheck(checkStream),
-    dates: runCheck(checkDates),
-    access: runCheck(checkAccess),
-    retention: runCheck(checkRetention),
-    payouts: runCheck(checkPayouts),
-    "halt-without-quorum": runCheck(checkHalt, lacksQuorum),
-    "halt-without-custody": runCheck(checkHalt, lacksCustody),
-    "halt-without-proof": runCheck(checkHalt, lacksProof),
-    "pending-results": runCheck(checkPendingResults),
-    resolution: runCheck(checkResolution),
-    availability: runCheck(checkAvailability),
-    copies: runCheck(checkCopies),
-    "shard-copies": runCheck(checkShardCopies),
-    readiness: runCheck(checkReadiness),
-    recovery: runCheck(checkRecovery),
-    "reported-gap": runCheck(checkReportedGaps),
-    tools: runCheck(checkAssertions, "tools"),
+    evidence: () => observations.evidenceVerdict,
+    "single-outcome": bindCheck(checkSingleOutcome),
+    "single-payment": bindCheck(checkSinglePayment),
+    "key-answers": bindCheck(checkKeyAnswers),
+    modes: bindCheck(checkModes),
+    obligations: bindCheck(checkObligations),
+    generations: bindCheck(checkGenerations, branches),
+    addresses: bindCheck(checkAddresses, branches),
+    cursors: bindCheck(checkCursors, branches),
+    "negative-answers": bindCheck(checkNegativeAnswers),
+    "refusal-reasons": bindCheck(checkRefusalReasons),
+    "permanent-answers": bindCheck(checkPermanentAnswers),
+    freshness: bindCheck(checkFreshness),
+    staleness: bindCheck(checkStaleness),
+    replay: bindCheck(checkReplay),
+    conservation: bindCheck(checkConservation),
+    supply: bindCheck(checkSupply),
+    cosignatures: bindCheck(checkCosignatures),
+    roles: bindCheck(checkRoles),
+    freezing: bindCheck(checkFreezing),
+    agreement: bindCheck(checkAgreement),
+    validity: bindCheck(checkValidity),
+    membership: bindCheck(checkMembership),
+    statuses: bindCheck(checkStatuses),
+    statements: bindCheck(checkStatements),
+    stream: bindCheck(checkStream),
+    dates: bindCheck(checkDates),
+    access: bindCheck(checkAccess),
+    retention: bindCheck(checkRetention),
+    payouts: bindCheck(checkPayouts),
+    "halt-without-quorum": bindCheck(checkHalt, lacksQuorum),
+    "halt-without-custody": bindCheck(checkHalt, lacksCustody),
+    "halt-without-proof": bindCheck(checkHalt, lacksProof),
+    "pending-results": bindCheck(checkPendingResults),
+    resolution: bindCheck(checkResolution),
+    availability: bindCheck(checkAvailability),
+    copies: bindCheck(checkCopies),
+    "shard-copies": bindCheck(checkShardCopies),
+    readiness: bindCheck(checkReadiness),
+    recovery: bindCheck(checkRecovery),
+    "reported-gap": bindCheck(checkReportedGaps),
+    tools: bindCheck(checkAssertions, "tools"),
   };
 }
 
-async function checkSignatures(observations: Observations, threadCount: number): Promise<void> {
+/** The checks that unknown receipts cannot make fail. Only these apply to an abandoned branch. */
+const BRANCH_CHECKS: CheckName[] = [
+  "evidence",
+  "single-outcome",
+  "key-answers",
+  "modes",
+  "negative-answers",
+  "permanent-answers",
+  "freshness",
+  "staleness",
+  "replay",
+  "supply",
+  "cosignatures",
+  "roles",
+  "freezing",
+  "agreement",
+  "statuses",
+  "statements",
+  "stream",
+  "access",
+];
+
+/** `validKeys` has the certificates that another branch has verified, and receives those of this one. */
+async function checkSignatures(observations: Observations, validKeys: Set<string>, threadCount: number): Promise<void> {
   const { chain, evidenceVerdict } = observations;
-  const certificates = [...observations.certificates.values()].map(({ certificate }) => certificate);
+  const certificates = [...observations.certificates].flatMap(([key, { certificate }]) =>
+    validKeys.has(key) ? [] : [certificate],
+  );
   const memberships = observations.epochs.all.map((epoch) => epoch.membership);
   const invalidCertificates = await findInvalidCertificates({ chain, memberships, certificates }, threadCount);
   const invalidKeys = new Set(invalidCertificates.map((certificate) => JSON.stringify(certificate)));
   for (const [key, { exchange }] of observations.certificates) {
     evidenceVerdict.expect(!invalidKeys.has(key), () => `${describeExchange(exchange)}: the BLS signature is invalid`);
+    if (!invalidKeys.has(key)) validKeys.add(key);
   }
-  evidenceVerdict.note = `${certificates.length} certificates`;
+  evidenceVerdict.note = `${observations.certificates.size} certificates`;
 }
 
 export async function checkHistory(chain: Chain, events: HistoryEvent[], settings: CheckerSettings): Promise<Report> {
-  const observations = new Observations(chain, events, settings.clockSkewMs);
-  await checkSignatures(observations, settings.threadCount);
-  const verdicts = runChecks(observations);
+  const { clockSkewMs, threadCount } = settings;
+  const observeBranch = (endMs: number) =>
+    new Observations(chain, selectBranch(events, endMs, clockSkewMs), clockSkewMs);
+  const observations = observeBranch(Infinity);
+  const branches = listRestores(events).map((restore) => ({ restore, observations: observeBranch(restore.time_ms) }));
+  const validKeys = new Set<string>();
+  for (const branch of [{ observations }, ...branches])
+    await checkSignatures(branch.observations, validKeys, threadCount);
+  const checks = Object.entries(createChecks(observations, branches));
+  const verdicts = Object.fromEntries(checks.map(([name, runCheck]) => [name, runCheck()])) as Report["verdicts"];
+  for (const branch of branches) {
+    const branchChecks = createChecks(branch.observations, []);
+    for (const name of BRANCH_CHECKS)
+      verdicts[name].addViolations(branchChecks[name](), `before the restore at ${branch.restore.time_ms}: `);
+  }
   const isSuccess = Object.values(verdicts).every((verdict) => verdict.violationCount === 0);
   return { isSuccess, verdicts, gaps: measureFinalityGaps(observations) };
 }

@@ -88,6 +88,11 @@ export class LedgerModel {
     }
   }
 
+  /** A registry change and the start of a generation do this. */
+  advanceSequence(): void {
+    this.registry.sequence = String(BigInt(this.registry.sequence) + 1n);
+  }
+
   /** Returns true also if the operation requires no role. */
   hasRequiredRole({ sender: account_id, operation }: Transaction): boolean {
     const isIssuerOf = (id: number) =>
@@ -136,7 +141,7 @@ export class LedgerModel {
 
   private changeRegistry({ currencies, grants, revocations }: RegistryDelta): Outcome {
     const { registry, wallets } = this;
-    registry.sequence = String(BigInt(registry.sequence) + 1n);
+    this.advanceSequence();
     const assignments = [...grants, ...revocations];
     if (!assignments.every(({ account_id }) => wallets.has(account_id))) return "unknown_account";
     registry.currencies.push(...currencies.map((currency) => ({ ...currency, supply: "0" })));

@@ -5,28 +5,23 @@ import { computeMerkleRoot } from "../format/encoding.js";
 import { includesAssignment } from "../format/registry.js";
 import { encodeOperation, formatUseKey, getRecordNonces, listCosignatures } from "../format/transaction.js";
 import { listPostings, sumBalanceChanges } from "../format/transaction.js";
-import type { Exchange, Request } from "../history.js";
+import type { Request } from "../history.js";
 import { groupBy } from "../support/collections.js";
 import { findCompleteHeight } from "./model-checks.js";
 import type { Observations } from "./observations.js";
-import { describeExchange, type Verdict } from "./verdict.js";
+import { comparePositions, type Position } from "./skip-rules.js";
+import { createComparer, type ExpectEqual, type Verdict } from "./verdict.js";
 
 const TIMESTAMP_STEP_MAX_MS = 60_000;
 const PROVISIONAL_DURATION_MAX_MS = 3_600_000;
 
 type Entry = Omit<OutcomeEntry, "time_ms">;
-type Position = Pick<Entry, "height" | "index">;
-type ExpectEqual = (actual: unknown, expected: unknown, name: string) => void;
-
-function comparePositions(first: Position, second: Position): number {
-  return first.height - second.height || first.index - second.index;
-}
 
 function formatPosition({ height, index }: Position): string {
   return `${height}-${index}`;
 }
 
-function parseCursor(cursor: string): Position {
+export function parseCursor(cursor: string): Position {
   const [height = NaN, index = NaN] = cursor.split("-").map(Number);
   return { height, index };
 }
@@ -67,15 +62,6 @@ function listProvenEntries(observations: Observations): Entry[] {
   return observations
     .listDistinctOutcomes()
     .map(({ height, index, record, transaction }) => ({ ...transaction, ...record, height, index }));
-}
-
-function createComparer(exchange: Exchange, verdict: Verdict): ExpectEqual {
-  return (actual, expected, name) => {
-    verdict.expect(
-      actual === expected,
-      () => `${describeExchange(exchange)}: ${name} is ${String(actual)}, expected ${String(expected)}`,
-    );
-  };
 }
 
 function compareLists(actual: string[], expected: string[], expectEqual: ExpectEqual): void {

@@ -8,7 +8,7 @@ import { LedgerModel, type ModelWallet } from "./ledger-model.js";
 import { describeOutcome, type Observations, type ObservedOutcome } from "./observations.js";
 import { findWalletOpenings, listUnresolvedTransactions } from "./outcome-checks.js";
 import { HeightTimeline } from "./timeline.js";
-import { describeExchange, type Verdict } from "./verdict.js";
+import { describeExchange, formatCounts, type Verdict } from "./verdict.js";
 
 type WalletState = Omit<ModelWallet, "attempts"> & { idRoot: Hex | undefined };
 
@@ -52,11 +52,20 @@ export function* replayLedger(
 ) {
   const completeHeight = findCompleteHeight(observations);
   // A proof shows the state after the last transaction of its block, and the sort is stable.
-  const steps = [...observations.listDistinctOutcomes(), ...observations.accounts, ...observations.registries]
+  const steps = [
+    ...observations.generationStarts,
+    ...observations.listDistinctOutcomes(),
+    ...observations.accounts,
+    ...observations.registries,
+  ]
     .filter((step) => step.height <= completeHeight)
     .sort((a, b) => a.height - b.height);
   const model = new LedgerModel(observations.getInitialRegistry());
   for (const step of steps) {
+    if ("number" in step) {
+      model.advanceSequence();
+      continue;
+    }
     yield { step, model };
     if (!("record" in step)) continue;
     const expected = model.applyTransaction(step.transaction, step.record);
@@ -85,10 +94,8 @@ export function checkReplay(observations: Observations, verdict: Verdict): void 
     );
   }
   const completeHeight = findCompleteHeight(observations);
-  const counts = [...groupBy(observations.listDistinctOutcomes(), (outcome) => outcome.record.outcome)].map(
-    ([name, all]) => `${all.length} ${name}`,
-  );
-  counts.push(`${nonceTreeCount} nonce trees`);
+  const outcomeCounts = formatCounts(observations.listDistinctOutcomes().map(({ record }) => record.outcome));
+  const counts = [outcomeCounts, `${nonceTreeCount} nonce trees`];
   verdict.note = counts.join(", ") + (completeHeight < Infinity ? `; replayed only to height ${completeHeight}` : "");
 }
 
@@ -118,9 +125,15 @@ function checkWalletSum(observations: Observations, verdict: Verdict): void {
 
 export function checkConservation(observations: Observations, verdict: Verdict): void {
   checkWalletSum(observations, verdict);
+  const unknownIds = observations.exchanges.flatMap(({ request, status, is_sweep }) =>
+    request.type === "account" && status === 404 && is_sweep ? [request.account_id] : [],
+  );
+  const placeholderIds = [...new Set(unknownIds)];
   for (const [stateRoot, proofs] of groupBy(observations.accounts, (proof) => proof.stateRoot)) {
     const accounts = [...new Map(proofs.map((proof) => [proof.id, proof.account])).values()];
-    if (accounts.length !== proofs[0]?.accountCount) continue;
+    const accountCount = proofs[0]?.accountCount ?? 0;
+    if (!proofs[0] || accounts.length + placeholderIds.filter((id) => id < accountCount).length !== accountCount)
+      continue;
     const registry = proofs[0].registryHash
       ? observations.registries.find((proof) => proof.stateRoot === stateRoot)?.registry
       : observations.chain.genesis;

@@ -3,23 +3,28 @@ import type { Account, AccountReport, Certificate, FinalityProof, Header, Hex } 
 import type {
   FinalRegistryProof,
   Handover,
+  IdStatus,
   NodeStatus,
   OutcomeEntry,
   OutcomePage,
+  Receipt,
   Registry,
   Statement,
   Transaction,
   TransactionResponse,
 } from "../format/api.js";
+import type { BlockSummary } from "../format/block-data.js";
 import { type Chain, hashAccount, hashHeader } from "../format/chain.js";
-import { createInitialRegistry } from "../format/registry.js";
+import { derivePaymentId } from "../format/payment-id.js";
+import { createInitialRegistry, getGeneration } from "../format/registry.js";
 import { formatUseKey, hashTransaction, hasSameOperation, hasValidSignature } from "../format/transaction.js";
 import { listUseKeys } from "../format/transaction.js";
-import type { Exchange, HistoryEvent, Signing } from "../history.js";
+import type { Exchange, HistoryEvent, PaymentQuery, Signing } from "../history.js";
 import { requireValue } from "../support/collections.js";
 import { splitBatch } from "./batch-rows.js";
 import { Epochs } from "./epochs.js";
 import { type ProvenOutcome, requireEqual, verifyAccountProof, verifyReceipt, verifyRegistryProof } from "./proofs.js";
+import { verifyIdProof } from "./proofs.js";
 import { describeExchange, Verdict } from "./verdict.js";
 
 export interface SignedTransaction extends Signing {
@@ -54,6 +59,32 @@ export interface ObservedAccount {
   exchange: Exchange;
 }
 
+/** The answer to a look-up of a payment, or the final result of a submission with an id. Its proofs are verified. */
+export interface KeyAnswer {
+  accountId: number;
+  id: Hex;
+  /** The transaction whose operation the request named. */
+  namedTransaction: Transaction | undefined;
+  exchange: Exchange;
+  response: TransactionResponse;
+  outcome: ObservedOutcome | undefined;
+  original: ObservedOutcome | undefined;
+  proof: { status: IdStatus; height: number } | undefined;
+}
+
+const signedTransactionsByEvent = new WeakMap<Signing, SignedTransaction>();
+
+/** Verifies each signature once for all branches of a history. */
+function verifySigning(chain: Chain, signing: Signing): SignedTransaction {
+  const signed = signedTransactionsByEvent.get(signing) ?? {
+    ...signing,
+    hash: hashTransaction(signing.transaction),
+    isSignatureValid: hasValidSignature(chain, signing.transaction),
+  };
+  signedTransactionsByEvent.set(signing, signed);
+  return signed;
+}
+
 /** A node's statement that `height` is final. */
 export interface HeightClaim {
   height: number;
@@ -75,6 +106,9 @@ export class Observations {
   readonly listedChanges: OutcomeEntry[] = [];
   /** The first outcome that was observed for each use key. */
   readonly outcomesByUseKey = new Map<string, ObservedOutcome>();
+  readonly keyAnswers: KeyAnswer[] = [];
+  /** The blocks that start a generation, in the order of their reading. */
+  readonly generationStarts: { number: string; height: number }[] = [];
   readonly accounts: ObservedAccount[] = [];
   readonly registries: ObservedRegistry[] = [];
   readonly headers = new Map<Header, { hash: Hex; exchange: Exchange }>();
@@ -84,6 +118,9 @@ export class Observations {
   /** By JSON form. Their signatures are not verified here. */
   readonly certificates = new Map<string, { certificate: Certificate; exchange: Exchange }>();
 
+  private distinctOutcomes: ObservedOutcome[] | undefined;
+  private initialRegistry: Registry | undefined;
+
   constructor(
     readonly chain: Chain,
     private readonly events: HistoryEvent[],
@@ -91,9 +128,8 @@ export class Observations {
     readonly clockSkewMs: number,
   ) {
     for (const signing of this.selectEvents("signing")) {
-      const hash = hashTransaction(signing.transaction);
-      const isSignatureValid = hasValidSignature(chain, signing.transaction);
-      if (!this.transactions.has(hash)) this.transactions.set(hash, { ...signing, hash, isSignatureValid });
+      const signed = verifySigning(chain, signing);
+      if (!this.transactions.has(signed.hash)) this.transactions.set(signed.hash, signed);
     }
     const faults = this.selectEvents("fault");
     const isHonest = ({ node, start_ms, end_ms }: Exchange) =>
@@ -141,8 +177,20 @@ export class Observations {
 
   /** Returns each outcome once, in ledger order. */
   listDistinctOutcomes(): ObservedOutcome[] {
-    const distinct = new Map(this.outcomes.map((outcome) => [describeOutcome(outcome), outcome]));
-    return [...distinct.values()].sort((a, b) => a.height - b.height || a.index - b.index);
+    this.distinctOutcomes ??= [...new Map(this.outcomes.map((each) => [describeOutcome(each), each])).values()].sort(
+      (a, b) => a.height - b.height || a.index - b.index,
+    );
+    return this.distinctOutcomes;
+  }
+
+  getFinalHeight(): number {
+    return this.claims.reduce((highest, claim) => Math.max(highest, claim.height), 0);
+  }
+
+  /** Returns the number of the generation after the block at `height`. */
+  getGeneration(height: number): string {
+    const start = this.generationStarts.findLast((each) => each.height <= height);
+    return start?.number ?? getGeneration((this.initialRegistry ??= this.getInitialRegistry()));
   }
 
   /** Returns the registry before the first recorded outcome. That of sequence 0 is unproven, so the genesis supplies it. */
@@ -178,6 +226,11 @@ export class Observations {
     const { request, status, body } = exchange;
     if (request.type === "submit" || request.type === "lookup") return this.addTransactionResponse(exchange);
     if (status !== 200) return false;
+    if (request.type === "payment") return this.addPaymentLookup(exchange, request);
+    if (request.type === "generation_block") {
+      const { started_generation: number } = body as BlockSummary;
+      if (number !== undefined) this.generationStarts.push({ number, height: request.height });
+    }
     if (request.type === "stream") this.addStreamPage(exchange, body as OutcomePage, request.receipts);
     if (request.type === "statement") {
       const { to_height: height, closed } = body as Statement;
@@ -212,14 +265,16 @@ export class Observations {
     this.claims.push({ height: requireValue(status.finalized_height, "finalized_height"), isLatest: true, exchange });
   }
 
-  /** Most of the receipts are of the background load, so they do not become `outcomes`. */
+  /** Most receipts are of the background load. Only the sweep's, which are of recorders' wallets, become `outcomes`. */
   private addStreamPage(exchange: Exchange, page: OutcomePage, hasReceipts = false): void {
     this.claims.push({ height: page.finalized_height, isLatest: true, exchange });
     for (const [position, entry] of hasReceipts ? page.outcomes.entries() : []) {
       const row = requireValue(page.receipts?.results[position], `the receipt of outcome ${position}`);
       const proof = requireValue(page.receipts?.proofs[row.proof_index ?? -1], "the row's proof");
       const transaction = requireValue(row.transaction, "the row's transaction");
-      const { record, height, index } = verifyReceipt(this.epochs.all, { transaction, proof }, row.record_index);
+      const { record, height, index } = exchange.is_sweep
+        ? this.addReceipt(exchange, { transaction, proof }, row.record_index)
+        : verifyReceipt(this.epochs.all, { transaction, proof }, row.record_index);
       const proven = [height, index, record.transaction_hash, record.outcome];
       requireEqual(
         [entry.height, entry.index, entry.transaction_hash, entry.outcome].join(),
@@ -276,11 +331,10 @@ export class Observations {
       this.claims.push({ height: response.finalized_height, isLatest: false, exchange });
     if (!isFinal) return false;
     const receipt = requireValue(response.receipt, "receipt");
-    const outcome = {
-      ...verifyReceipt(this.epochs.all, receipt, response.record_index),
-      transaction: receipt.transaction,
-      exchange,
-    };
+    const submitted =
+      request.type === "submit" ? this.getSubmittedTransaction(request.transaction_hash).transaction : undefined;
+    if (submitted?.payment) return this.addKeyAnswer(exchange, submitted.sender, submitted.payment.id, submitted);
+    const outcome = this.addReceipt(exchange, receipt, response.record_index);
     const isCancelled =
       request.type === "lookup" && !request.transaction_hash && receipt.transaction.operation.kind === "cancel_nonces";
     if (status === 200 && response.status !== "conflict")
@@ -296,16 +350,59 @@ export class Observations {
       const isConflict = named && !hasSameOperation(named, receipt.transaction);
       requireEqual(response.status, isConflict ? "conflict" : "final", "status");
     }
-    if (request.type === "submit") {
-      const { transaction } = this.getSubmittedTransaction(request.transaction_hash);
-      requireNonce(transaction);
-      requireEqual(status, hasSameOperation(transaction, receipt.transaction) ? 200 : 409, "the HTTP status");
+    if (submitted) {
+      requireNonce(submitted);
+      requireEqual(status, hasSameOperation(submitted, receipt.transaction) ? 200 : 409, "the HTTP status");
     }
+    return true;
+  }
+
+  private addReceipt(exchange: Exchange, receipt: Receipt, recordIndex: number | undefined): ObservedOutcome {
+    const { transaction } = receipt;
+    const outcome = { ...verifyReceipt(this.epochs.all, receipt, recordIndex), transaction, exchange };
     this.addFinality(exchange, receipt.proof.finality);
     this.outcomes.push(outcome);
-    if (receipt.transaction.operation.kind === "change_membership") this.changeOutcomes.push(outcome);
-    for (const key of keys) if (!this.outcomesByUseKey.has(key)) this.outcomesByUseKey.set(key, outcome);
+    if (transaction.operation.kind === "change_membership") this.changeOutcomes.push(outcome);
+    for (const key of listUseKeys(transaction, outcome.record.outcome))
+      if (!this.outcomesByUseKey.has(key)) this.outcomesByUseKey.set(key, outcome);
     this.claims.push({ height: outcome.height, isLatest: false, exchange });
-    return true;
+    return outcome;
+  }
+
+  private addPaymentLookup(exchange: Exchange, { account_id, key = "", id, transaction_hash }: PaymentQuery): boolean {
+    const response = exchange.body as TransactionResponse;
+    this.claims.push({ height: requireValue(response.finalized_height, "finalized_height"), isLatest: true, exchange });
+    requireEqual(
+      response.receipt !== undefined,
+      response.status === "final" || response.status === "conflict",
+      "the presence of receipt",
+    );
+    const named =
+      transaction_hash === undefined ? undefined : this.getSubmittedTransaction(transaction_hash).transaction;
+    return this.addKeyAnswer(exchange, account_id, id ?? derivePaymentId(this.chain.chainId, account_id, key), named);
+  }
+
+  /** Returns whether the response contained a proof. */
+  private addKeyAnswer(
+    exchange: Exchange,
+    accountId: number,
+    id: Hex,
+    namedTransaction: Transaction | undefined,
+  ): boolean {
+    const response = exchange.body as TransactionResponse;
+    const { receipt, original_receipt, id_proof } = response;
+    const outcome = receipt && this.addReceipt(exchange, receipt, response.record_index);
+    const original = original_receipt && this.addReceipt(exchange, original_receipt, response.original_record_index);
+    let proof: KeyAnswer["proof"];
+    if (id_proof) {
+      const height = Number(verifyIdProof(this.epochs.all, id_proof).height);
+      requireEqual(id_proof.proof.account_id, accountId, "the id proof's account id");
+      const status = id_proof.proof.statuses.find((each) => each.id === id);
+      proof = { status: requireValue(status, `the id proof's status of ${id}`), height };
+      this.addFinality(exchange, id_proof.finality);
+      this.claims.push({ height, isLatest: false, exchange });
+    }
+    this.keyAnswers.push({ accountId, id, namedTransaction, exchange, response, outcome, original, proof });
+    return outcome !== undefined || proof !== undefined;
   }
 }

@@ -8,7 +8,8 @@ import { groupBy } from "../support/collections.js";
 import { findChangeDefect, isSuperseded } from "./membership-checks.js";
 import { describeOutcome, type Observations, type ObservedOutcome, type SignedTransaction } from "./observations.js";
 import { assessRegistryChanges } from "./registry-rules.js";
-import { createHeightFloor } from "./timeline.js";
+import { END_OF_CHAIN, hasValidIdentifiers, SkipRules } from "./skip-rules.js";
+import { createHeightFloor, createReleaseFloor } from "./timeline.js";
 import { describeExchange, type Verdict } from "./verdict.js";
 
 /** Returns the outcomes that opened the recorders' wallets, by account id. */
@@ -76,7 +77,9 @@ function createValidator(
     }
     const registryChange = registryChanges.get(signed.hash);
     if (registryChange) return registryChange.defect ?? (registryChange.isStale ? "not_authorized" : undefined);
-    return hasValidPostings(signed.transaction) ? undefined : "invalid_fields";
+    return hasValidPostings(signed.transaction) && hasValidIdentifiers(signed.transaction)
+      ? undefined
+      : "invalid_fields";
   };
 }
 
@@ -84,8 +87,12 @@ export function listSubmissions(observations: Observations) {
   return observations.exchanges.flatMap((exchange) => {
     if (exchange.request.type !== "submit") return [];
     const signed = observations.getSubmittedTransaction(exchange.request.transaction_hash);
-    const outcome = observations.findOutcome(signed.transaction);
-    return [{ exchange, signed, outcome, response: exchange.body as TransactionResponse }];
+    const response = exchange.body as TransactionResponse;
+    const { sender, nonce, payment } = signed.transaction;
+    // If the submitted attempt has failed, the result is that of the id's last one.
+    const attempt = Math.max(payment?.attempt ?? 0, response.attempt ?? 0);
+    const outcome = observations.findOutcome({ sender, nonce, payment: payment && { ...payment, attempt } });
+    return [{ exchange, signed, outcome, response, isLaterAttempt: attempt > (payment?.attempt ?? 0) }];
   });
 }
 
@@ -140,12 +147,17 @@ export function checkNegativeAnswers(observations: Observations, verdict: Verdic
 export function checkRefusalReasons(observations: Observations, verdict: Verdict): void {
   const findDefect = createValidator(observations);
   const registryChanges = assessRegistryChanges(observations);
-  const finalHeight = observations.claims.reduce((highest, claim) => Math.max(highest, claim.height), 0);
+  const finalHeight = observations.getFinalHeight();
+  const rules = new SkipRules(observations);
+  const getReleaseFloor = createReleaseFloor(observations);
   const keyPeriods = listKeyPeriods(observations);
   for (const { exchange, signed, response } of listSubmissions(observations)) {
     if (exchange.status !== 422 && exchange.status !== 400) continue;
     const { sender, public_key, operation, expiry_height } = signed.transaction;
+    // Each of these skips either ends or begins at some height, so one end of the range suffices.
+    const positions = [{ height: getReleaseFloor(exchange), index: Infinity }, END_OF_CHAIN];
     const isJustified =
+      positions.some((position) => rules.listSkips(signed.transaction, position).includes(response.code ?? "")) ||
       response.code === findDefect(signed) ||
       // `staleness` checks when these two were true, and `permanent-answers` that they permit a retry.
       response.code === "unknown_sender" ||
@@ -172,7 +184,12 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
   };
   for (const { exchange, record, height } of observations.outcomes)
     expectValid(exchange, record.transaction_hash, height);
-  for (const { exchange, signed, response } of listSubmissions(observations)) {
+  const rules = new SkipRules(observations);
+  for (const outcome of observations.listDistinctOutcomes()) {
+    const skips = rules.listSkips(outcome.transaction, outcome);
+    verdict.expect(skips.length === 0, () => `${describeOutcome(outcome)}, expected a skip as ${skips.join(" or ")}`);
+  }
+  for (const { exchange, signed, response, isLaterAttempt } of listSubmissions(observations)) {
     // A change that loses its epoch or sequence to another may have been pending in a block that was dropped.
     const { operation } = signed.transaction;
     const change = operation.kind === "change_membership" ? operation.change : operation;
@@ -183,7 +200,7 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
       response.height > (observations.epochs.all[Number(change.delta.epoch)]?.baseHeight ?? 0) &&
       observations.findOutcome(signed.transaction) === undefined;
     // Without an outcome, the pending transaction is another one with the same nonce.
-    if (response.status === "pending" && response.outcome && !mayBeDropped)
+    if (response.status === "pending" && response.outcome && !mayBeDropped && !isLaterAttempt)
       expectValid(exchange, signed.hash, response.height ?? 0);
   }
   verdict.note = `${[...observations.transactions.values()].filter((signed) => findDefect(signed)).length} invalid transactions sent`;
@@ -192,8 +209,8 @@ export function checkValidity(observations: Observations, verdict: Verdict): voi
 export function checkPendingResults(observations: Observations, verdict: Verdict): void {
   const outcomesByHash = groupBy(observations.outcomes, (outcome) => outcome.record.transaction_hash);
   const droppedHashes = new Set<Hex>();
-  for (const { signed, response } of listSubmissions(observations)) {
-    if (response.status !== "pending") continue;
+  for (const { signed, response, isLaterAttempt } of listSubmissions(observations)) {
+    if (response.status !== "pending" || isLaterAttempt) continue;
     const outcomes = outcomesByHash.get(signed.hash) ?? [];
     const executions = new Set(outcomes.map(describeOutcome));
     const isKept = outcomes[0]?.height === response.height && outcomes[0]?.record.outcome === response.outcome;
@@ -205,10 +222,27 @@ export function checkPendingResults(observations: Observations, verdict: Verdict
   verdict.note = `${droppedHashes.size} dropped`;
 }
 
+const unresolvedByObservations = new WeakMap<Observations, SignedTransaction[]>();
+
 /** Returns the valid transactions that may still execute, or may have executed without an observed receipt. */
 export function listUnresolvedTransactions(observations: Observations): SignedTransaction[] {
+  const unresolved = unresolvedByObservations.get(observations) ?? selectUnresolvedTransactions(observations);
+  unresolvedByObservations.set(observations, unresolved);
+  return unresolved;
+}
+
+function selectUnresolvedTransactions(observations: Observations): SignedTransaction[] {
   const findDefect = createValidator(observations);
   const proofsByAccount = groupBy(observations.accounts, (proof) => proof.id);
+  const rules = new SkipRules(observations);
+  // The refusal shows that the transaction had no outcome, and its cause has lasted since.
+  const voidTransactions = new Set(
+    listSubmissions(observations).flatMap(({ exchange, signed, response }) =>
+      exchange.status === 422 && rules.listSkips(signed.transaction, END_OF_CHAIN).includes(response.code ?? "")
+        ? [signed]
+        : [],
+    ),
+  );
   return [...observations.transactions.values()].filter((signed) => {
     const { sender, nonce, expiry_height } = signed.transaction;
     const hasReceipt = listSenderUseKeys(signed.transaction).some((key) => observations.outcomesByUseKey.has(key));
@@ -217,7 +251,7 @@ export function listUnresolvedTransactions(observations: Observations): SignedTr
       proofsByAccount
         .get(sender)
         ?.some(({ height, account }) => height >= Number(expiry_height) && isNonceUnused(account, BigInt(nonce)));
-    return !findDefect(signed) && !hasReceipt && !isProvenExpired();
+    return !findDefect(signed) && !hasReceipt && !voidTransactions.has(signed) && !isProvenExpired();
   });
 }
 

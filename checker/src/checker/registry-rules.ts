@@ -48,7 +48,14 @@ export function assessRegistryChanges(observations: Observations): Map<string, R
       change.isStale = change.delta.epoch !== epoch || change.hash !== (executedHash ?? change.hash);
     }
   };
-  for (const { transaction, record, height } of observations.listDistinctOutcomes()) {
+  const steps = [...observations.generationStarts, ...observations.listDistinctOutcomes()];
+  for (const step of steps.sort((a, b) => a.height - b.height)) {
+    if ("number" in step) {
+      assessCurrentSequence(step.height, "");
+      model.advanceSequence();
+      continue;
+    }
+    const { transaction, record, height } = step;
     const { kind } = transaction.operation;
     if (kind === "change_registry") assessCurrentSequence(height, record.transaction_hash);
     if (kind === "change_registry" || kind === "open_account") model.applyTransaction(transaction, record);

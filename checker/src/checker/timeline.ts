@@ -80,6 +80,14 @@ export function createHeightFloor(observations: Observations): (exchange: Exchan
   };
 }
 
+/** Returns a function that gives the highest height of any receipt or state that a holder gave before a request. */
+export function createReleaseFloor({ claims, clockSkewMs }: Observations): (exchange: Exchange) => number {
+  const timeline = new HeightTimeline(
+    claims.filter(({ exchange: { request } }) => request.type !== "status" && request.type !== "header"),
+  );
+  return (exchange) => timeline.getHeightBefore(exchange.start_ms - clockSkewMs);
+}
+
 export interface FinalityGap {
   name: string;
   durationMs: number;

@@ -2,12 +2,14 @@ import { existsSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import type { Fault, WriteEvent } from "../history.js";
 import { BlockClient } from "../recorder/block-client.js";
+import type { Recording } from "../recorder/recorder.js";
 import type { RecordingClient } from "../recorder/recording-client.js";
 import { retryFailures } from "../recorder/sweep.js";
 import { createRange, requireValue } from "../support/collections.js";
 import { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import type { ChangeInjector } from "./change-injector.js";
+import { isClusterRestore, restoreCluster } from "./cluster-restore.js";
 import { damageDirectory, DISK_DAMAGES, type DiskDamage } from "./disk-damage.js";
 import type { LocalCluster } from "./local-cluster.js";
 import { MEMBERSHIP_ACTIONS, type MembershipAction } from "./membership-faults.js";
@@ -48,16 +50,18 @@ function describeFault(fault: TargetedFault): string {
 /** Injects faults into the processes of a local cluster, heals them, and writes both to the history. */
 export class FaultInjector {
   private finalizedHeight = 0;
+  private readonly client: RecordingClient;
   private readonly cluster: LocalCluster;
   private readonly writeEvent: WriteEvent;
 
   constructor(
     private readonly controller: NodeController,
-    private readonly client: RecordingClient,
+    private readonly recording: Recording,
     private readonly changeInjector: ChangeInjector,
     private readonly recoveryTimeoutMs: number,
   ) {
     ({ cluster: this.cluster, writeEvent: this.writeEvent } = controller);
+    this.client = recording.governor.client;
   }
 
   /** Returns whether the cluster recovered. If not, a further fault could exceed the system's fault assumptions. */
@@ -71,23 +75,19 @@ export class FaultInjector {
     const description = faults.map(describeFault).join(" + ");
     logProgress(`${description} for ${episode.durationMs} ms`);
     const { action, names } = requireValue(faults[0], "the first fault");
-    if (isSequence(action)) {
-      const { controller, recoveryTimeoutMs: timeoutMs } = this;
-      const { durationMs } = episode;
-      await SEQUENCES[action]({
-        controller,
-        action,
-        name: description,
-        names,
-        selectNodes: selectTarget,
-        durationMs,
-        timeoutMs,
-      });
-    } else {
-      await this.runConcurrentFaults(faults, episode.durationMs, leader, seed, random);
-    }
+    const { controller, recoveryTimeoutMs: timeoutMs } = this;
+    const { durationMs } = episode;
+    const context = { controller, action, name: description, names, selectNodes: selectTarget, durationMs, timeoutMs };
+    if (isClusterRestore(action)) {
+      await restoreCluster({ ...context, action }, this.changeInjector, this.recording, random);
+      this.finalizedHeight = 0;
+    } else if (isSequence(action)) await SEQUENCES[action](context);
+    else await this.runConcurrentFaults(faults, durationMs, leader, seed, random);
     const haltingFault = faults.find(needsGovernanceRecovery);
-    if (haltingFault) await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third");
+    if (haltingFault) {
+      await this.changeInjector.recoverFromHalt(haltingFault.target === "validator-third");
+      await this.recording.generationReader.readNewGenerations();
+    }
     const problem = (await this.waitForRecovery()) ?? (await this.waitForRestoredBlocks(faults));
     this.assertRecovery(problem === undefined, `after ${description}, ${problem ?? "the cluster recovered"}`);
     if (problem === undefined) for (const node of nodes) this.controller.endDataLoss(node.name);

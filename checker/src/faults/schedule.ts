@@ -1,5 +1,6 @@
 import { UsageError } from "../options.js";
 import type { Random } from "../support/random.js";
+import { isClusterRestore, RESTORE_MISBEHAVIORS, type RestoreAction } from "./cluster-restore.js";
 import { DISK_DAMAGES } from "./disk-damage.js";
 import type { MembershipAction } from "./membership-faults.js";
 import { FOLLOWER_MISBEHAVIORS, isSequence, type SequenceAction } from "./sequences.js";
@@ -15,6 +16,7 @@ export type Action =
   | "restore-backup"
   | MembershipAction
   | SequenceAction
+  | RestoreAction
   | ClockAction
   | (typeof DISK_DAMAGES)[number]
   | (typeof MISBEHAVIORS)[number];
@@ -77,6 +79,7 @@ const OTHER_FAULTS = [
   ...combine(["delay-syncs", "lose-tail"], ["all-holders"]),
   ...combine(["isolate"], ["leader", "follower"]),
   ...combine(Object.keys(FOLLOWER_MISBEHAVIORS).filter(isSequence), ["follower"]),
+  ...combine(Object.keys(RESTORE_MISBEHAVIORS).filter(isClusterRestore), ["all-nodes"]),
   ...combine(["drop-tail"], ["leader"]),
   ...combine(["erase-signers"], ["all-followers"]),
   ...combine(STOPS, ["prover", "all-provers", "all-nodes"]),
@@ -112,7 +115,7 @@ function parseFault(name: string): PlannedFault {
 export function parseEpisodes(text: string): PlannedFault[][] {
   return text.split(",").map((episode) => {
     const faults = episode.split("+").map(parseFault);
-    if (faults.length > 1 && faults.some(({ action }) => isSequence(action)))
+    if (faults.length > 1 && faults.some(({ action }) => isSequence(action) || isClusterRestore(action)))
       throw new UsageError(`${episode} has a fault of several steps, which must be alone in its episode`);
     return faults;
   });

@@ -285,17 +285,28 @@ export interface TransactionResponse {
   finalized_height?: number;
   receipt?: Receipt;
   code?: string;
+  id?: Hex;
+  attempt?: number;
+  state?: AttemptState;
+  original_receipt?: Receipt;
+  /** In a batch: the record of `original_receipt` in its proof. */
+  original_record_index?: number;
+  id_proof?: FinalIdProof;
+  last_common_height?: number;
 }
 
 export interface RowResult extends TransactionResponse {
   proof_index?: number;
   transaction?: Transaction;
+  original?: { proof_index: number; record_index: number; transaction: Transaction };
+  id_proof_index?: number;
 }
 
 export interface BatchResponse {
   finalized_height: number;
   results: RowResult[];
   proofs: OutcomeProof[];
+  id_proofs?: FinalIdProof[];
 }
 
 export interface OutcomeEntry {
@@ -316,6 +327,7 @@ export interface OutcomePage {
   outcomes: OutcomeEntry[];
   receipts?: BatchResponse;
   next_cursor: string;
+  resume_cursor?: string;
   finalized_height: number;
 }
 

@@ -72,10 +72,15 @@ export class IdTrie {
     this.cachedRoot = undefined;
   }
 
+  /** In ascending order. */
+  listEntries(): Buffer[] {
+    return [...this.entriesBySlot.values()].sort((a, b) => a.compare(b));
+  }
+
   /** Returns undefined if there is no entry. */
   computeRoot(): Hex | undefined {
     if (this.entriesBySlot.size === 0) return undefined;
-    return (this.cachedRoot ??= hashSubtree([...this.entriesBySlot.values()].sort((a, b) => a.compare(b))));
+    return (this.cachedRoot ??= hashSubtree(this.listEntries()));
   }
 }
 

@@ -75,6 +75,15 @@ export function listUsedAttempts({ sender, payment, operation }: Transaction, ou
   return attempts;
 }
 
+export function findUsedAttempt(
+  transaction: Transaction,
+  outcome: Outcome,
+  accountId: number,
+  id: Hex,
+): UsedAttempt | undefined {
+  return listUsedAttempts(transaction, outcome).find((used) => used.accountId === accountId && used.id === id);
+}
+
 export function formatAttemptKey(accountId: number, { id, attempt }: PaymentAttempt): string {
   return `${accountId}/${id}#${attempt}`;
 }

@@ -4,6 +4,9 @@ import { ROLES } from "./api.js";
 import { encodeList, encodeOptional, encodeUint32, encodeUint64, encodeUint8 } from "./encoding.js";
 import { hashParts, parseHex } from "./encoding.js";
 
+/** In the encoded sequence. */
+const HAS_GENERATIONS_FLAG = 1n << 63n;
+
 export function encodeCurrency({ code, decimal_count, supply }: Currency): Buffer[] {
   return [Buffer.from(code), encodeUint8(decimal_count), encodeUint64(supply)];
 }
@@ -33,7 +36,12 @@ function encodeGeneration({ number, lock_height, lock_header_hash }: Generation)
 
 /** Returns undefined for sequence 0, at which the state root binds no registry. */
 export function hashRegistry({ sequence, currencies, roles, generations = [] }: Registry): Hex | undefined {
-  const parts = [encodeUint64(sequence), encodeList(currencies, encodeCurrency), encodeList(roles, encodeAssignment)];
+  const flags = generations.length > 0 ? HAS_GENERATIONS_FLAG : 0n;
+  const parts = [
+    encodeUint64(BigInt(sequence) | flags),
+    encodeList(currencies, encodeCurrency),
+    encodeList(roles, encodeAssignment),
+  ];
   if (generations.length > 0) parts.push(encodeList(generations, encodeGeneration));
   return sequence === "0" ? undefined : hashParts("registry", parts);
 }

@@ -14,10 +14,10 @@ import type { Random } from "../support/random.js";
 import { waitUntil } from "../support/time.js";
 import type { Governor } from "./governor.js";
 import type { Endpoint, RecordingClient } from "./recording-client.js";
+import type { WeightedScenario } from "./scenarios.js";
 import { createTransfer, DISTANT_EXPIRY_HEIGHT, drawReference, executeTransaction } from "./wallets.js";
 import { openWallet, type Registrar, UNKNOWN_ACCOUNT_ID, type Wallet } from "./wallets.js";
 
-export type WeightedScenario = [number, () => Promise<unknown>];
 type Pay = (transaction: Transaction, firstHolder?: Endpoint) => Promise<void>;
 
 const LEG_COUNT_MAX = 16;
@@ -29,7 +29,7 @@ export class CurrencyWorkload {
   readonly wallets: Wallet[];
   private readonly client: RecordingClient;
   /** These two keep their roles. Those of `candidate` are granted and revoked throughout. */
-  private readonly issuer: Wallet;
+  readonly issuer: Wallet;
   private readonly authority: Wallet;
   private readonly candidate: Wallet;
   private readonly unrelatedKey = createKeyPair(randomBytes(32));

@@ -26,7 +26,11 @@ export async function pollNode(
         await Promise.all([
           client.lookUp(node, transaction),
           client.fetchStatuses(node, [transaction]),
-          client.fetchStream(node, { type: "stream", cursor: `${Math.max(1, client.finalizedHeight)}-0` }, 5),
+          client.fetchStream(
+            node,
+            { type: "stream", cursor: `${Math.max(1, client.finalizedHeight)}-0`, is_new: true },
+            5,
+          ),
           client.fetchAccount(node, transaction.sender),
           client.submit(node, transaction, "pending"),
         ]);

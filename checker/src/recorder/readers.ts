@@ -1,11 +1,12 @@
 // Reads statements and the outcome stream, each page from a random holder, and probes the tokens.
-import type { OutcomePage, Statement, StatementRange, Transaction } from "../format/api.js";
+import type { OutcomePage, Statement, StatementRange, Transaction, TransactionResponse } from "../format/api.js";
 import { SCOPED_ACCOUNT_ID } from "../history.js";
 import type { Random } from "../support/random.js";
 import { sleep } from "../support/time.js";
-import type { Endpoint, RecordingClient } from "./recording-client.js";
+import type { Endpoint, RecordingClient, StreamRequest } from "./recording-client.js";
 
 const PAGE_COUNT_MAX = 6;
+const CURSOR_COUNT_MAX = 60;
 const STREAM_INTERVAL_MS = 250;
 
 function drawRange(client: RecordingClient, random: Random): StatementRange {
@@ -34,20 +35,22 @@ export async function readStatement(client: RecordingClient, accountId: number, 
   }
 }
 
-/** Returns the cursor of the next page, which is `cursor` again after an error. */
-async function readStreamPage(
-  client: RecordingClient,
-  cursor: string,
-  accountId: number | undefined,
-  random: Random,
-): Promise<string> {
-  const request = { type: "stream" as const, cursor, account_id: accountId, receipts: random.drawBoolean(20) };
+function createStreamRequest(height: number, accountId?: number): StreamRequest {
+  return { type: "stream", cursor: `${Math.max(1, height)}-0`, is_new: true, account_id: accountId };
+}
+
+/** Returns the request for the next page. After an error it is `request` again, unless a restore has invalidated it. */
+async function readStreamPage(client: RecordingClient, request: StreamRequest, random: Random): Promise<StreamRequest> {
   const { status, body } = await client.fetchStream(
     random.drawElement(client.holders),
-    request,
+    { ...request, receipts: random.drawBoolean(20) },
     random.drawInteger(1, 80),
   );
-  return status === 200 ? (body as OutcomePage).next_cursor : cursor;
+  const { last_common_height: commonHeight } = body as TransactionResponse;
+  if (commonHeight !== undefined) return createStreamRequest(commonHeight + 1, request.account_id);
+  if (status !== 200) return request;
+  const { next_cursor, resume_cursor = next_cursor } = body as OutcomePage;
+  return { ...request, cursor: random.drawElement([next_cursor, resume_cursor]), is_new: false };
 }
 
 /** Follows the outcomes of one account from `firstHeight` on, until `signal` is aborted. */
@@ -58,8 +61,8 @@ export async function followStream(
   random: Random,
   signal: AbortSignal,
 ): Promise<void> {
-  for (let cursor = `${firstHeight}-0`; !signal.aborted;) {
-    cursor = await readStreamPage(client, cursor, accountId, random);
+  for (let request = createStreamRequest(firstHeight, accountId); !signal.aborted;) {
+    request = await readStreamPage(client, request, random);
     await sleep(STREAM_INTERVAL_MS);
   }
 }
@@ -67,9 +70,15 @@ export async function followStream(
 /** The whole stream is too large to record, so this reads a few pages from a recent or a random height. */
 export async function sampleStream(client: RecordingClient, random: Random): Promise<void> {
   const height = random.drawBoolean(50) ? client.finalizedHeight : random.drawInteger(0, client.finalizedHeight);
-  let cursor = `${Math.max(1, height)}-0`;
-  for (let page = 0; page < PAGE_COUNT_MAX / 2; page++)
-    cursor = await readStreamPage(client, cursor, undefined, random);
+  let request = createStreamRequest(height);
+  for (let page = 0; page < PAGE_COUNT_MAX / 2; page++) request = await readStreamPage(client, request, random);
+}
+
+/** Continues the streams of the chain before a restore on the restored one. */
+export async function retryCursors(client: RecordingClient, requests: StreamRequest[], random: Random): Promise<void> {
+  await Promise.all(
+    random.drawSample(requests, CURSOR_COUNT_MAX).map((request) => readStreamPage(client, request, random)),
+  );
 }
 
 /** Asks for the data of `transaction` and its sender with a token that does not cover them, a wrong one, or none. */
@@ -87,7 +96,8 @@ export async function probeAccess(
   const listAccountRequests = (id: number): [string, unknown?][] => [
     [`accounts/${id}`],
     [`accounts/${id}/statement?limit=5&from_height=${height}`],
-    [`outcomes?account=${id}&receipts=true&limit=5&cursor=${height}-0`],
+    [`outcomes?account=${id}&receipts=true&limit=5&from_height=${height}`],
+    [`accounts/${id}/payment?key=invoice-1&proof=true`],
   ];
   const wrongToken = token.slice(0, -1) + (token.endsWith("0") ? "1" : "0");
   const [credential, probeToken] = random.drawElement<[string, string | undefined]>([
@@ -110,6 +120,10 @@ export async function probeAccess(
           { sender, nonce },
         ],
       },
+    ],
+    [
+      "payments/status",
+      { payments: [SCOPED_ACCOUNT_ID, sender].map((account_id) => ({ account_id, key: "invoice-1" })) },
     ],
     ["transactions?timeout_ms=2000", transaction],
   ];

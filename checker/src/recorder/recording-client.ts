@@ -11,7 +11,8 @@ import {
   removeCurrencies,
   signTransaction,
 } from "../format/transaction.js";
-import type { Request, WriteEvent } from "../history.js";
+import type { OutcomePage } from "../format/api.js";
+import type { PaymentQuery, Request, WriteEvent } from "../history.js";
 import { type Credentials, type HttpResponse, sendHttpRequest } from "../support/http.js";
 import { getTimeMs } from "../support/time.js";
 
@@ -21,6 +22,11 @@ export interface Endpoint {
   credentials?: Credentials | undefined;
 }
 
+/** With `transaction`, the look-up names its operation. */
+export type PaymentLookup = Omit<PaymentQuery, "transaction_hash"> & { transaction?: Transaction };
+
+export type StreamRequest = Extract<Request, { type: "stream" }>;
+
 const SUBMIT_WAIT_MS = 2000;
 const STREAM_WAIT_MS = 500;
 const REQUEST_TIMEOUT_MS = 4000;
@@ -29,11 +35,16 @@ function sendApiRequest(node: Endpoint, path: string, body?: unknown): Promise<H
   return sendHttpRequest(`${node.url}/v1/${path}`, REQUEST_TIMEOUT_MS, body, node.credentials);
 }
 
-/** No value that the recorder passes needs escaping. */
 function formatQuery(parameters: Record<string, string | number | boolean | undefined>): string {
   return Object.entries(parameters)
-    .flatMap(([name, value]) => (value === undefined ? [] : [`${name}=${value}`]))
+    .flatMap(([name, value]) => (value === undefined ? [] : [`${name}=${encodeURIComponent(value)}`]))
     .join("&");
+}
+
+function selectTransferFields(transaction: Transaction | undefined) {
+  const operation = transaction?.operation;
+  if (operation?.kind !== "transfer") return undefined;
+  return { recipient: operation.recipient, amount: operation.amount, reference: operation.reference };
 }
 
 /** Sends requests and records them. What it remembers is unverified, and only steers the workload. */
@@ -41,7 +52,9 @@ export class RecordingClient {
   holders: Endpoint[];
   readonly transactions: Transaction[] = [];
   /** By use key. */
-  readonly receipts = new Map<string, Receipt>();
+  readonly receipts = new Map<string, Receipt & { timeMs: number }>();
+  /** The wallets whose opening a restore may have lost. */
+  readonly endangeredAccountIds = new Set<number>();
   latestReceipt: Receipt | undefined;
   finalizedHeight = 0;
   membership: Membership;
@@ -51,6 +64,9 @@ export class RecordingClient {
   isSweeping = false;
   /** Whether the registrar, and so a wallet that it opens in format 1, accepts that format. */
   acceptsFormat1 = true;
+  private registryHeight = 0;
+  /** The requests that would continue each page of a stream. */
+  private readonly nextStreamRequests: { request: StreamRequest; timeMs: number }[] = [];
 
   constructor(
     readonly chain: Chain,
@@ -71,11 +87,23 @@ export class RecordingClient {
     this.holders = this.holders.filter(isMember);
   }
 
+  /** Call it while a restored cluster is stopped. Returns the requests that continue the streams read since `startMs`. */
+  forgetAnswersSince(startMs: number): StreamRequest[] {
+    for (const [key, { transaction, proof, timeMs }] of this.receipts) {
+      if (timeMs < startMs) continue;
+      this.receipts.delete(key);
+      const openedId = transaction.operation.kind === "open_account" ? proof.records[0]?.opened_account : undefined;
+      if (openedId) this.endangeredAccountIds.add(openedId);
+    }
+    this.finalizedHeight = this.registryHeight = 0;
+    return this.nextStreamRequests.splice(0).flatMap(({ request, timeMs }) => (timeMs < startMs ? [] : [request]));
+  }
+
   /** A transaction gets format 2 and the known generation if it names that format, or if format 1 is not accepted. */
   applyFormat(unsigned: UnsignedTransaction): UnsignedTransaction {
     if (unsigned.format !== 2 && this.acceptsFormat1)
       return { ...unsigned, operation: removeCurrencies(unsigned.operation) };
-    return { format: 2, generation: getGeneration(this.registry), expiry_time_ms: "0", ...unsigned };
+    return { generation: getGeneration(this.registry), expiry_time_ms: "0", ...unsigned, format: 2 };
   }
 
   sign(key: KeyPair, unsigned: UnsignedTransaction): Transaction {
@@ -105,9 +133,31 @@ export class RecordingClient {
     return this.rememberReceipt(await this.send(node, request, path, transaction));
   }
 
-  async lookUp(node: Endpoint, { sender, nonce = "" }: Transaction): Promise<HttpResponse> {
+  async lookUp(node: Endpoint, { sender, nonce = "", payment }: Transaction): Promise<HttpResponse> {
+    if (payment) return this.lookUpPayments(node, [{ account_id: sender, id: payment.id }], false);
     return this.rememberReceipt(
       await this.send(node, { type: "lookup", sender, nonce }, `transactions/${sender}/${nonce}`),
+    );
+  }
+
+  /** A single look-up uses GET, which can name only the operation of a transfer. */
+  async lookUpPayments(node: Endpoint, lookups: PaymentLookup[], proof: boolean): Promise<HttpResponse> {
+    const createQuery = ({ transaction, ...fields }: PaymentLookup): PaymentQuery => ({
+      ...fields,
+      transaction_hash: transaction && hashTransaction(transaction),
+    });
+    const [first] = lookups;
+    const transfer = selectTransferFields(first?.transaction);
+    if (first && lookups.length === 1 && (transfer || !first.transaction)) {
+      const path = `accounts/${first.account_id}/payment?${formatQuery({ key: first.key, id: first.id, ...transfer, proof })}`;
+      return this.rememberReceipt(await this.send(node, { type: "payment", proof, ...createQuery(first) }, path));
+    }
+    const payments = lookups.map(({ transaction, ...fields }) => ({ ...fields, operation: transaction?.operation }));
+    return this.send(
+      node,
+      { type: "payments", proof, rows: lookups.map(createQuery) },
+      `payments/status?proof=${proof}`,
+      { payments },
     );
   }
 
@@ -126,7 +176,10 @@ export class RecordingClient {
     return status === 200 ? (body as BatchResponse) : undefined;
   }
 
-  fetchStatuses(node: Endpoint, transactions: Transaction[]): Promise<HttpResponse> {
+  /** Omits the transactions that have an id. */
+  async fetchStatuses(node: Endpoint, candidates: Transaction[]): Promise<void> {
+    const transactions = candidates.filter(({ payment }) => !payment);
+    if (transactions.length === 0) return;
     const rows = transactions.map(({ sender, nonce, expiry_height, operation }) => ({
       sender,
       nonce,
@@ -134,14 +187,15 @@ export class RecordingClient {
       operation,
     }));
     const request: Request = { type: "statuses", transaction_hashes: transactions.map(hashTransaction) };
-    return this.send(node, request, "transactions/status", { transactions: rows });
+    await this.send(node, request, "transactions/status", { transactions: rows });
   }
 
   /** Looks up a transfer with its expiry height and operation, which `expired` and `conflict` need. */
   lookUpTransfer(node: Endpoint, transaction: Transaction): Promise<HttpResponse> {
-    const { sender, nonce = "", expiry_height, operation } = transaction;
-    if (operation.kind !== "transfer") return this.lookUp(node, transaction);
-    const query = formatQuery({ ...operation, kind: undefined, currency: undefined, expiry_height });
+    const { sender, nonce = "", expiry_height, payment } = transaction;
+    const transfer = selectTransferFields(transaction);
+    if (!transfer || payment) return this.lookUp(node, transaction);
+    const query = formatQuery({ ...transfer, expiry_height });
     const request: Request = { type: "lookup", sender, nonce, transaction_hash: hashTransaction(transaction) };
     return this.send(node, request, `transactions/${sender}/${nonce}?${query}`);
   }
@@ -155,15 +209,19 @@ export class RecordingClient {
     return this.send(node, request, `accounts/${request.account_id}/statement?${query}`);
   }
 
-  fetchStream(node: Endpoint, request: Extract<Request, { type: "stream" }>, limit: number): Promise<HttpResponse> {
+  async fetchStream(node: Endpoint, request: StreamRequest, limit: number): Promise<HttpResponse> {
     const query = formatQuery({
-      cursor: request.cursor,
+      ...(request.is_new ? { from_height: parseInt(request.cursor) } : { cursor: request.cursor }),
       account: request.account_id,
       receipts: request.receipts,
       limit,
       timeout_ms: STREAM_WAIT_MS,
     });
-    return this.send(node, request, `outcomes?${query}`);
+    const response = await this.send(node, request, `outcomes?${query}`);
+    const { next_cursor, resume_cursor } = response.body as Partial<OutcomePage>;
+    for (const cursor of [next_cursor, resume_cursor])
+      if (cursor) this.nextStreamRequests.push({ request: { ...request, cursor, is_new: false }, timeMs: getTimeMs() });
+    return response;
   }
 
   /** Reads one page, and applies the deltas that are new. */
@@ -199,8 +257,10 @@ export class RecordingClient {
 
   async fetchRegistry(node: Endpoint): Promise<HttpResponse> {
     const response = await this.send(node, { type: "registry" }, "registry");
-    const registry = response.status === 200 ? (response.body as FinalRegistryProof).proof.registry : this.registry;
-    if (Number(registry.sequence) > Number(this.registry.sequence)) this.registry = registry;
+    if (response.status !== 200) return response;
+    const { proof, finality } = response.body as FinalRegistryProof;
+    const height = Number(finality.headers[0]?.height);
+    if (height >= this.registryHeight) [this.registry, this.registryHeight] = [proof.registry, height];
     return response;
   }
 
@@ -234,7 +294,7 @@ export class RecordingClient {
     if (!receipt) return response;
     for (const key of listUseKeys(receipt.transaction, receipt.proof.records[0]?.outcome ?? "applied")) {
       if (this.receipts.has(key)) continue;
-      this.receipts.set(key, receipt);
+      this.receipts.set(key, { ...receipt, timeMs: getTimeMs() });
       this.latestReceipt = receipt;
     }
     return response;

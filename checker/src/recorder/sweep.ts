@@ -1,14 +1,16 @@
 // The recorder's last phase, after the faults have ended.
 import { createHash } from "node:crypto";
-import type { AccountReport, Transaction, TransactionResponse } from "../format/api.js";
+import type { AccountReport, OutcomePage, Transaction, TransactionResponse } from "../format/api.js";
 import { type BlockSummary, summarizeBlockData } from "../format/block-data.js";
 import { formatUseKey } from "../format/transaction.js";
-import { createRange, visitConcurrently } from "../support/collections.js";
+import { isConclusive, type Request } from "../history.js";
+import { createRange, groupBy, visitConcurrently } from "../support/collections.js";
 import type { HttpResponse } from "../support/http.js";
 import type { Random } from "../support/random.js";
 import { getTimeMs, logProgress, sleep, waitUntil } from "../support/time.js";
 import { BlockClient } from "./block-client.js";
-import type { Endpoint, RecordingClient } from "./recording-client.js";
+import type { GenerationReader } from "./generation-reader.js";
+import type { Endpoint, RecordingClient, StreamRequest } from "./recording-client.js";
 
 export interface SweepSettings {
   /** For each step of the sweep, failed requests are retried for this long. */
@@ -18,6 +20,7 @@ export interface SweepSettings {
 }
 
 const CONCURRENCY = 8;
+const STREAM_PAGE_SIZE = 200;
 const HEADER_REQUEST_COUNT_MAX = 40_000;
 const SCANNED_ACCOUNT_COUNT_MAX = 5000;
 
@@ -47,6 +50,7 @@ export class Sweep {
 
   constructor(
     private readonly client: RecordingClient,
+    private readonly generationReader: GenerationReader,
     private readonly random: Random,
     private readonly settings: SweepSettings,
   ) {}
@@ -55,12 +59,14 @@ export class Sweep {
   async run(accountIds: number[] = []): Promise<void> {
     const { client } = this;
     client.dropRemovedNodes();
+    await this.generationReader.readNewGenerations();
     await this.resubmitUnresolved();
     const height = await this.waitForAllNodes();
     logProgress(`sweeping ${client.transactions.length} transactions and ${height} blocks`);
     client.isSweeping = true;
     await Promise.all(client.holders.map((holder) => this.readHandovers(holder)));
     await Promise.all(client.holders.map((holder) => this.readOutcomesAndWallets(holder)));
+    await this.readEarlierAttempts();
     const heights = createRange(height).map((index) => index + 1);
     const blockHeights = [
       ...new Set([...client.handoverHeights, ...this.random.drawSample(heights, this.settings.blockCountMax)]),
@@ -69,26 +75,30 @@ export class Sweep {
     const headerCount = Math.ceil(HEADER_REQUEST_COUNT_MAX / client.nodes.length);
     await visitConcurrently(client.nodes, CONCURRENCY, (node) => {
       const sample = node === client.holders[0] ? blockHeights : this.random.drawSample(heights, headerCount);
-      return this.requestAll([...new Set([height, ...sample])], (each) => client.fetchHeader(node, each));
+      return this.requestAll([...new Set([height, ...sample])], "header", (each) => client.fetchHeader(node, each));
     });
     await this.readAccounts(accountIds);
-    await this.requestAll(client.holders, (holder) => client.fetchRegistry(holder));
+    await this.requestAll(client.holders, "registry", (holder) => client.fetchRegistry(holder));
   }
 
-  private requestAll<T>(values: T[], send: (value: T) => Promise<HttpResponse>): Promise<T[]> {
+  private requestAll<T>(values: T[], type: Request["type"], send: (value: T) => Promise<HttpResponse>): Promise<T[]> {
     return retryFailures(values, this.settings.timeoutMs, async (value) =>
-      [200, 410].includes((await send(value)).status),
+      isConclusive({ type }, (await send(value)).status),
     );
   }
 
+  /** One transaction can end the refusal of another, so this repeats until no receipt is new. */
   private async resubmitUnresolved(): Promise<void> {
     const { client } = this;
     const tryResolve = async (transaction: Transaction) => {
       if (client.findReceipt(transaction)) return true;
       const { status, body } = await client.submit(this.random.drawElement(client.holders), transaction, "final");
-      return client.findReceipt(transaction) !== undefined || (status === 422 && isPermanentRefusal(body));
+      return (body as TransactionResponse).receipt !== undefined || status === 422;
     };
-    await retryFailures(client.transactions, this.settings.timeoutMs, tryResolve, 64);
+    for (let receiptCount = -1; receiptCount < client.receipts.size;) {
+      receiptCount = client.receipts.size;
+      if ((await retryFailures(client.transactions, this.settings.timeoutMs, tryResolve, 64)).length > 0) return;
+    }
   }
 
   /** Waits until every node has finalized a height above every receipt and short expiry, and returns that height. */
@@ -110,25 +120,58 @@ export class Sweep {
 
   private async readHandovers(holder: Endpoint): Promise<void> {
     const { client } = this;
-    await this.requestAll(createRange(client.handoverHeights.length + 1), (epoch) =>
+    await this.requestAll(createRange(client.handoverHeights.length + 1), "handovers", (epoch) =>
       client.fetchHandovers(holder, epoch),
     );
-    await this.requestAll(client.handoverHeights, (height) => client.fetchBlockChanges(holder, height));
+    await this.requestAll(client.handoverHeights, "block_changes", (height) =>
+      client.fetchBlockChanges(holder, height),
+    );
   }
 
   private async readOutcomesAndWallets(holder: Endpoint): Promise<void> {
     const { client } = this;
-    const byNonce = new Map(client.transactions.map((each) => [formatUseKey(each), each]));
-    await this.requestAll([...byNonce.values()], (transaction) => client.lookUp(holder, transaction));
+    const byUseKey = new Map(client.transactions.map((each) => [formatUseKey(each), each]));
+    for (const [hasId, transactions] of groupBy(byUseKey.values(), ({ payment }) => payment !== undefined))
+      await this.requestAll(transactions, hasId ? "payment" : "lookup", (each) => client.lookUp(holder, each));
     const walletIds = [...client.receipts.values()]
       .filter(({ transaction }) => transaction.operation.kind === "open_account")
       .flatMap(({ proof }) => proof.records.map((record) => record.opened_account));
-    await this.requestAll(walletIds, (id) => client.fetchAccount(holder, id));
+    const accountIds = new Set([...walletIds, ...client.endangeredAccountIds]);
+    await this.requestAll([...accountIds], "account", (id) => client.fetchAccount(holder, id));
+  }
+
+  /** A look-up gives only an id's last attempt, so the receipts of earlier ones come from their senders' streams. */
+  private async readEarlierAttempts(): Promise<void> {
+    const { client } = this;
+    const unknown = client.transactions.filter((each) => each.payment && !client.findReceipt(each));
+    const cursors = new Map(unknown.map(({ sender }) => [sender, ""]));
+    const tryReadToEnd = async (account_id: number) => {
+      for (;;) {
+        const cursor = cursors.get(account_id);
+        const request: StreamRequest = {
+          type: "stream",
+          cursor: cursor || "1-0",
+          is_new: !cursor,
+          account_id,
+          receipts: true,
+        };
+        const { status, body } = await client.fetchStream(
+          this.random.drawElement(client.holders),
+          request,
+          STREAM_PAGE_SIZE,
+        );
+        if (status !== 200) return isConclusive(request, status);
+        const { next_cursor, finalized_height } = body as OutcomePage;
+        if (parseInt(next_cursor) > finalized_height) return true;
+        cursors.set(account_id, next_cursor);
+      }
+    };
+    await retryFailures([...cursors.keys()], this.settings.timeoutMs, tryReadToEnd);
   }
 
   private async readBlocks(holder: Endpoint, heights: number[]): Promise<void> {
     const blockClient = new BlockClient(this.client, holder);
-    await this.requestAll(heights, (height) =>
+    await this.requestAll(heights, "block_data", (height) =>
       this.client.recordExchange(holder, { type: "block_data", height }, async () => {
         const data = await blockClient.fetchBlockData(height);
         return typeof data === "string"
@@ -157,12 +200,8 @@ export class Sweep {
     const accountCount = status === 200 ? (body as AccountReport).account_proof.proof.account_count : 0;
     await this.requestAll(
       accountCount <= SCANNED_ACCOUNT_COUNT_MAX ? createRange(accountCount) : accountIds,
+      "account",
       fetchAccount,
     );
   }
-}
-
-/** A holder that lags may not know a sender yet. */
-function isPermanentRefusal(body: unknown): boolean {
-  return (body as TransactionResponse).code !== "unknown_sender";
 }

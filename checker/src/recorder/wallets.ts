@@ -1,7 +1,7 @@
 import { randomBytes, randomInt } from "node:crypto";
 import type { Hex, Operation, OutcomeRecord, Transaction } from "../format/api.js";
 import { createKeyPair, deriveDevelopmentKey, type KeyPair } from "../format/transaction.js";
-import { createRange, requireValue } from "../support/collections.js";
+import { requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
 import { waitUntil } from "../support/time.js";
 import type { RecordingClient } from "./recording-client.js";
@@ -16,8 +16,6 @@ export interface Wallet {
 export const DISTANT_EXPIRY_HEIGHT = "1000000000";
 export const UNKNOWN_ACCOUNT_ID = 4_000_000_000;
 export const REGISTRAR_ID = 0;
-const WALLET_COUNT = 8;
-const OPENING_BALANCE = "100";
 
 export function drawReference(random: Random): Hex {
   return random.drawBytes(16).toString("hex");
@@ -27,7 +25,7 @@ export function createTransfer(
   { id, currency }: Pick<Wallet, "id" | "currency">,
   amount: string,
   random: Random,
-): Operation {
+): Operation & { kind: "transfer" } {
   return { kind: "transfer", recipient: id, amount, reference: drawReference(random), currency };
 }
 
@@ -44,13 +42,20 @@ export class Registrar {
     this.key = deriveDevelopmentKey(walletSeed, REGISTRAR_ID);
   }
 
-  signOperation(operation: Operation): Transaction {
+  signOperation(operation: Operation, format?: 2): Transaction {
     const nonce = String(this.nextNonce++);
-    return this.client.sign(this.key, { sender: REGISTRAR_ID, nonce, expiry_height: DISTANT_EXPIRY_HEIGHT, operation });
+    return this.client.sign(this.key, {
+      format,
+      sender: REGISTRAR_ID,
+      nonce,
+      expiry_height: DISTANT_EXPIRY_HEIGHT,
+      operation,
+    });
   }
 
-  signOpening({ publicKey }: KeyPair, currency: string): Transaction {
-    return this.signOperation({ kind: "open_account", owner_key: publicKey, currency });
+  /** With `format`, the wallet gets the mode `ids`. */
+  signOpening({ publicKey }: KeyPair, currency: string, format?: 2): Transaction {
+    return this.signOperation({ kind: "open_account", owner_key: publicKey, currency }, format);
   }
 }
 
@@ -78,24 +83,28 @@ export async function openWallet(
   currency: string,
   random: Random,
   timeoutMs: number,
+  format?: 2,
 ): Promise<Wallet> {
   const key = createKeyPair(randomBytes(32));
-  const record = await executeTransaction(client, registrar.signOpening(key, currency), random, timeoutMs);
+  const record = await executeTransaction(client, registrar.signOpening(key, currency, format), random, timeoutMs);
   return { id: record.opened_account, key, currency, nextNonce: 0 };
 }
 
+/** Opens one wallet for each of `balances`. */
 export async function openFundedWallets(
   client: RecordingClient,
   registrar: Registrar,
   random: Random,
   timeoutMs: number,
+  balances: string[],
+  format?: 2,
 ): Promise<Wallet[]> {
   const { code } = requireValue(client.chain.genesis.currencies[0], "the first currency");
-  const fundWallet = async (): Promise<Wallet> => {
-    const wallet = await openWallet(client, registrar, code, random, timeoutMs);
-    const deposit = registrar.signOperation(createTransfer(wallet, OPENING_BALANCE, random));
+  const fundWallet = async (balance: string): Promise<Wallet> => {
+    const wallet = await openWallet(client, registrar, code, random, timeoutMs, format);
+    const deposit = registrar.signOperation(createTransfer(wallet, balance, random));
     await executeTransaction(client, deposit, random, timeoutMs);
     return wallet;
   };
-  return Promise.all(createRange(WALLET_COUNT).map(fundWallet));
+  return Promise.all(balances.map(fundWallet));
 }

@@ -1,22 +1,22 @@
 import { randomBytes } from "node:crypto";
-import type { Operation, Transaction } from "../format/api.js";
+import type { Operation, Transaction, TransactionResponse } from "../format/api.js";
 import { createKeyPair, signTransaction, type UnsignedTransaction } from "../format/transaction.js";
 import { createRange, requireValue } from "../support/collections.js";
 import type { Random } from "../support/random.js";
-import { getTimeMs, sleep } from "../support/time.js";
-import type { CurrencyWorkload, WeightedScenario } from "./currency-workload.js";
+import { sleep } from "../support/time.js";
+import type { CurrencyWorkload } from "./currency-workload.js";
 import type { Governor } from "./governor.js";
 import { probeAccess, readStatement, sampleStream } from "./readers.js";
 import type { Endpoint, RecordingClient } from "./recording-client.js";
+import type { WeightedScenario } from "./scenarios.js";
 import { createTransfer, DISTANT_EXPIRY_HEIGHT, type Registrar, UNKNOWN_ACCOUNT_ID, type Wallet } from "./wallets.js";
 
-const SCENARIO_COUNT_MAX = 300;
 const ATTEMPT_COUNT_MAX = 12;
 const HOT_NONCE_WINDOW = 32;
 const NONCE_GAP_SIZE_MAX = 100;
 const SHORT_TIMEOUT_MAX_MS = 300;
 
-/** Starts random client scenarios at a fixed rate. */
+/** The scenarios of payments with nonces, and of reads. Those that repeat an earlier transaction also draw keyed ones. */
 export class Workload {
   private readonly hotWallet: Wallet;
   private readonly otherWallets: Wallet[];
@@ -35,9 +35,8 @@ export class Workload {
     this.otherWallets = wallets.slice(1);
   }
 
-  /** Returns once `signal` is aborted and all scenarios have ended. */
-  async run(scenariosPerSecond: number, signal: AbortSignal): Promise<void> {
-    const weightedScenarios: WeightedScenario[] = [
+  listScenarios(signal: AbortSignal): WeightedScenario[] {
+    return [
       ...this.currencies.listScenarios((transaction, holder) => this.pay(transaction, signal, holder)),
       [4, () => this.readAfterReceipt(signal)],
       [12, () => this.pay(this.signHotTransfer(), signal)],
@@ -67,17 +66,6 @@ export class Workload {
       [6, () => probeAccess(this.client, this.drawHolder(), this.drawEarlierTransaction(), this.random)],
       [8, () => this.client.fetchAccount(this.drawHolder(), this.random.drawElement(this.currencies.wallets).id)],
     ];
-    const scenarios = weightedScenarios.flatMap(([weight, scenario]) => createRange(weight).map(() => scenario));
-    const running = new Set<Promise<unknown>>();
-    for (let dueMs = getTimeMs(); !signal.aborted; dueMs += 1000 / scenariosPerSecond) {
-      await sleep(Math.max(0, dueMs - getTimeMs()));
-      if (running.size >= SCENARIO_COUNT_MAX) continue;
-      const scenario: Promise<unknown> = this.random
-        .drawElement(scenarios)()
-        .then(() => running.delete(scenario));
-      running.add(scenario);
-    }
-    await Promise.all(running);
   }
 
   private drawHolder(): Endpoint {
@@ -127,7 +115,12 @@ export class Workload {
     const drawWait = () => this.random.drawElement(["pending", "final"] as const);
     let response = await this.client.submit(firstHolder, transaction, drawWait());
     for (let attempt = 1; attempt < ATTEMPT_COUNT_MAX && !signal.aborted; attempt++) {
-      if (this.client.findReceipt(transaction) || response.status === 422) return;
+      if (
+        this.client.findReceipt(transaction) ||
+        (response.body as TransactionResponse).receipt ||
+        response.status === 422
+      )
+        return;
       await sleep(this.random.drawInteger(0, 200 * attempt));
       response = await (this.random.drawBoolean(40)
         ? this.client.lookUp(this.drawHolder(), transaction)

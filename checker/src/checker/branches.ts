@@ -1,0 +1,28 @@
+// A restore of the whole cluster forks the history. Each branch is checked as the history of one chain.
+import type { ClusterRestore, HistoryEvent } from "../history.js";
+import type { Observations } from "./observations.js";
+
+/** What clients saw up to a restore. It has no sweep, so some of its receipts are unknown. */
+export interface AbandonedBranch {
+  restore: ClusterRestore;
+  observations: Observations;
+}
+
+export function listRestores(events: HistoryEvent[]): ClusterRestore[] {
+  return events.filter((event) => event.kind === "cluster_restore");
+}
+
+/**
+ * Returns the events of the chain that ran until `endMs`. It omits the answers between an earlier restore and the start of
+ * its backups, which may be about lost blocks. Older answers remain, so every block that was final by then must survive.
+ */
+export function selectBranch(events: HistoryEvent[], endMs: number, clockSkewMs: number): HistoryEvent[] {
+  const earlierRestores = listRestores(events).filter((restore) => restore.time_ms < endMs);
+  return events.filter((event) => {
+    if (event.kind === "signing") return event.time_ms <= endMs + clockSkewMs;
+    if (event.kind !== "exchange" && event.kind !== "reported_gap") return true;
+    const mayBeLost = ({ backup_start_ms, time_ms }: ClusterRestore) =>
+      event.end_ms + clockSkewMs >= backup_start_ms && event.start_ms - clockSkewMs <= time_ms;
+    return event.start_ms - clockSkewMs <= endMs && !earlierRestores.some(mayBeLost);
+  });
+}

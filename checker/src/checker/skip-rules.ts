@@ -1,0 +1,100 @@
+// The skips of docs/ledger.md that depend on attempts, modes, generations and time.
+import { ACCOUNT_MODES, type AccountMode, type Transaction } from "../format/api.js";
+import { createReservedId, findUsedAttempt, isReservedId } from "../format/payment-id.js";
+import { listCosignatures } from "../format/transaction.js";
+import type { Observations } from "./observations.js";
+
+export interface Position {
+  height: number;
+  index: number;
+}
+
+export const END_OF_CHAIN: Position = { height: Infinity, index: Infinity };
+
+export function comparePositions(first: Position, second: Position): number {
+  return first.height - second.height || first.index - second.index;
+}
+
+/** Returns whether a transaction's nonce or id, and those of its cosigners, suit its kind. */
+export function hasValidIdentifiers({ payment, operation }: Transaction): boolean {
+  const { kind } = operation;
+  const otherIds = [
+    ...listCosignatures(operation).flatMap((cosignature) => cosignature.payment?.id ?? []),
+    ...(kind === "import_ids" ? operation.ids.map(({ id }) => id) : []),
+  ];
+  if (otherIds.some(isReservedId)) return false;
+  const modeChangeIndex = [0, 1].map(createReservedId).indexOf(payment?.id ?? "");
+  if (kind === "begin_import" || kind === "enable_ids") return modeChangeIndex === Number(kind === "enable_ids");
+  if (!payment) return kind !== "abort_attempt" && kind !== "cancel_id" && kind !== "import_ids";
+  if (kind !== "import_ids") return kind !== "cancel_nonces" && !isReservedId(payment.id);
+  const hasDistinctIds = otherIds.length > 0 && new Set(otherIds).size === otherIds.length;
+  return hasDistinctIds && modeChangeIndex < 0 && isReservedId(payment.id);
+}
+
+export class SkipRules {
+  /** For each wallet that a recorder has opened, in ledger order. */
+  private readonly modeChanges = new Map<number, (Position & { mode: AccountMode })[]>();
+  private highestTimestampMs = 0;
+
+  constructor(private readonly observations: Observations) {
+    for (const { transaction, record, height, index } of observations.listDistinctOutcomes()) {
+      if (record.outcome !== "applied") continue;
+      const { kind } = transaction.operation;
+      if (kind === "open_account")
+        this.modeChanges.set(record.opened_account, [{ height, index, mode: transaction.format ? "ids" : "legacy" }]);
+      if (kind === "begin_import" || kind === "enable_ids")
+        this.modeChanges.get(record.sender)?.push({ height, index, mode: kind === "enable_ids" ? "ids" : "importing" });
+    }
+    for (const { timestamp_ms } of observations.headersByHeight.values())
+      this.highestTimestampMs = Math.max(this.highestTimestampMs, Number(timestamp_ms));
+  }
+
+  /** Returns the mode before `position`, or undefined if no recorder had opened the wallet. */
+  findMode(accountId: number, position: Position): AccountMode | undefined {
+    const changes = this.modeChanges.get(accountId)?.filter((change) => comparePositions(change, position) < 0) ?? [];
+    return ACCOUNT_MODES[Math.max(...changes.map(({ mode }) => ACCOUNT_MODES.indexOf(mode)))];
+  }
+
+  /** Returns the code with which the mode of a sender or cosigner before `position` forbids its signature. */
+  findModeRefusal(signer: Pick<Transaction, "sender" | "format" | "payment">, position: Position): string | undefined {
+    const mode = this.findMode(signer.sender, position);
+    if (!mode) return undefined;
+    if (signer.format !== 2) return mode === "legacy" ? undefined : "format_not_accepted";
+    return signer.payment && !isReservedId(signer.payment.id) && mode !== "ids" ? "import_required" : undefined;
+  }
+
+  /** Returns whether the attempt is 0, or the one before it has failed before `position`. */
+  followsFailure({ sender, payment }: Pick<Transaction, "sender" | "payment">, position: Position): boolean {
+    if (!payment || payment.attempt === 0) return true;
+    const previous = this.findEarlierOutcome(sender, { ...payment, attempt: payment.attempt - 1 }, position);
+    const used = previous && findUsedAttempt(previous.transaction, previous.record.outcome, sender, payment.id);
+    return used?.state === "failed";
+  }
+
+  /** Returns the codes of all skips that the state before `position` causes. */
+  listSkips(transaction: Transaction, position: Position): string[] {
+    const { sender, operation, generation } = transaction;
+    const { chain } = this.observations;
+    const mode = this.findMode(sender, position);
+    const isImportInvalid =
+      operation.kind === "import_ids" &&
+      (mode !== "importing" ||
+        operation.ids.some(({ id }) => this.findEarlierOutcome(sender, { id, attempt: 0 }, position)));
+    const expiryTimeMs = Number(transaction.expiry_time_ms ?? 0);
+    const header = this.observations.headersByHeight.get(position.height);
+    const timestampMs = position === END_OF_CHAIN ? this.highestTimestampMs : Number(header?.timestamp_ms ?? 0);
+    return [
+      sender >= chain.genesis.account_count && !mode && "unknown_sender",
+      !this.followsFailure(transaction, position) && "attempt_not_open",
+      generation !== undefined && generation !== this.observations.getGeneration(position.height) && "wrong_generation",
+      expiryTimeMs > 0 && timestampMs > expiryTimeMs && "expired",
+      this.findModeRefusal(transaction, position),
+      isImportInvalid && "invalid_fields",
+    ].filter((code) => typeof code === "string");
+  }
+
+  private findEarlierOutcome(sender: number, payment: Transaction["payment"], position: Position) {
+    const outcome = this.observations.findOutcome({ sender, payment });
+    return outcome && comparePositions(outcome, position) < 0 ? outcome : undefined;
+  }
+}

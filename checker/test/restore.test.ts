@@ -1,0 +1,215 @@
+// Shows that the checks of generations can fail. A restore loses block 4, which has opened account 3.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { formatReport } from "../src/checker/checker.js";
+import type { Generation } from "../src/format/api.js";
+import { hashHeader } from "../src/format/chain.js";
+import { createInitialRegistry } from "../src/format/registry.js";
+import { createRange } from "../src/support/collections.js";
+import {
+  type Corruption,
+  OTHER_HASH,
+  RESTORE_CHECKS,
+  runChecker,
+  testCorruptions,
+  testPermittedChanges,
+} from "./corruptions.js";
+import { createUsdTransfer, signFormat2 } from "./key-history.js";
+import { chain, type Execution } from "./test-chain.js";
+import {
+  createAccount,
+  createOpening,
+  createTransfer,
+  createUnknownResponse,
+  sign,
+  TestHistory,
+} from "./test-history.js";
+
+const LOST_CURSOR = "5-0";
+const KEPT_CURSOR = "4-0";
+const lostOpening = createOpening(3, 3);
+const lostTransfer = signFormat2(2, createUsdTransfer(1), { nonce: "5" });
+
+interface RestoreOptions {
+  backupStartMs?: number;
+  /** `null` declares no generation. */
+  generation?: Partial<Generation> | null;
+  /** Those of the first block after the restore. The second starts the generation. */
+  firstExecutions?: Execution[];
+  /** Those of the third block. By default the lost opening executes again, and gets the id 5. */
+  lastExecutions?: Execution[];
+  accountCount?: number;
+}
+
+class RestoreHistory extends TestHistory {
+  constructor(options: RestoreOptions = {}) {
+    super();
+    const { backupStartMs = 4050, firstExecutions = [], accountCount = 6 } = options;
+    const { lastExecutions = [{ ...lostOpening, openedAccount: 5 }] } = options;
+    const { accounts } = this.getBlock(3).content;
+    this.appendBlock({
+      timestampMs: 4000,
+      executions: [lostOpening, { transaction: lostTransfer, outcome: "applied" }],
+      accounts,
+    });
+    for (const next_cursor of [KEPT_CURSOR, LOST_CURSOR]) {
+      const page = { outcomes: [], next_cursor, finalized_height: parseInt(next_cursor) - 1 };
+      const request = { type: "stream" as const, cursor: next_cursor, is_new: true, account_id: 1 };
+      this.addExchange("producer-1", next_cursor === LOST_CURSOR ? 4200 : 4060, request, 200, page);
+    }
+    this.events.push({ kind: "cluster_restore", backup_start_ms: backupStartMs, time_ms: 4500 });
+    this.blocks.pop();
+    this.delayMs = 1000;
+
+    const lock = { number: "9", lock_height: "3", lock_header_hash: hashHeader(this.getBlock(3).header) };
+    const generations = options.generation === null ? [] : [{ ...lock, ...options.generation }];
+    const registry = { ...createInitialRegistry(chain.genesis), sequence: String(generations.length), generations };
+    const allAccounts = createRange(accountCount).map((id) => accounts[id] ?? createAccount(id, 0, 0));
+    this.appendBlock({ timestampMs: 5000, executions: firstExecutions, accounts });
+    this.appendBlock({ timestampMs: 6000, executions: [], accounts: allAccounts, registry });
+    this.appendBlock({ timestampMs: 7000, executions: lastExecutions, accounts: allAccounts, registry });
+    for (const { number } of generations)
+      this.addExchange("producer-0", 8000, { type: "generation_block", height: 5 }, 200, {
+        started_generation: number,
+      });
+    this.addExchange("producer-0", 8000, { type: "registry" }, 200, this.getBlock(6).createRegistryProof());
+    this.addExchange(
+      "producer-0",
+      8000,
+      { type: "account", account_id: 2 },
+      200,
+      this.getBlock(6).createAccountReport(2),
+    );
+    this.addSubmission("producer-0", 8000, lostTransfer, 422, { code: "wrong_generation" });
+    this.addCursorAnswer(KEPT_CURSOR, 200);
+    this.addCursorAnswer(LOST_CURSOR, 400, 3);
+  }
+
+  addCursorAnswer(cursor: string, status: number, last_common_height?: number): void {
+    const page = { outcomes: [], next_cursor: "7-0-0123456789abcdef-g9", finalized_height: 6 };
+    const body = status === 200 ? page : { code: "parameter_invalid", last_common_height };
+    this.addExchange("producer-1", 8000, { type: "stream", cursor, account_id: 1 }, status, body);
+  }
+}
+
+function restore(options: RestoreOptions, change?: (history: RestoreHistory) => unknown): Corruption {
+  return () => {
+    const history = new RestoreHistory(options);
+    change?.(history);
+    return history;
+  };
+}
+
+function addCursorAnswer(status: number, commonHeight?: number): Corruption {
+  return restore({}, (history) => {
+    history.addCursorAnswer(LOST_CURSOR, status, commonHeight);
+  });
+}
+
+const applyTransfer = (recipient: number): Execution[] => [
+  { transaction: sign(2, 7, createTransfer(recipient, 1)), outcome: "applied" },
+];
+
+test("a correct history with a lossy restore passes and exercises its checks", async () => {
+  const report = await runChecker(new RestoreHistory());
+  assert.ok(report.isSuccess, formatReport(report));
+  for (const check of RESTORE_CHECKS) assert.ok(report.verdicts[check].caseCount > 0, check);
+});
+
+testCorruptions({
+  generations: [
+    ["a loss without a generation", /no generation .* below the lost block 4/, restore({ generation: null })],
+    [
+      "a lock at a lost block",
+      /no generation .* below the lost block 4/,
+      restore({ generation: { lock_height: "4" } }),
+    ],
+    [
+      "a lock that is not on the chain",
+      /is no earlier header/,
+      restore({ generation: { lock_header_hash: OTHER_HASH } }),
+    ],
+    ["a new transaction before the start", /precedes its generation/, restore({ firstExecutions: applyTransfer(1) })],
+    [
+      "a generation without a starting block",
+      /the generation is 9, expected 0/,
+      restore({}, (history) => {
+        history.removeEvents(history.listExchanges("generation_block"));
+      }),
+    ],
+  ],
+  addresses: [
+    [
+      "a lost address that is opened again",
+      /account 3, which has a new owner/,
+      restore({ lastExecutions: [{ ...createOpening(4, 4), openedAccount: 3 }] }),
+    ],
+    [
+      "a lost address that has an account proof",
+      /account 3, which has a new owner/,
+      restore({}, (history) =>
+        history.addExchange(
+          "producer-0",
+          8000,
+          { type: "account", account_id: 3 },
+          200,
+          history.getBlock(6).createAccountReport(3),
+        ),
+      ),
+    ],
+    [
+      "a lost address without a placeholder",
+      /which the next 1 openings reach/,
+      restore({ lastExecutions: [], accountCount: 3 }),
+    ],
+  ],
+  cursors: [
+    ["a page for a cursor above a lost block", /gave a page/, addCursorAnswer(200)],
+    ["a last common height that is lost", /last_common_height 4/, addCursorAnswer(400, 4)],
+    ["a failure without a last common height", /last_common_height Infinity/, addCursorAnswer(400)],
+  ],
+  agreement: [
+    ["the loss of a block that was final before the backups", /height 4 is/, restore({ backupStartMs: 4300 })],
+  ],
+  replay: [
+    [
+      "a payment to a lost address",
+      /expected unknown_recipient/,
+      restore({ lastExecutions: [{ ...lostOpening, openedAccount: 5 }, ...applyTransfer(3)] }),
+    ],
+  ],
+  validity: [
+    [
+      "a transaction of the earlier generation",
+      /skip as wrong_generation/,
+      restore({ lastExecutions: [{ transaction: lostTransfer, outcome: "applied" }] }),
+    ],
+  ],
+  "negative-answers": [
+    [
+      "a wrong answer about a block that was lost later",
+      /before the restore at 4500: .* despite applied/,
+      restore({}, (history) =>
+        history.addExchange(
+          "producer-2",
+          4400,
+          { type: "lookup", sender: 0, nonce: "3" },
+          200,
+          createUnknownResponse(4),
+        ),
+      ),
+    ],
+  ],
+});
+
+testPermittedChanges([
+  [
+    "the refusal of a lost wallet's payment",
+    restore({}, (history) => {
+      history.addSubmission("producer-0", 8000, sign(3, 0, createTransfer(1, 1)), 422, {
+        code: "unknown_sender",
+        retryable: true,
+      });
+    }),
+  ],
+]);
