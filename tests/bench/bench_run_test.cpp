@@ -23,12 +23,33 @@ class BenchRunTest : public testing::Test {
     context.stall_timeout = 200ms;
   }
 
-  LoopbackProducer producer{trace_wallet_count};
+  LoopbackProducer producer{trace_wallet_count, 0, AccountMode::ids};
   BenchContext context{.clients = {producer.create_client(), producer.create_client()},
                        .wallet_seed = producer.wallet_seed,
                        .wallet_count = trace_wallet_count,
                        .signer_thread_count = 2};
 };
+
+TEST_F(BenchRunTest, EachFormOfKeysPaysEveryTransferOfARepeatedLoad) {
+  for (const KeyForm form :
+       {KeyForm::treasury, KeyForm::consecutive, KeyForm::consecutive, KeyForm::uuidv7, KeyForm::random}) {
+    const LoadOptions options{.rate = 300, .second_count = 1, .seed = 3, .exchange_interval = 7, .key_form = form};
+    const Amount fee_balance = producer.get_account(0).balance;
+    EXPECT_THAT(run_load(context, options).value().outcome_counts, ElementsAre(Pair("applied", 300)));
+    EXPECT_NE(producer.get_account(0).balance, fee_balance);
+    producer.run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) {
+      std::set<AccountId> keyed_senders;
+      std::set<TransactionKey> keys;
+      for (const Transaction& transaction : std::exchange(behavior.received, {})) {
+        if (!transaction.payment) continue;
+        keyed_senders.insert(transaction.sender);
+        keys.insert(get_transaction_key(transaction));
+      }
+      EXPECT_EQ(keyed_senders.size() == 1, form == KeyForm::treasury);
+      EXPECT_GE(keys.size(), form == KeyForm::treasury ? 150 : 300);
+    });
+  }
+}
 
 TEST_F(BenchRunTest, RepeatsALoadWithTheSameSeedAndLeavesNoGaps) {
   for (int repetition = 0; repetition < 2; ++repetition) {

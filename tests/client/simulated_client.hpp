@@ -16,7 +16,7 @@ class SimulatedClient {
   static constexpr uint32_t wallet_count = 64;
 
   explicit SimulatedClient(ClientSettings settings = {}, uint64_t seed = 1, const TestChainOptions& options = {})
-      : chain(options), simulator(seed) {
+      : chain(make_test_chain_options(make_test_accounts(wallet_count), options)), simulator(seed) {
     for (uint32_t index = 0; index < producer_count; ++index) {
       simulator.add_host(make_producer_id(index)).start([this, index](Runtime& runtime) {
         return std::make_unique<FakeProducer>(runtime, ledger, behaviors.at(index));

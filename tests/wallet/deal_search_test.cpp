@@ -72,7 +72,7 @@ class DealSearchTest : public testing::Test {
 
   std::array<LoopbackProducer, 2> producers{LoopbackProducer(2, 0), LoopbackProducer(2, 1)};
   const std::unique_ptr<Client> client =
-      Client::create(TestChain().get_shared_context(),
+      Client::create(producers[0].get_chain(),
                      {.producer_addresses = {producers[0].get_address(), producers[1].get_address()}})
           .value();
   Transaction deal{.sender = 0, .operation = AtomicTransfer{{{1, 0, 5}, {0, 1, 4}}, ClientReference{{'d'}}}};

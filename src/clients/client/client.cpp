@@ -49,6 +49,8 @@ struct Client::State {
   std::unique_ptr<ClientCore> core;
   /// Includes the submissions that are still queued for the protocol thread.
   std::atomic<size_t> in_flight_count = 0;
+  std::mutex signing_context_mutex;
+  std::optional<SigningContext> signing_context;
   std::thread thread;
 
   /// Calls `start` on the protocol thread with a function that takes the value to return.
@@ -118,6 +120,10 @@ const ChainContext& Client::get_chain() const {
   return *state_->chain;
 }
 
+const ClientSettings& Client::get_settings() const {
+  return state_->settings;
+}
+
 const EpochSource& Client::get_epochs() const {
   return state_->core->get_epochs();
 }
@@ -142,11 +148,28 @@ Status Client::submit(std::span<const Submission> submissions, ResultHandler on_
 }
 
 Result<SubmissionResult> Client::submit_and_wait(const Transaction& transaction) {
-  return state_->wait_for_callback<Result<SubmissionResult>>([&](const auto& on_result) {
-    const std::array submissions{Submission{.transaction = transaction}};
-    const Status status = submit(submissions, [on_result](auto results) { on_result(results.front()); });
-    if (!status) on_result(tl::unexpected(status.error()));
-  });
+  return submit_and_wait(std::span(&transaction, 1)).map([](auto results) { return std::move(results.front()); });
+}
+
+Result<std::vector<SubmissionResult>> Client::submit_and_wait(std::span<const Transaction> transactions) {
+  if (transactions.empty()) return {};
+  std::vector<Submission> submissions;
+  submissions.reserve(transactions.size());
+  for (const Transaction& transaction : transactions) submissions.push_back({transaction, submissions.size()});
+  struct Collector {
+    std::vector<SubmissionResult> results;
+    size_t result_count = 0;
+    std::promise<std::vector<SubmissionResult>> promise;
+  };
+  const auto collector = std::make_shared<Collector>(Collector{std::vector<SubmissionResult>(transactions.size())});
+  auto all_results = collector->promise.get_future();
+  const auto collect_results = [collector](std::span<const SubmissionResult> results) {
+    for (const SubmissionResult& result : results) collector->results[result.tag] = result;
+    collector->result_count += results.size();
+    if (collector->result_count == collector->results.size())
+      collector->promise.set_value(std::move(collector->results));
+  };
+  return submit(submissions, collect_results).map([&] { return all_results.get(); });
 }
 
 Result<LookupAnswer> Client::look_up_transaction(const TransactionKey& key, std::optional<uint32_t> producer_index) {
@@ -195,7 +218,28 @@ Result<AccountProofAnswer> Client::prove_nonces(const AccountProofQuery& query,
 }
 
 Result<RegistryAnswer> Client::prove_registry(std::optional<uint32_t> producer_index) {
-  return state_->run_query<RegistryAnswer>(RegistryQuery(), producer_index);
+  Result<RegistryAnswer> answer = state_->run_query<RegistryAnswer>(RegistryQuery(), producer_index);
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const BlockHeader& header = answer->finality.headers.front();
+  const std::scoped_lock lock(state_->signing_context_mutex);
+  if (!state_->signing_context || header.height > state_->signing_context->height)
+    state_->signing_context = {header.height, answer->proof.registry.get_generation(), header.timestamp_ms};
+  return answer;
+}
+
+Result<SigningContext> Client::get_signing_context() {
+  std::unique_lock lock(state_->signing_context_mutex);
+  if (!state_->signing_context) {
+    lock.unlock();
+    PROOFLEDGER_RETURN_IF_ERROR(prove_registry());
+    lock.lock();
+  }
+  return state_->signing_context.value();
+}
+
+Result<PaymentsAnswer> Client::prove_payments(AccountId account_id, std::span<const PaymentId> ids) {
+  return state_->run_query<PaymentsAnswer>(PaymentsQuery{account_id, {ids.begin(), ids.end()}, ProofScope::all_ids},
+                                           std::nullopt);
 }
 
 Result<FinalityProof> Client::fetch_headers(Height first_height, std::optional<uint32_t> producer_index) {

@@ -22,6 +22,13 @@ struct ClientOptions {
   std::vector<std::string> bootstrap_addresses;
 };
 
+/// What a signer of format 2 needs from a final block.
+struct SigningContext {
+  Height height = 0;
+  uint64_t generation = 0;
+  uint64_t timestamp_ms = 0;
+};
+
 /// A connection to the producers of one chain, with its own thread. Every method is thread-safe. Handlers run on that
 /// thread, and must call no method but submit() and start_query().
 ///
@@ -38,6 +45,7 @@ class Client {
 
   /// Returns the context of epoch 0.
   const ChainContext& get_chain() const;
+  const ClientSettings& get_settings() const;
   /// Returns the hand-overs that the client has verified so far. They cover every result that it has returned.
   const EpochSource& get_epochs() const;
 
@@ -45,6 +53,8 @@ class Client {
   /// would exceed in_flight_count_max.
   Status submit(std::span<const Submission> submissions, ResultHandler on_results);
   Result<SubmissionResult> submit_and_wait(const Transaction& transaction);
+  /// Returns the results in the order of `transactions`.
+  Result<std::vector<SubmissionResult>> submit_and_wait(std::span<const Transaction> transactions);
 
   // Verified against the genesis.
 
@@ -60,6 +70,10 @@ class Client {
   Result<AccountProofAnswer> prove_nonces(const AccountProofQuery& query, std::optional<uint32_t> producer_index = {});
   /// Returns the currencies with their supplies, and the roles, at a final height.
   Result<RegistryAnswer> prove_registry(std::optional<uint32_t> producer_index = {});
+  /// Returns the values of the highest result of prove_registry(), and calls that if there is none.
+  Result<SigningContext> get_signing_context();
+  /// Takes at most lookup_key_count_max ids. The answer has an IdProof of all, and the receipts that go with it.
+  Result<PaymentsAnswer> prove_payments(AccountId account_id, std::span<const PaymentId> ids);
   /// Returns one or more final headers, starting exactly at `first_height`.
   Result<FinalityProof> fetch_headers(Height first_height, std::optional<uint32_t> producer_index = {});
 

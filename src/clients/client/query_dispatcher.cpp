@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "api/consumed_keys.hpp"
 #include "base/overloaded.hpp"
+#include "client/payment_lookup.hpp"
 
 namespace proofledger {
 namespace {
@@ -21,10 +23,8 @@ Status expect_subject(bool is_expected, std::string_view subject) {
 Status verify_lookup(const TransactionKey& key, const LookupAnswer& answer, FinalityVerifier& verifier) {
   if (!answer.receipt) return {};
   PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_receipt(*answer.receipt));
-  const OutcomeRecord& record = answer.receipt->proof.records.front();
-  return expect_subject(
-      record.sender == key.sender && record.first_nonce <= key.nonce && key.nonce <= record.last_nonce,
-      "sender and nonce");
+  const Outcome outcome = answer.receipt->proof.records.front().outcome;
+  return expect_subject(consumes_key(answer.receipt->transaction, outcome, key), "sender and nonce or attempt");
 }
 
 Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& verifier) {
@@ -42,6 +42,7 @@ Status verify_block_receipts(const BlockReceipts& receipts, FinalityVerifier& ve
 Duration compute_debt_duration_max(const Query& query) {
   if (const auto* accounts = std::get_if<AccountsQuery>(&query)) return std::ssize(accounts->account_ids) * 1s;
   if (const auto* lookup = std::get_if<BulkLookupQuery>(&query)) return std::ssize(lookup->keys) * 1s;
+  if (const auto* payments = std::get_if<PaymentsQuery>(&query)) return std::ssize(payments->ids) * 1s;
   if (std::holds_alternative<HeadersQuery>(query)) return 100s;
   return {};
 }
@@ -72,8 +73,19 @@ bool is_negative(const Answer& answer) {
     return !error->is_retryable || error->code == "unknown_account";
   if (const auto* lookup = std::get_if<LookupAnswer>(&answer)) return !lookup->receipt;
   if (const auto* bulk = std::get_if<BulkLookupAnswer>(&answer)) return bulk->receipts.empty();
+  if (const auto* payments = std::get_if<PaymentsAnswer>(&answer)) {
+    // The proof may be of an old state, which hides a later attempt.
+    return payments->transactions.receipts.empty() || !payments->id_proof ||
+           std::ranges::count(payments->id_proof->proof.statuses, AttemptState::failed, &IdStatus::state) != 0;
+  }
   const auto* accounts = std::get_if<AccountsAnswer>(&answer);
   return accounts != nullptr && std::ranges::any_of(accounts->accounts, [](const auto& account) { return !account; });
+}
+
+/// Returns 0 for an answer without an id proof.
+Height get_id_proof_height(const Result<Answer>& answer) {
+  const auto* payments = answer ? std::get_if<PaymentsAnswer>(&*answer) : nullptr;
+  return payments != nullptr && payments->id_proof ? payments->id_proof->finality.headers.front().height : 0;
 }
 
 }  // namespace
@@ -103,6 +115,15 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
           [&](const HeadersQuery& headers, const FinalityProof& result) -> Status {
             PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result));
             return expect_subject(result.headers.front().height == headers.first_height, "first height");
+          },
+          [&](const HeaderRangeQuery& range, const FinalityProof& result) -> Status {
+            PROOFLEDGER_RETURN_IF_ERROR(verifier.verify_finality(result));
+            return expect_subject(result.headers.front().height == range.first_height, "first height");
+          },
+          [](const ConflictReport&, const StatusAnswer&) { return Status{}; },
+          [&](const PaymentsQuery& payments, const PaymentsAnswer& result) -> Status {
+            PROOFLEDGER_RETURN_IF_ERROR(verify_all_receipts(result.transactions.receipts));
+            return verify_id_statuses(payments, result, verifier);
           },
           [](const BlockQuery& block, const BlockData& result) {
             return expect_subject(result.descriptor.height == block.height, "height");
@@ -299,6 +320,9 @@ Result<Answer> QueryDispatcher::make_timeout_result(PendingQuery& pending) const
 }
 
 void QueryDispatcher::finish_query(QueryMap::iterator entry, Result<Answer> result) {
+  for (auto& [producer_index, earlier] : entry->second.negative_answers) {
+    if (result && get_id_proof_height(earlier) > get_id_proof_height(result)) std::swap(result, earlier);
+  }
   const AnswerHandler on_answer = std::move(entry->second.on_answer);
   queries_.erase(entry);
   on_answer(std::move(result));

@@ -20,7 +20,7 @@ Status verify_answer(const Query& query, const Answer& answer, FinalityVerifier&
 
 /// Sends queries, with failover. A negative answer (a permanent error, a missing receipt or a missing account) cannot
 /// be verified, so it is returned once a second producer gives the same one. Without that, a missing receipt or account
-/// is the error "answer_unconfirmed".
+/// is the error "answer_unconfirmed". So is an id proof of a failed attempt, and of two such proofs the newer counts.
 class QueryDispatcher {
  public:
   QueryDispatcher(Runtime runtime, const ClientSettings& settings, ProducerPool& pool, FinalityVerifier& verifier,

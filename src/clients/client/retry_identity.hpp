@@ -3,19 +3,10 @@
 // Two marks in the signed bytes let a client tell a retry of its transaction from an equal, independent one. The ledger
 // gives them no meaning.
 
+#include "client/operation_reference.hpp"
 #include "ledger/transaction.hpp"
 
 namespace proofledger {
-
-/// Returns nothing for a kind that has no reference.
-std::optional<ClientReference> find_reference(const Operation& operation);
-/// Returns a kind without a reference unchanged.
-Operation replace_reference(const Operation& operation, const ClientReference& reference);
-
-/// Returns a random reference for a new operation whose caller gave none. Its prefix is in no text.
-ClientReference generate_reference();
-/// Returns true if `operation` has a reference that is neither zero nor from generate_reference().
-bool has_caller_reference(const Operation& operation);
 
 /// Whether the caller gave the nonce, as every retry does, or the client chose it.
 enum class NonceOrigin : uint8_t { caller, client };

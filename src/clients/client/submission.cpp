@@ -7,8 +7,28 @@ const char* get_submission_status_name(SubmissionStatus status) {
   return names.at(static_cast<size_t>(status));
 }
 
+Error describe_missing_receipt(const SubmissionResult& result) {
+  const Transaction& transaction = result.transaction;
+  const std::string subject = transaction.payment
+                                  ? fmt::format("attempt {} of an idempotency key of wallet {}",
+                                                transaction.payment->attempt, transaction.sender)
+                                  : fmt::format("nonce {} of wallet {}", transaction.nonce, transaction.sender);
+  if (result.status == SubmissionStatus::rejected) {
+    return {ErrorCode::from_name(get_refusal_name(*result.refusal)), fmt::format("the producers refused {}", subject)};
+  }
+  if (result.status == SubmissionStatus::before_checkpoint) {
+    return {"before_checkpoint",
+            fmt::format("the receipt for {} precedes the checkpoint, so it is not trusted; retry with the same {} and "
+                        "without the checkpoint",
+                        subject, transaction.payment ? "key" : "nonce")};
+  }
+  return {"timeout",
+          fmt::format("no receipt for {} arrived in time{}, and it may still execute", subject,
+                      result.refusal ? fmt::format(" (last refusal: {})", get_refusal_name(*result.refusal)) : "")};
+}
+
 bool is_same_payment(const Transaction& left, const Transaction& right) {
-  return left.sender == right.sender && left.nonce == right.nonce && is_same_operation(left.operation, right.operation);
+  return get_transaction_key(left) == get_transaction_key(right) && is_same_operation(left.operation, right.operation);
 }
 
 }  // namespace proofledger

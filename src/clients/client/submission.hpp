@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "api/messages.hpp"
+#include "base/result.hpp"
 
 namespace proofledger {
 
@@ -18,14 +19,14 @@ struct Submission {
 };
 
 enum class SubmissionStatus : uint8_t {
-  /// A verified receipt shows the outcome of this transaction, or of one with the same sender, nonce and operation.
+  /// A verified receipt shows the outcome of this transaction, or of an equal operation that used its nonce or attempt.
   finalized,
-  /// A verified receipt shows that a different operation consumed the nonce, so this transaction can never execute.
+  /// A verified receipt shows that a different operation used the nonce or attempt, so this one can never execute.
   conflict,
   /// Producers refused the transaction. That is their claim, and no proof of non-payment. After wrong_key or
   /// unknown_sender, a later rotation or opening can make the same bytes valid.
   rejected,
-  /// The outcome is unknown, and the transaction may still execute. Retry with the same nonce only.
+  /// The outcome is unknown, and the transaction may still execute. Retry with the same nonce or id only.
   timed_out,
   /// Producers showed a receipt for the nonce from before the pinned checkpoint, which the client does not trust. The
   /// outcome is unknown. Retry with the same nonce only, and without the checkpoint.
@@ -61,7 +62,10 @@ struct SubmissionResult {
 /// Receives each result exactly once, in groups of any size and in any order, on the protocol thread.
 using ResultHandler = std::function<void(std::span<const SubmissionResult>)>;
 
-/// Returns true if both have the same sender, nonce and operation, whatever their expiry heights and signatures.
+/// Returns why a result has no receipt.
+Error describe_missing_receipt(const SubmissionResult& result);
+
+/// Returns true if both have the same sender, nonce or attempt, and operation, whatever their expiry and signatures.
 bool is_same_payment(const Transaction& left, const Transaction& right);
 
 }  // namespace proofledger

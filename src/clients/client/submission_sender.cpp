@@ -21,6 +21,12 @@ constexpr size_t attempts_per_throttle = 32;
 constexpr size_t throttle_credit_max = 2048 * attempts_per_throttle;
 constexpr Duration unroutable_delay = 100ms;
 
+size_t hash_route(const Transaction& transaction) {
+  const uint64_t value =
+      transaction.payment ? TransactionKeyHash()(get_transaction_key(transaction)) : transaction.nonce;
+  return boost::hash_value(std::pair(transaction.sender, value));
+}
+
 }  // namespace
 
 SubmissionSender::SubmissionSender(Runtime runtime, const ClientSettings& settings, ProducerPool& pool,
@@ -72,8 +78,8 @@ std::vector<uint32_t> SubmissionSender::list_available_producers(TimePoint now) 
 std::optional<uint32_t> SubmissionSender::choose_producer(const SubmissionEntry& entry,
                                                           std::span<const uint32_t> available, TimePoint now) const {
   const Transaction& transaction = entry.submission.transaction;
-  const uint64_t route = (boost::hash_value(std::pair(transaction.sender, transaction.nonce)) >> 8) + routing_offset_ +
-                         (entry.submission.uses_alternate_producer ? 1 : 0);
+  const uint64_t route =
+      (hash_route(transaction) >> 8) + routing_offset_ + (entry.submission.uses_alternate_producer ? 1 : 0);
   if (!entry.producer_index) return available[route % available.size()];
 
   // A later retry takes the next producer after the previous one, so that it visits all of them in turn.

@@ -85,29 +85,37 @@ class SubmissionQueue {
       entries_;
 };
 
-/// Owns the entries, at stable addresses. Several entries may have the same sender and nonce.
+/// Unseeded, because only the application inserts keys.
+struct TransactionKeyHash {
+  size_t operator()(const TransactionKey& key) const;
+};
+
+/// Owns the entries, at stable addresses. Several entries may have the same key.
 class SubmissionTable {
  public:
   /// Returns a new entry that holds `submission` and has the next sequence number.
-  SubmissionEntry& add_entry(const Submission& submission);
+  SubmissionEntry& add_entry(const Submission& submission, const Hash& transaction_hash);
   void remove_entry(SubmissionEntry& entry);
-  /// Replaces `output` by the entries of `sender` with nonces from `first_nonce` to `last_nonce` inclusive.
-  void find_entries(AccountId sender, Nonce first_nonce, Nonce last_nonce, std::vector<SubmissionEntry*>& output);
+  void append_entries(const TransactionKey& key, std::vector<SubmissionEntry*>& output) const;
+  /// Appends nothing for the range of a record that has a payment id.
+  void append_nonce_entries(AccountId sender, NonceRange nonces, std::vector<SubmissionEntry*>& output);
+  /// Returns the submitted transaction with a payment id that has this hash, or null. Its record names no id.
+  const Transaction* find_payment(const Hash& transaction_hash) const;
 
   /// Returns null if the table is empty.
   SubmissionEntry* get_oldest() { return entries_by_age_.empty() ? nullptr : &entries_by_age_.front(); }
   size_t get_size() const { return storage_.size() - free_entries_.size(); }
 
  private:
-  /// Unseeded, because only the application inserts keys.
-  struct KeyHash {
-    size_t operator()(const TransactionKey& key) const { return key.sender * 0x9E3779B97F4A7C15ULL + key.nonce; }
+  struct DigestHash {
+    size_t operator()(const Hash& hash) const { return Reader(hash.bytes).read<uint64_t>(); }
   };
 
   std::deque<SubmissionEntry> storage_;
   std::vector<SubmissionEntry*> free_entries_;
   /// The head of each key's chain. A node-based multimap took 45% of the protocol thread in cache misses.
-  boost::unordered_flat_map<TransactionKey, SubmissionEntry*, KeyHash> entries_by_key_;
+  boost::unordered_flat_map<TransactionKey, SubmissionEntry*, TransactionKeyHash> entries_by_key_;
+  boost::unordered_flat_map<Hash, SubmissionEntry*, DigestHash> payments_by_hash_;
   boost::intrusive::list<
       SubmissionEntry,
       boost::intrusive::member_hook<SubmissionEntry, decltype(SubmissionEntry::age_hook), &SubmissionEntry::age_hook>,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "ledger/attempt.hpp"
+
 namespace proofledger {
 namespace {
 
@@ -11,16 +13,6 @@ std::map<Hash, const Transaction*> index_by_hash(std::span<const Transaction> tr
   const std::vector<Hash> hashes = hash_transactions(transactions);
   for (size_t offset = 0; offset < hashes.size(); ++offset) index.emplace(hashes[offset], &transactions[offset]);
   return index;
-}
-
-/// Returns the transaction with `hash`, or null if neither the client nor the notice has it.
-const Transaction* find_transaction(const Hash& hash, std::span<SubmissionEntry* const> entries,
-                                    const std::map<Hash, const Transaction*>& other_transactions) {
-  for (const SubmissionEntry* entry : entries) {
-    if (entry->transaction_hash == hash) return &entry->submission.transaction;
-  }
-  const auto other = other_transactions.find(hash);
-  return other == other_transactions.end() ? nullptr : other->second;
 }
 
 }  // namespace
@@ -38,8 +30,7 @@ void SubmissionTracker::add_submissions(std::span<const Submission> submissions,
   const TimePoint deadline = dependencies_.runtime.scheduler.get_time() + dependencies_.settings.submission_timeout;
 
   for (size_t index = 0; index < submissions.size(); ++index) {
-    SubmissionEntry& entry = table_.add_entry(submissions[index]);
-    entry.transaction_hash = hashes[index];
+    SubmissionEntry& entry = table_.add_entry(submissions[index], hashes[index]);
     entry.on_results = shared_handler;
     entry.deadline = deadline;
     sender_.enqueue_entry(entry);
@@ -55,7 +46,7 @@ void SubmissionTracker::stop_submissions() {
 Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice notice) {
   if (const auto& checkpoint = dependencies_.settings.checkpoint;
       checkpoint && notice.proof.finality.certificate.vote.epoch < checkpoint->epoch) {
-    handle_untrusted_records(producer_index, notice.proof.records);
+    handle_untrusted_records(producer_index, notice);
     return {};
   }
   PROOFLEDGER_RETURN_IF_ERROR(dependencies_.verifier.verify_outcomes(notice.proof));
@@ -66,9 +57,8 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
   std::vector<SubmissionEntry*> entries;
   for (uint32_t offset = 0; offset < proof->records.size(); ++offset) {
     const OutcomeRecord& record = proof->records[offset];
-    table_.find_entries(record.sender, record.first_nonce, record.last_nonce, entries);
     // Without the transaction, a conflict cannot be told from the same payment, so the entries keep waiting.
-    const Transaction* found = find_transaction(record.transaction_hash, entries, other_transactions);
+    const Transaction* found = match_record(record, other_transactions, entries);
     if (found == nullptr || !verify_record_fields(record, *found)) continue;
 
     const Transaction transaction = *found;
@@ -76,7 +66,9 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
       sender_.record_receipt(producer_index, *entry, proof->finality.headers.front().height);
       dependencies_.anchors.record_block(dependencies_.pool.get_connection_id(producer_index), proof->finality,
                                          TransactionKey{record.sender, record.first_nonce});
-      const bool is_same = is_same_payment(entry->submission.transaction, transaction);
+      const bool is_same =
+          is_same_operation(entry->submission.transaction.operation, transaction.operation) &&
+          (entry->submission.transaction.payment || entry->submission.transaction.nonce == transaction.nonce);
       SubmissionResult& result =
           finish_entry(*entry, is_same ? SubmissionStatus::finalized : SubmissionStatus::conflict);
       result.transaction = transaction;
@@ -88,11 +80,37 @@ Status SubmissionTracker::handle_receipts(uint32_t producer_index, ReceiptNotice
   return {};
 }
 
-void SubmissionTracker::handle_untrusted_records(uint32_t producer_index, std::span<const OutcomeRecord> records) {
+const Transaction* SubmissionTracker::match_record(const OutcomeRecord& record,
+                                                   const std::map<Hash, const Transaction*>& other_transactions,
+                                                   std::vector<SubmissionEntry*>& entries) {
+  entries.clear();
+  table_.append_nonce_entries(record.sender, {record.first_nonce, record.last_nonce}, entries);
+  const auto own_entry = std::ranges::find(entries, record.transaction_hash, &SubmissionEntry::transaction_hash);
+  const Transaction* transaction =
+      own_entry != entries.end() ? &(*own_entry)->submission.transaction : table_.find_payment(record.transaction_hash);
+  if (transaction == nullptr) {
+    const auto other = other_transactions.find(record.transaction_hash);
+    if (other == other_transactions.end()) return nullptr;
+    transaction = other->second;
+  }
+  visit_used_attempts(*transaction, record.outcome, [&](AccountId account_id, const auto& payment, AttemptState) {
+    table_.append_entries({account_id, no_nonce, payment}, entries);
+  });
+  if (entries.size() > 1) {
+    // The transaction of an unverified record may name an attempt twice.
+    std::ranges::sort(entries, {}, &SubmissionEntry::sequence);
+    entries.erase(std::ranges::unique(entries).begin(), entries.end());
+  }
+  return transaction;
+}
+
+void SubmissionTracker::handle_untrusted_records(uint32_t producer_index, const ReceiptNotice& notice) {
+  const auto other_transactions = index_by_hash(notice.other_transactions);
   std::vector<SubmissionEntry*> entries;
-  for (const OutcomeRecord& record : records) {
+  for (OutcomeRecord record : notice.proof.records) {
     // An unverified range could make each record cost a scan of the table.
-    table_.find_entries(record.sender, record.first_nonce, record.first_nonce, entries);
+    record.last_nonce = record.first_nonce;
+    match_record(record, other_transactions, entries);
     for (SubmissionEntry* entry : entries) {
       if (entry->is_sent && entry->producer_index == producer_index) {
         finish_if_confirmed(*entry, SubmissionStatus::before_checkpoint);
@@ -106,7 +124,8 @@ void SubmissionTracker::handle_untrusted_records(uint32_t producer_index, std::s
 void SubmissionTracker::handle_refusals(uint32_t producer_index, const RefusalNotice& notice) {
   std::vector<SubmissionEntry*> entries;
   for (const Refusal& refusal : notice.refusals) {
-    table_.find_entries(refusal.key.sender, refusal.key.nonce, refusal.key.nonce, entries);
+    entries.clear();
+    table_.append_entries(refusal.key, entries);
     for (SubmissionEntry* entry : entries) {
       if (entry->is_sent && entry->producer_index == producer_index &&
           entry->transaction_hash == refusal.transaction_hash) {

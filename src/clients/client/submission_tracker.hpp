@@ -39,8 +39,13 @@ class SubmissionTracker {
     std::vector<SubmissionResult> results;
   };
 
+  /// Replaces `entries` by those whose nonce or attempt `record` used. Returns its transaction, or null if neither the
+  /// table nor `other_transactions` has it.
+  const Transaction* match_record(const OutcomeRecord& record,
+                                  const std::map<Hash, const Transaction*>& other_transactions,
+                                  std::vector<SubmissionEntry*>& entries);
   /// The records have a certificate from before the pinned checkpoint, and so are only the producer's claim.
-  void handle_untrusted_records(uint32_t producer_index, std::span<const OutcomeRecord> records);
+  void handle_untrusted_records(uint32_t producer_index, const ReceiptNotice& notice);
   /// Ends `entry` with `status` if another producer has claimed the same one, and otherwise sends it to another.
   void finish_if_confirmed(SubmissionEntry& entry, SubmissionStatus status);
   void handle_refusal(SubmissionEntry& entry, const Refusal& refusal);

@@ -1,7 +1,6 @@
 #include "wallet/account_salting.hpp"
 
-#include <future>
-#include <mutex>
+#include <map>
 
 #include "client/nonce_allocator.hpp"
 
@@ -10,25 +9,6 @@ namespace {
 
 /// Bounds the transactions in flight, each of which costs producers as much hashing as several transfers.
 constexpr size_t window_size = 8192;
-
-Result<std::vector<SubmissionResult>> submit_and_wait_for_all(Client& client,
-                                                              std::span<const Transaction> transactions) {
-  std::vector<Submission> submissions;
-  for (const Transaction& transaction : transactions) submissions.push_back({transaction});
-  struct Collector {
-    std::mutex mutex;
-    std::vector<SubmissionResult> results;
-    std::promise<std::vector<SubmissionResult>> promise;
-  };
-  const auto collector = std::make_shared<Collector>();
-  auto all_results = collector->promise.get_future();
-  const auto collect_results = [collector, expected_count = submissions.size()](auto results) {
-    const std::scoped_lock lock(collector->mutex);
-    std::ranges::copy(results, std::back_inserter(collector->results));
-    if (collector->results.size() == expected_count) collector->promise.set_value(std::move(collector->results));
-  };
-  return client.submit(submissions, collect_results).map([&] { return all_results.get(); });
-}
 
 /// Sends the last of `operations`, and keeps those among them whose nonce another transaction took.
 Status send_window(Wallet& wallet, std::vector<SaltAccounts>& operations) {
@@ -46,7 +26,7 @@ Status send_window(Wallet& wallet, std::vector<SaltAccounts>& operations) {
     unconfirmed_operations.emplace(*nonce, operations.back());
   }
   wallet.sign_batch(transactions);
-  const auto results = submit_and_wait_for_all(wallet.get_client(), transactions);
+  const auto results = wallet.get_client().submit_and_wait(transactions);
   PROOFLEDGER_RETURN_IF_ERROR(results);
   for (const SubmissionResult& result : *results) {
     if (!result.proof) return tl::unexpected(describe_missing_receipt(result));

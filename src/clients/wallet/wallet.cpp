@@ -57,25 +57,6 @@ bool has_same_balance_and_nonces(const Account& left, const Account& right) {
 
 }  // namespace
 
-Error describe_missing_receipt(const SubmissionResult& result) {
-  if (result.status == SubmissionStatus::rejected) {
-    return {ErrorCode::from_name(get_refusal_name(*result.refusal)),
-            fmt::format("the producers refused nonce {} of wallet {}", result.transaction.nonce,
-                        result.transaction.sender)};
-  }
-  if (result.status == SubmissionStatus::before_checkpoint) {
-    return {
-        "before_checkpoint",
-        fmt::format("the receipt for nonce {} of wallet {} precedes the checkpoint, so it is not trusted; retry with "
-                    "the same nonce and without the checkpoint",
-                    result.transaction.nonce, result.transaction.sender)};
-  }
-  return {"timeout",
-          fmt::format("no receipt for nonce {} of wallet {} arrived in time{}, and it may still execute",
-                      result.transaction.nonce, result.transaction.sender,
-                      result.refusal ? fmt::format(" (last refusal: {})", get_refusal_name(*result.refusal)) : "")};
-}
-
 Wallet::Wallet(Client& client, AccountId account_id, const std::optional<KeySeed>& key_seed, Duration timeout)
     : client_(client),
       account_id_(account_id),

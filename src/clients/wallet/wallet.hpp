@@ -94,7 +94,4 @@ class Wallet {
   std::chrono::steady_clock::time_point expiry_refresh_time_;
 };
 
-/// Returns why a result has no receipt.
-Error describe_missing_receipt(const SubmissionResult& result);
-
 }  // namespace proofledger

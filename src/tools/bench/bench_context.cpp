@@ -2,7 +2,6 @@
 
 #include "client/development_keys.hpp"
 #include "crypto/ed25519_bulk.hpp"
-#include "ledger/cosigner_message.hpp"
 #include "net/host.hpp"
 
 namespace proofledger {
@@ -17,13 +16,16 @@ Result<TransferSigner> TransferSigner::create(const BenchContext& context, Durat
   // An overloaded cluster takes a multiple of the schedule, and an expired transfer would leave a gap in the nonces.
   const Result<Height> expiry_height = context.get_first_client().choose_expiry_height(100 * schedule_length + 1h);
   PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
-  return TransferSigner(context, *expiry_height);
+  return context.get_first_client().get_signing_context().map(
+      [&](const SigningContext& signing) { return TransferSigner(context, *expiry_height, signing.generation); });
 }
 
-TransferSigner::TransferSigner(const BenchContext& context, Height expiry_height)
+TransferSigner::TransferSigner(const BenchContext& context, Height expiry_height, uint64_t generation)
     : chain_id_(context.get_first_client().get_chain().chain_id),
       wallet_seed_(context.wallet_seed),
+      provider_key_(SigningKey(derive_development_key(wallet_seed_, provider_wallet)).get_public_key()),
       expiry_height_(expiry_height),
+      generation_(generation),
       run_id_(get_native_random_source().draw_uint64()) {}
 
 Transaction TransferSigner::make_transfer(const PlannedTransfer& transfer, uint64_t index) const {
@@ -31,40 +33,45 @@ Transaction TransferSigner::make_transfer(const PlannedTransfer& transfer, uint6
   return {.sender = transfer.sender,
           .nonce = transfer.nonce,
           .expiry_height = expiry_height_,
-          .operation = Transfer{transfer.recipient, transfer.amount, reference}};
+          .operation = Transfer{transfer.recipient, transfer.amount, reference, transfer.currency},
+          .format = TransactionFormat::version_2,
+          .generation = generation_};
 }
 
-void TransferSigner::convert_to_exchange(Transaction& transfer) {
+void TransferSigner::convert_to_exchange(Transaction& transfer) const {
   const auto [recipient, amount, reference, currency] = std::get<Transfer>(transfer.operation);
   const AccountId sender = transfer.sender;
-  transfer.operation = AtomicTransfer{
-      {{sender, provider_wallet, amount}, {provider_wallet, recipient, amount}, {sender, fee_wallet, 1}}, reference};
+  transfer.operation = AtomicTransfer{{{sender, provider_wallet, amount, currency},
+                                       {provider_wallet, recipient, amount, currency},
+                                       {sender, fee_wallet, 1, currency}},
+                                      reference};
+  if (sender != provider_wallet)
+    set_cosignature(transfer, {.account_id = provider_wallet, .public_key = provider_key_});
 }
 
 void TransferSigner::cosign_exchanges(std::span<Transaction> transactions) const {
   std::vector<Transaction*> exchanges;
   std::vector<Hash> digests;
   for (Transaction& transaction : transactions) {
-    if (find_kind<AtomicTransfer>(transaction.operation) == nullptr || transaction.sender == provider_wallet) continue;
+    if (get_cosignatures(transaction.operation).empty()) continue;
     exchanges.push_back(&transaction);
-    digests.push_back(compute_cosigner_message(compute_cosigned_digest(transaction, chain_id_), provider_wallet));
+    digests.push_back(compute_signed_message(transaction, chain_id_, provider_wallet));
   }
   if (exchanges.empty()) return;
   const SigningKeyList keys(std::vector(exchanges.size(), derive_development_key(wallet_seed_, provider_wallet)));
   const std::vector<Signature> signatures = keys.sign_digests(digests);
-  for (size_t index = 0; index < exchanges.size(); ++index) {
-    const Cosignature cosignature{provider_wallet, keys.get_public_keys()[index], signatures[index]};
-    exchanges[index]->operation = replace_cosignatures(exchanges[index]->operation, {&cosignature, 1});
-  }
+  for (size_t index = 0; index < exchanges.size(); ++index)
+    set_cosignature(*exchanges[index], {provider_wallet, provider_key_, signatures[index]});
 }
 
 void TransferSigner::sign_transfers(std::span<Transaction> transactions) const {
-  cosign_exchanges(transactions);
   std::vector<KeySeed> seeds;
   seeds.reserve(transactions.size());
   for (const Transaction& transaction : transactions)
     seeds.push_back(derive_development_key(wallet_seed_, transaction.sender));
   sign_transactions(transactions, chain_id_, std::move(seeds));
+  // A cosignature covers the sender's public key, which is set now.
+  cosign_exchanges(transactions);
 }
 
 }  // namespace proofledger

@@ -64,17 +64,19 @@ class TransferSigner {
   /// The reference holds `index` and a random id of the run, so no two transfers are the same payment.
   Transaction make_transfer(const PlannedTransfer& transfer, uint64_t index) const;
   /// Turns a transfer into three legs: to the provider, from the provider to the recipient, and a fee.
-  static void convert_to_exchange(Transaction& transfer);
+  void convert_to_exchange(Transaction& transfer) const;
   /// Adds the provider's cosignatures too.
   void sign_transfers(std::span<Transaction> transactions) const;
 
  private:
-  TransferSigner(const BenchContext& context, Height expiry_height);
+  TransferSigner(const BenchContext& context, Height expiry_height, uint64_t generation);
   void cosign_exchanges(std::span<Transaction> transactions) const;
 
   Hash chain_id_;
   KeySeed wallet_seed_;
+  PublicKey provider_key_;
   Height expiry_height_;
+  uint64_t generation_;
   uint64_t run_id_;
 };
 

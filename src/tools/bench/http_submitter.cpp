@@ -22,9 +22,11 @@ std::optional<SubmissionResult> read_row(const boost::json::object& row, const S
       .tag = submission.tag, .status = SubmissionStatus::rejected, .transaction = submission.transaction};
   if (!row.contains("proof_index")) {
     if (row.at("status") != "refused") return std::nullopt;
-    const bool is_rejected =
-        !row.at("resubmit").as_bool() || row.at("code") == "wrong_key" || row.at("code") == "unknown_sender";
-    return is_rejected ? std::optional(result) : std::nullopt;
+    for (size_t index = 0; index <= static_cast<size_t>(get_last_enumerator(RefusalReason{})); ++index) {
+      const auto reason = static_cast<RefusalReason>(index);
+      if (row.at("code") == get_refusal_name(reason) && requires_account_change(reason)) return result;
+    }
+    return row.at("resubmit").as_bool() ? std::nullopt : std::optional(result);
   }
   if (row.contains("transaction")) result.transaction = read_transaction_json(row.at("transaction")).value();
   result.proof = proofs.at(row.at("proof_index").to_number<size_t>());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <optional>
 
@@ -15,6 +16,10 @@ struct Surge {
   /// One wallet sends all of it. Otherwise it is more of the reference traffic.
   bool is_bulk = false;
 };
+
+/// Which transfers have idempotency keys instead of nonces: none, the hot wallet's as consecutive ones, or all.
+enum class KeyForm : uint8_t { none, treasury, consecutive, uuidv7, random };
+inline constexpr std::array key_form_names{"none", "treasury", "consecutive", "uuidv7", "random"};
 
 struct LoadOptions {
   /// Transfers per second of all shards together; positive.
@@ -34,6 +39,7 @@ struct LoadOptions {
   Surge surge;
   /// If positive, one in this many transactions is an exchange.
   uint32_t exchange_interval = 0;
+  KeyForm key_form = KeyForm::none;
 
   uint64_t get_surge_rate(uint64_t second) const {
     return second >= surge.start_second && second - surge.start_second < surge.second_count ? surge.rate : 0;

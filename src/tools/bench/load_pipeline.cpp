@@ -34,6 +34,7 @@ LoadPipeline::LoadPipeline(const BenchContext& context, ShardTraffic traffic, Tr
                            const LoadOptions& options)
     : context_(context),
       signer_(signer),
+      keys_(context.get_first_client().get_chain().chain_id, options, traffic.get_hot_wallet()),
       reorders_nonces_(options.nonce_window_size > 1),
       exchange_interval_(options.exchange_interval),
       unstarted_block_count_(traffic.get_block_count()),
@@ -81,8 +82,9 @@ LoadPipeline::PlannedBlock LoadPipeline::plan_block() {
       for (const DrawnTransfer& entry : entries)
         transactions.push_back(signer_.make_transfer(entry.transfer, entry.transfer.nonce));
       for (size_t offset = 0; exchange_interval_ != 0 && offset < transactions.size(); ++offset) {
-        if ((start + offset) % exchange_interval_ == 0) TransferSigner::convert_to_exchange(transactions[offset]);
+        if ((start + offset) % exchange_interval_ == 0) signer_.convert_to_exchange(transactions[offset]);
       }
+      keys_.assign_keys(transactions);
       signer_.sign_transfers(transactions);
       std::vector<Submission> submissions(entries.size());
       for (size_t offset = 0; offset < entries.size(); ++offset)

@@ -8,6 +8,7 @@
 #include "bench/bench_context.hpp"
 #include "bench/sender_nonces.hpp"
 #include "bench/shard_traffic.hpp"
+#include "bench/transfer_keys.hpp"
 
 namespace proofledger {
 
@@ -37,6 +38,7 @@ class LoadPipeline {
 
   const BenchContext& context_;
   const TransferSigner signer_;
+  const TransferKeys keys_;
   const bool reorders_nonces_;
   const uint32_t exchange_interval_;
   uint64_t unstarted_block_count_;

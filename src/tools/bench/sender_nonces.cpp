@@ -19,8 +19,14 @@ Status SenderNonces::assign_nonces(std::span<PlannedTransfer> transfers) {
         shuffle_ && transfer.sender == shuffle_->wallet ? draw_shuffled_nonce() : allocate_nonce(transfer.sender);
     if (!nonce) return make_error("nonces_exhausted", "wallet {} has no unused nonce", transfer.sender);
     transfer.nonce = *nonce;
+    transfer.currency = get_currency(transfer.sender);
   }
   return {};
+}
+
+CurrencyCode SenderNonces::get_currency(AccountId wallet) const {
+  const auto other = other_currencies_.find(wallet);
+  return other != other_currencies_.end() ? other->second : first_currency_.value();
 }
 
 Status SenderNonces::read_wallets(const std::vector<AccountId>& wallets) {
@@ -29,6 +35,8 @@ Status SenderNonces::read_wallets(const std::vector<AccountId>& wallets) {
   for (size_t index = 0; index < wallets.size(); ++index) {
     const std::optional<Account>& account = answer->accounts[index];
     if (!account) return make_error("unknown_account", "wallet {} does not exist", wallets[index]);
+    if (!first_currency_) first_currency_ = account->currency;
+    if (account->currency != first_currency_) other_currencies_.emplace(wallets[index], account->currency);
     const bool is_compact = account->used_nonces.empty() && account->next_nonce < allocator_marker;
     next_nonces_[wallets[index]] = is_compact ? static_cast<uint32_t>(account->next_nonce) : allocator_marker;
     if (!is_compact) allocators_.emplace(wallets[index], NonceAllocator(*account));

@@ -29,7 +29,7 @@ class SenderNonces {
   };
   void set_shuffle(const Shuffle& shuffle) { shuffle_ = shuffle; }
 
-  /// Sets the nonce of each transfer, in order. After an error the object is unusable.
+  /// Sets the nonce and the currency of each transfer, in order. After an error the object is unusable.
   Status assign_nonces(std::span<PlannedTransfer> transfers);
 
  private:
@@ -37,6 +37,7 @@ class SenderNonces {
   /// The wallet has gaps or a large nonce, and its state is in allocators_.
   static constexpr uint32_t allocator_marker = UINT32_MAX - 1;
 
+  CurrencyCode get_currency(AccountId wallet) const;
   Status read_wallets(const std::vector<AccountId>& wallets);
   std::optional<Nonce> allocate_nonce(AccountId wallet);
   std::optional<Nonce> draw_shuffled_nonce();
@@ -44,6 +45,9 @@ class SenderNonces {
   AccountReader read_accounts_;
   std::vector<uint32_t> next_nonces_;
   std::map<AccountId, NonceAllocator> allocators_;
+  /// That of the first wallet that was read, and the wallets that have another.
+  std::optional<CurrencyCode> first_currency_;
+  std::map<AccountId, CurrencyCode> other_currencies_;
   std::optional<Shuffle> shuffle_;
   /// The unused nonces of the current window.
   std::vector<Nonce> window_;

@@ -35,10 +35,13 @@ Result<std::vector<PlannedTransfer>> plan_transfers(const BenchContext& context,
 
   for (size_t index = 0; index < rows.size(); ++index) {
     if (rows[index].action == TraceAction::conflict) {
-      transfers[index].nonce = transfers[rows[rows[index].target_row].transaction_row].nonce;
+      const PlannedTransfer& target = transfers[rows[rows[index].target_row].transaction_row];
+      transfers[index].nonce = target.nonce;
+      transfers[index].currency = target.currency;
     } else if (rows[index].action == TraceAction::invalid_signature) {
       // A nonce that nothing consumes, so the only possible answer is a refusal.
       transfers[index].nonce = nonce_max - index;
+      transfers[index].currency = context.get_first_client().get_chain().genesis.currencies.front().code;
     }
   }
   return transfers;

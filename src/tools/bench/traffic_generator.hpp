@@ -10,7 +10,9 @@ struct PlannedTransfer {
   AccountId sender = 0;
   AccountId recipient = 0;
   Amount amount = 0;
+  /// With an idempotency key, its number.
   Nonce nonce = 0;
+  CurrencyCode currency{};
 
   bool operator==(const PlannedTransfer&) const = default;
 };
@@ -22,7 +24,7 @@ class TrafficGenerator {
   /// `wallet_count` is at least 2. Amounts are uniform from 1 to `amount_limit`.
   TrafficGenerator(uint32_t wallet_count, Amount amount_limit, uint64_t seed);
 
-  /// Leaves the nonce 0.
+  /// Leaves the nonce and the currency 0.
   PlannedTransfer draw_transfer();
   /// Returns a transfer of the bulk wallet, which is no part of the reference traffic.
   PlannedTransfer draw_bulk_transfer() { return draw_payment(bulk_wallet_); }

@@ -41,6 +41,7 @@ struct BenchOptions {
   Surge surge;
   uint32_t exchange_interval = 0;
   std::string protocol = "binary";
+  std::string key_form = "none";
   std::optional<uint64_t> start_time_ms;
   std::optional<uint32_t> failure_domain;
   std::filesystem::path report_file;
@@ -90,6 +91,7 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
                    .burst_interval_ms = options.burst_interval_ms,
                    .surge = options.surge,
                    .exchange_interval = options.exchange_interval};
+  load.key_form = static_cast<KeyForm>(std::ranges::find(key_form_names, options.key_form) - key_form_names.begin());
   if (options.start_time_ms) load.start_time.emplace(std::chrono::milliseconds(*options.start_time_ms));
   std::cerr << fmt::format("sending {} transfers/s for {} s among {} wallets, seed {}, shard {}/{}\n", load.rate,
                            load.second_count, context.wallet_count, load.seed, load.shard.index, load.shard.count);
@@ -102,6 +104,7 @@ Result<CommandOutput> run_generated_load(const BenchOptions& options, const Benc
                           {"seconds", load.second_count},
                           {"traffic",
                            {{"nonce_window", load.nonce_window_size},
+                            {"idempotency_keys", options.key_form},
                             {"burst_ms", load.burst_interval_ms},
                             {"exchange_every", load.exchange_interval},
                             {"surge_rate", load.surge.rate},
@@ -254,6 +257,11 @@ void add_load_options(CLI::App& command, BenchOptions& options, CLI::Option* rat
 }
 
 void add_traffic_options(CLI::App& command, BenchOptions& options, CLI::Option* rate) {
+  command
+      .add_option("--idempotency-keys", options.key_form,
+                  "Which transfers have keys: none (default), the hot wallet's, or all in this form")
+      ->check(CLI::IsMember(key_form_names))
+      ->needs(rate);
   add_integer_option(command, "--nonce-window", options.nonce_window_size, 1, 1 << 24,
                      "Shuffle the hot wallet's nonces within windows of this size")
       ->needs(rate);

@@ -1,20 +1,17 @@
 #pragma once
 
-#include <map>
-
-#include "api/messages.hpp"
+#include "api/consumed_keys.hpp"
 #include "base/time.hpp"
-#include "ledger/nonce_table.hpp"
-#include "support/test_chain.hpp"
+#include "support/test_ledger.hpp"
 
 namespace proofledger {
 
-/// The chain that all fake producers share: real nonce rules, outcome trees and certificates, without any protocol.
+/// The chain that all fake producers share: the real ledger and real certificates, without any protocol.
 class FakeLedger {
  public:
   static constexpr Duration block_interval = 50ms;
 
-  /// Where a nonce was consumed.
+  /// Where a nonce or an attempt was consumed.
   struct Location {
     Height height = 0;
     uint32_t index = 0;
@@ -22,24 +19,30 @@ class FakeLedger {
     auto operator<=>(const Location&) const = default;
   };
 
-  FakeLedger(const TestChain& chain, std::span<const Account> accounts);
+  /// `accounts` are the genesis state of `chain`.
+  FakeLedger(const TestChain& chain, std::vector<Account> accounts);
 
   void append_transaction(const Transaction& transaction) { pending_.push_back(transaction); }
   /// Executes the pending transactions as one block, and advances finality.
   void produce_block();
+  /// Loses the blocks above `height`, final ones too. The blocks that follow differ from the lost ones.
+  void restore_backup(Height height);
 
-  Height get_executed_height() const { return blocks_.size() - 1; }
-  Height get_finalized_height() const { return finalized_height_; }
+  Height get_executed_height() const { return blocks_.size(); }
+  Height get_finalized_height() const { return ledger_.executor->get_finalized_height(); }
   std::optional<Account> find_account(AccountId account_id) const;
-  /// Returns nothing unless the nonce is consumed in a final block.
+  /// Returns nothing unless the key is consumed in a final block.
   std::optional<Location> find_final_location(const TransactionKey& key) const;
   const Transaction& get_transaction(Location location) const;
   /// `indexes` are strictly ascending.
   OutcomeProof prove_outcomes(Height height, const std::vector<uint32_t>& indexes);
   Receipt make_receipt(Location location);
   FinalityProof prove_finality(Height height);
-  /// Proves the executed state under a certified header.
-  AccountProofAnswer prove_account(AccountId account_id) const;
+
+  // These prove the finalized state.
+  AccountProofAnswer prove_account(AccountId account_id);
+  RegistryAnswer prove_registry();
+  PaymentsAnswer prove_payments(const PaymentsQuery& query);
 
   /// Number of executed blocks that are not final.
   Height finality_lag = 4;
@@ -47,24 +50,20 @@ class FakeLedger {
 
  private:
   struct FakeBlock {
-    BlockHeader header;
-    std::vector<Transaction> transactions;
-    std::vector<OutcomeRecord> records;
-    MerkleTree tree;
+    CommittedBlockPtr committed;
     std::optional<FinalityProof> finality;
   };
 
-  void execute_transaction(const Transaction& transaction, FakeBlock& block);
-  Outcome apply_transfer(AccountRecord& sender, const Transfer& transfer);
+  void execute_block(const BlockPtr& block);
 
   const TestChain& chain_;
-  NonceTable ranges_;
-  std::vector<AccountRecord> accounts_;
+  const std::vector<Account> genesis_accounts_;
+  TestLedger ledger_;
   std::vector<Transaction> pending_;
+  /// From height 1 on.
   std::vector<FakeBlock> blocks_;
-  /// By sender and last nonce.
-  std::map<TransactionKey, Location> locations_;
-  Height finalized_height_ = 0;
+  ConsumedKeyMap<Location> locations_;
+  uint64_t restore_count_ = 0;
 };
 
 }  // namespace proofledger

@@ -35,7 +35,7 @@ void FakeProducer::handle_submission(NodeId client, const SubmitRequest& request
     const auto reason = behavior_.find_refusal ? behavior_.find_refusal(transaction) : std::nullopt;
     if (reason) {
       notice.refusals.push_back(
-          {{transaction.sender, transaction.nonce}, hash_transaction(transaction), *reason, behavior_.retry_after_ms});
+          {get_transaction_key(transaction), hash_transaction(transaction), *reason, behavior_.retry_after_ms});
     } else if (!behavior_.drops_transactions) {
       if (!behavior_.withholds_transactions) ledger_.append_transaction(transaction);
       subscriptions_[client].push_back(transaction);
@@ -70,6 +70,13 @@ Answer FakeProducer::answer_query(const Query& query) {
               return QueryError{"not_found", "first_height is above the executed height", true};
             return ledger_.prove_finality(headers.first_height);
           },
+          [&](const HeaderRangeQuery& range) -> Answer {
+            if (range.last_height > ledger_.get_finalized_height())
+              return QueryError{"not_found", "last_height is not final", true};
+            return ledger_.prove_finality(range.first_height);
+          },
+          [&](const RegistryQuery&) -> Answer { return ledger_.prove_registry(); },
+          [&](const PaymentsQuery& payments) -> Answer { return ledger_.prove_payments(payments); },
           [](const auto&) -> Answer { return QueryError{"invalid_query", "the fake producer has no history"}; },
           [](const BlockQuery&) -> Answer { return QueryError{"not_found", "the fake ledger has no block data"}; },
       },
@@ -80,7 +87,7 @@ void FakeProducer::send_receipts(NodeId client, std::vector<Transaction>& subscr
   std::map<Height, std::set<uint32_t>> indexes;
   std::map<Height, std::vector<Transaction>> other_transactions;
   std::erase_if(subscribed, [&](const Transaction& transaction) {
-    const auto location = ledger_.find_final_location({transaction.sender, transaction.nonce});
+    const auto location = ledger_.find_final_location(get_transaction_key(transaction));
     if (!location) return false;
     indexes[location->height].insert(location->index);
     const Transaction& consumer = ledger_.get_transaction(*location);

@@ -9,7 +9,7 @@
 namespace proofledger {
 namespace {
 
-std::vector<Account> make_wallets(const KeySeed& wallet_seed, uint32_t wallet_count) {
+std::vector<Account> make_wallets(const KeySeed& wallet_seed, uint32_t wallet_count, AccountMode mode) {
   std::vector<Account> wallets;
   wallets.reserve(wallet_count);
   for (AccountId id = 0; id < wallet_count; ++id) {
@@ -17,13 +17,15 @@ std::vector<Account> make_wallets(const KeySeed& wallet_seed, uint32_t wallet_co
                        .balance = test_wallet_balance,
                        .currency = test_currency});
   }
-  return wallets;
+  return set_test_mode(wallets, mode);
 }
 
 }  // namespace
 
-LoopbackProducer::LoopbackProducer(uint32_t wallet_count, uint32_t producer_index)
-    : ledger_(chain_, make_wallets(wallet_seed, wallet_count)) {
+LoopbackProducer::LoopbackProducer(uint32_t wallet_count, uint32_t producer_index, AccountMode mode)
+    : chain_(make_test_chain_options(make_wallets(wallet_seed, wallet_count, mode))),
+      ledger_(chain_, make_wallets(wallet_seed, wallet_count, mode)) {
+  while (ledger_.get_finalized_height() == 0) ledger_.produce_block();
   const NodeId id = make_producer_id(producer_index);
   for (int attempt_count = 0; !host_; ++attempt_count) {
     PROOFLEDGER_ASSERT(attempt_count < 100, "no free loopback port");

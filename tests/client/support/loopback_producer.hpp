@@ -12,13 +12,14 @@ namespace proofledger {
 /// signatures. Its wallets have development keys and test_wallet_balance.
 class LoopbackProducer {
  public:
-  explicit LoopbackProducer(uint32_t wallet_count, uint32_t producer_index = 0);
+  explicit LoopbackProducer(uint32_t wallet_count, uint32_t producer_index = 0, AccountMode mode = AccountMode::legacy);
   LoopbackProducer(const LoopbackProducer&) = delete;
   LoopbackProducer& operator=(const LoopbackProducer&) = delete;
   ~LoopbackProducer();
 
   std::unique_ptr<Client> create_client(ClientSettings settings = {}) const;
   const std::string& get_address() const { return address_; }
+  std::shared_ptr<const ChainContext> get_chain() const { return chain_.get_shared_context(); }
   /// Runs `action` on the producer's thread, and waits for it.
   void run_on_producer(const std::function<void(FakeLedger&, ProducerBehavior&)>& action);
   Account get_account(AccountId account_id);

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "ledger/operation.hpp"
+
+namespace proofledger {
+
+/// Returns nothing for a kind that has no reference.
+std::optional<ClientReference> find_reference(const Operation& operation);
+/// Returns a kind without a reference unchanged.
+Operation replace_reference(const Operation& operation, const ClientReference& reference);
+
+/// Returns a random reference for a new operation whose caller gave none. Its prefix is in no text.
+ClientReference generate_reference();
+/// Returns true if `operation` has a reference that is neither zero nor from generate_reference().
+bool has_caller_reference(const Operation& operation);
+
+/// Returns the reference that the SDK signs for a payment which has `key` and no reference of its caller.
+ClientReference derive_key_reference(std::string_view key);
+
+}  // namespace proofledger

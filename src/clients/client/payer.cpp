@@ -1,0 +1,233 @@
+#include "client/payer.hpp"
+
+#include <thread>
+
+#include "api/payment_status.hpp"
+#include "client/payment_lookup.hpp"
+#include "ledger/transaction_format.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr Duration signature_validity = 10min;
+/// Before a round that repeats a step: a producer lags, or refuses the generation that it proves.
+constexpr Duration repeat_delay = 50ms;
+
+/// Replaces the receipt of an import by that of the transaction which it names.
+Status fetch_original(Client& client, const PaymentId& id, PaymentResult& result) {
+  const ImportedId* imported = find_imported_id(result.receipt.transaction, id);
+  if (imported == nullptr || !imported->original) return {};
+  const auto [sender, nonce] = *imported->original;
+  const Result<LookupAnswer> answer = client.look_up_transaction({sender, nonce});
+  PROOFLEDGER_RETURN_IF_ERROR(answer);
+  const std::optional<Receipt>& receipt = answer->receipt;
+  if (!receipt || get_attempt_state(receipt->proof.records.front().outcome, 0) != AttemptState::applied) {
+    return make_error("idempotency_conflict", "the key was imported as nonce {} of wallet {}, which paid nothing",
+                      nonce, sender);
+  }
+  result.receipt = {.status = SubmissionStatus::finalized,
+                    .transaction = receipt->transaction,
+                    .proof = std::make_shared<const OutcomeProof>(receipt->proof)};
+  return {};
+}
+
+}  // namespace
+
+/// One call of send_payments(). It alternates between submitting attempts and looking up those that did not end an id.
+class Payer::Run {
+ public:
+  /// With `signed_transaction`, `payments` has only its payment.
+  Run(const Payer& payer, std::span<const KeyedPayment> payments, const Transaction* signed_transaction = nullptr)
+      : payer_(payer), payments_(payments), signed_transaction_(signed_transaction), results_(payments.size()) {
+    for (size_t index = 0; index < payments.size(); ++index) {
+      (payments[index].replaced_attempt ? unresolved_ : unsent_).push_back({.index = index});
+    }
+  }
+
+  std::vector<PaymentResult> run() && {
+    const auto deadline = std::chrono::steady_clock::now() + payer_.client_.get_settings().submission_timeout;
+    while (!unsent_.empty() || !unresolved_.empty()) {
+      run_step(std::exchange(unsent_, {}), &Run::submit_attempts);
+      run_step(std::exchange(unresolved_, {}), &Run::resolve_attempts);
+      if (!repeat_cause_) continue;
+      if (std::chrono::steady_clock::now() >= deadline) {
+        for (auto* steps : {&unsent_, &unresolved_}) fail_steps(std::exchange(*steps, {}), *repeat_cause_);
+      }
+      repeat_cause_.reset();
+      std::this_thread::sleep_for(repeat_delay);
+    }
+    return std::move(results_);
+  }
+
+ private:
+  struct Step {
+    size_t index = 0;
+    /// The attempt to submit, or the one that was.
+    uint16_t attempt = 0;
+    /// Of the last receipt. An older proof does not show the last attempt.
+    Height receipt_height = 0;
+    /// Of the last transaction that this run submitted.
+    Signature signature;
+  };
+
+  void run_step(const std::vector<Step>& steps, Status (Run::*run_steps)(const std::vector<Step>&)) {
+    if (steps.empty()) return;
+    if (const Status status = (this->*run_steps)(steps); !status) fail_steps(steps, status.error());
+  }
+
+  void fail_steps(std::span<const Step> steps, const Error& error) {
+    for (const Step& step : steps) results_[step.index].error = error;
+  }
+
+  void finish_step(const Step& step, PaymentResult result) {
+    result.is_repeat = result.receipt.transaction.signature != step.signature;
+    results_[step.index] = compare_operations(payments_[step.index], std::move(result));
+  }
+
+  Result<std::vector<Transaction>> sign_attempts(std::span<const Step> steps) const {
+    if (signed_transaction_ != nullptr) return std::vector{*signed_transaction_};
+    const PayerOptions& options = payer_.options_;
+    if (!options.key_seed) return make_error("wrong_key", "the payer of wallet {} has no key_seed", payer_.account_id_);
+    const Result<SigningContext> context = payer_.client_.get_signing_context();
+    PROOFLEDGER_RETURN_IF_ERROR(context);
+    const Hash& chain_id = payer_.client_.get_chain().chain_id;
+    const PublicKey public_key = SigningKey(*options.key_seed).get_public_key();
+    const uint64_t expiry_time_ms =
+        options.expiry_time_ms.value_or(choose_expiry_time_ms(*context, signature_validity));
+    std::vector<Transaction> transactions;
+    transactions.reserve(steps.size());
+    for (const Step& step : steps) {
+      const KeyedPayment& payment = payments_[step.index];
+      PROOFLEDGER_RETURN_IF_ERROR(check_operation_format(payment.operation, TransactionFormat::version_2));
+      transactions.push_back({.sender = payer_.account_id_,
+                              .nonce = no_nonce,
+                              .expiry_height = no_expiry_height,
+                              .operation = payment.operation,
+                              .format = TransactionFormat::version_2,
+                              .payment = PaymentAttempt{payment.id, step.attempt},
+                              .generation = context->generation,
+                              .expiry_time_ms = expiry_time_ms});
+      PROOFLEDGER_RETURN_IF_ERROR(
+          sign_cosignatures(transactions.back(), chain_id, public_key, options.cosigner_key_seeds));
+    }
+    sign_transactions(transactions, chain_id, std::vector(transactions.size(), *options.key_seed));
+    return transactions;
+  }
+
+  Status submit_attempts(const std::vector<Step>& steps) {
+    const Result<std::vector<Transaction>> transactions = sign_attempts(steps);
+    PROOFLEDGER_RETURN_IF_ERROR(transactions);
+    Result<std::vector<SubmissionResult>> results = payer_.client_.submit_and_wait(*transactions);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    std::vector<Step> stale_steps;
+    for (size_t offset = 0; offset < steps.size(); ++offset) {
+      Step step = steps[offset];
+      step.signature = (*transactions)[offset].signature;
+      SubmissionResult& result = (*results)[offset];
+      if (result.proof) {
+        handle_receipt(step, std::move(result));
+      } else if (signed_transaction_ == nullptr && needs_new_signature(result, !payer_.options_.expiry_time_ms)) {
+        if (stale_steps.empty()) repeat_cause_ = describe_missing_receipt(result);
+        stale_steps.push_back(step);
+      } else {
+        results_[step.index].error = describe_missing_receipt(result);
+      }
+    }
+    if (stale_steps.empty()) return {};
+    if (const Result<RegistryAnswer> registry = payer_.client_.prove_registry(); !registry) {
+      fail_steps(stale_steps, registry.error());
+    } else {
+      unsent_ = std::move(stale_steps);
+    }
+    return {};
+  }
+
+  void handle_receipt(Step step, SubmissionResult receipt) {
+    step.receipt_height = receipt.get_height();
+    PaymentResult result =
+        read_attempt_receipt(std::move(receipt), payer_.account_id_, payments_[step.index].id).value();
+    if (result.status == PaymentState::failed || result.is_imported) {
+      unresolved_.push_back(step);
+    } else {
+      finish_step(step, std::move(result));
+    }
+  }
+
+  Status resolve_attempts(const std::vector<Step>& steps) {
+    std::vector<PaymentId> ids(steps.size());
+    std::ranges::transform(steps, ids.begin(), [&](const Step& step) { return payments_[step.index].id; });
+    Result<std::vector<PaymentResult>> results = payer_.look_up_payments(ids);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    for (size_t offset = 0; offset < steps.size(); ++offset) resolve_attempt(steps[offset], (*results)[offset]);
+    return {};
+  }
+
+  void resolve_attempt(Step step, PaymentResult& last) {
+    if (last.proof_height < step.receipt_height) {
+      repeat_cause_ = {"timeout",
+                       fmt::format("no producer proved the key's attempts at height {}", step.receipt_height)};
+      return unresolved_.push_back(step);
+    }
+    KeyedPayment payment = payments_[step.index];
+    // A call makes at most one attempt of its own that fails.
+    if (step.attempt > 0 || last.receipt.transaction.signature == step.signature) payment.retries_failed = false;
+    const Result<std::optional<uint16_t>> attempt =
+        signed_transaction_ != nullptr ? std::nullopt : choose_next_attempt(payment, last);
+    if (!attempt) return fail_steps({&step, 1}, attempt.error());
+    if (!*attempt) return finish_step(step, std::move(last));
+    step.attempt = **attempt;
+    unsent_.push_back(step);
+  }
+
+  const Payer& payer_;
+  const std::span<const KeyedPayment> payments_;
+  const Transaction* const signed_transaction_;
+  std::vector<PaymentResult> results_;
+  std::vector<Step> unsent_;
+  std::vector<Step> unresolved_;
+  /// Set if a step of this round made no progress. It is the error of the remaining steps after the timeout.
+  std::optional<Error> repeat_cause_;
+};
+
+Payer::Payer(Client& client, AccountId account_id, PayerOptions options)
+    : client_(client), account_id_(account_id), options_(std::move(options)) {}
+
+std::vector<PaymentResult> Payer::send_payments(std::span<const KeyedPayment> payments) const {
+  return Run(*this, payments).run();
+}
+
+PaymentResult Payer::send_payment(const KeyedPayment& payment) const {
+  return std::move(send_payments({&payment, 1}).front());
+}
+
+PaymentResult Payer::submit_transaction(const Transaction& transaction) const {
+  if (!transaction.payment || transaction.sender != account_id_)
+    return {.error = Error{"invalid_fields", fmt::format("transaction has no payment of wallet {}", account_id_)}};
+  const KeyedPayment payment{.id = transaction.payment->id, .operation = transaction.operation};
+  return std::move(Run(*this, {&payment, 1}, &transaction).run().front());
+}
+
+Result<std::vector<PaymentResult>> Payer::look_up_payments(std::span<const PaymentId> ids) const {
+  std::vector<PaymentResult> results;
+  results.reserve(ids.size());
+  for (size_t query_size = lookup_key_count_max; results.size() < ids.size();) {
+    const auto query_ids = ids.subspan(results.size(), std::min(query_size, ids.size() - results.size()));
+    Result<PaymentsAnswer> answer = client_.prove_payments(account_id_, query_ids);
+    if (!answer && answer.error().code == "answer_too_large" && query_ids.size() > 1) {
+      query_size = query_ids.size() / 2;
+      continue;
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(answer);
+    append_payment_results(account_id_, query_ids, std::move(*answer), results);
+  }
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (results[index].is_imported) PROOFLEDGER_RETURN_IF_ERROR(fetch_original(client_, ids[index], results[index]));
+  }
+  return results;
+}
+
+Result<PaymentResult> Payer::look_up_payment(const PaymentId& id) const {
+  return look_up_payments({&id, 1}).map([](auto results) { return std::move(results.front()); });
+}
+
+}  // namespace proofledger

@@ -1,0 +1,250 @@
+#include "client/payer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <source_location>
+
+#include "client/development_keys.hpp"
+#include "client/idempotency_key.hpp"
+#include "client/operation_reference.hpp"
+#include "client/receipt_verification.hpp"
+#include "client/support/loopback_producer.hpp"
+
+namespace proofledger {
+namespace {
+
+using enum PaymentState;
+
+class PayerTest : public testing::Test {
+ protected:
+  static constexpr Amount excessive_amount = test_wallet_balance + 1;
+
+  explicit PayerTest(AccountMode mode = AccountMode::ids) : producer(4, 0, mode) {}
+
+  KeySeed get_seed(AccountId account_id) const { return derive_development_key(producer.wallet_seed, account_id); }
+  KeyedPayment make_payment(std::string_view key, const Operation& operation, AccountId account_id = 0) const {
+    return make_keyed_payment(client->get_chain().chain_id, account_id, key, operation).value();
+  }
+  KeyedPayment make_transfer(std::string_view key, Amount amount, ClientReference reference = {}) const {
+    return make_payment(key, Transfer{1, amount, reference, test_currency});
+  }
+  void expect_result(const KeyedPayment& payment, PaymentState status, uint16_t attempt,
+                     std::source_location location = std::source_location::current()) {
+    const PaymentResult result = payer.send_payment(payment);
+    EXPECT_EQ(std::pair(result.status, result.attempt), std::pair(status, attempt))
+        << "line " << location.line() << ": " << result.error.value_or(Error()).message;
+  }
+  void fund_sender() {
+    const KeyedPayment funding = make_payment("funding", Transfer{0, 1, {}, test_currency}, 2);
+    ASSERT_EQ(Payer(*client, 2, {get_seed(2)}).send_payment(funding).status, applied);
+  }
+  Amount get_paid_amount() { return producer.get_account(1).balance - test_wallet_balance; }
+  void set_behavior(const std::function<void(ProducerBehavior&)>& change) {
+    producer.run_on_producer([&](FakeLedger&, ProducerBehavior& behavior) { change(behavior); });
+  }
+
+  LoopbackProducer producer;
+  std::unique_ptr<Client> client = producer.create_client({.submission_timeout = 20s, .query_timeout = 2s});
+  Payer payer{*client, 0, {get_seed(0)}};
+};
+
+KeyedPayment make_retry(KeyedPayment payment) {
+  payment.retries_failed = true;
+  return payment;
+}
+
+KeyedPayment make_correction(KeyedPayment payment, uint16_t replaced_attempt) {
+  payment.replaced_attempt = replaced_attempt;
+  return payment;
+}
+
+TEST_F(PayerTest, RepeatReturnsTheOriginalReceipt) {
+  const PaymentResult original = payer.send_payment(make_transfer("invoice-1", 5));
+  const PaymentResult repeat = payer.send_payment(make_transfer("invoice-1", 5));
+  ASSERT_EQ(repeat.status, applied);
+  EXPECT_FALSE(original.is_repeat);
+  EXPECT_TRUE(repeat.is_repeat);
+  EXPECT_EQ(repeat.receipt.transaction, original.receipt.transaction);
+  EXPECT_TRUE(verify_receipt(client->get_chain(), repeat.receipt.extract_receipt()));
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST_F(PayerTest, OtherFieldsAreAConflict) {
+  expect_result(make_transfer("paid", 5), applied, 0);
+  expect_result(make_transfer("paid", 6), conflict, 0);
+  expect_result(make_transfer("paid", 5, ClientReference{{1}}), conflict, 0);
+  expect_result(make_correction(make_transfer("paid", 6), 0), conflict, 0);
+  expect_result(make_transfer("failed", excessive_amount), failed, 0);
+  expect_result(make_retry(make_transfer("failed", 6)), conflict, 0);
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST_F(PayerTest, OmittedReferenceMatchesOnlyThatOfTheKey) {
+  expect_result(make_transfer("a", 5, derive_key_reference("a")), applied, 0);
+  expect_result(make_transfer("a", 5), applied, 0);
+  expect_result(make_transfer("b", 5, derive_key_reference("a")), applied, 0);
+  expect_result(make_transfer("b", 5), conflict, 0);
+}
+
+TEST_F(PayerTest, ConcurrentBatchesPayEachKeyOnce) {
+  std::vector<KeyedPayment> payments;
+  for (size_t index = 0; index < 3000; ++index) payments.push_back(make_transfer(fmt::format("row-{}", index / 2), 1));
+  std::array<std::future<std::vector<PaymentResult>>, 3> futures;
+  for (auto& future : futures) future = std::async(std::launch::async, [&] { return payer.send_payments(payments); });
+  for (auto& future : futures) EXPECT_EQ(std::ranges::count(future.get(), applied, &PaymentResult::status), 3000);
+  EXPECT_EQ(get_paid_amount(), 1500);
+  std::vector<PaymentId> ids{make_transfer("row-1500", 1).id};
+  std::ranges::transform(payments, std::back_inserter(ids), &KeyedPayment::id);
+  const std::vector<PaymentResult> results = payer.look_up_payments(ids).value();
+  EXPECT_EQ(results.front().status, unused);
+  EXPECT_EQ(std::ranges::count(results, applied, &PaymentResult::status), 3000);
+}
+
+TEST_F(PayerTest, RetryMakesOneAttemptAndRepeatsFollowIt) {
+  const KeyedPayment payment = make_transfer("key", excessive_amount);
+  expect_result(make_retry(payment), failed, 0);
+  expect_result(make_retry(payment), failed, 1);
+  fund_sender();
+  expect_result(payment, failed, 1);
+  expect_result(make_retry(payment), applied, 2);
+  expect_result(make_retry(payment), applied, 2);
+  expect_result(payment, applied, 2);
+  EXPECT_EQ(get_paid_amount(), excessive_amount);
+}
+
+TEST_F(PayerTest, StaleWorkerDoesNotUndoACorrection) {
+  const KeyedPayment original = make_transfer("key", excessive_amount);
+  const KeyedPayment correction = make_correction(make_transfer("key", excessive_amount + 1), 0);
+  EXPECT_EQ(payer.send_payment(correction).error.value().code.get_name(), "attempt_not_open");
+  expect_result(original, failed, 0);
+  EXPECT_EQ(payer.send_payment(make_correction(original, 1)).error.value().code.get_name(), "attempt_not_open");
+  expect_result(correction, failed, 1);
+  expect_result(correction, failed, 1);
+  fund_sender();
+  expect_result(make_retry(original), conflict, 1);
+  expect_result(make_correction(original, 0), conflict, 1);
+  EXPECT_EQ(get_paid_amount(), 0);
+}
+
+TEST_F(PayerTest, AbortedAttemptIsNotRetriedAndCanBeCorrected) {
+  expect_result(make_payment("key", AbortAttempt()), failed, 0);
+  expect_result(make_retry(make_payment("key", AbortAttempt())), failed, 0);
+  expect_result(make_retry(make_transfer("key", 5)), failed, 0);
+  expect_result(make_correction(make_transfer("key", 6), 0), applied, 1);
+  expect_result(make_payment("key", AbortAttempt()), applied, 1);
+  EXPECT_EQ(get_paid_amount(), 6);
+}
+
+TEST_F(PayerTest, CancellationEndsAKeyUnlessItHasPaid) {
+  expect_result(make_transfer("failed", excessive_amount), failed, 0);
+  expect_result(make_payment("failed", CancelId()), cancelled, 1);
+  expect_result(make_correction(make_transfer("failed", 5), 0), cancelled, 1);
+  expect_result(make_transfer("paid", 7), applied, 0);
+  expect_result(make_payment("paid", CancelId()), applied, 0);
+  EXPECT_EQ(get_paid_amount(), 7);
+}
+
+TEST_F(PayerTest, CosignerGetsTheReceiptOfAnotherSender) {
+  const Leg first{0, 1, 5, test_currency};
+  const Leg second{2, 1, 6, test_currency};
+  const auto send_deal = [&](AccountId sender, AccountId cosigner, const std::vector<Leg>& legs) {
+    const Cosignature cosignature{.account_id = cosigner,
+                                  .payment = PaymentAttempt{make_payment("deal", CancelId(), cosigner).id}};
+    return Payer(*client, sender, {get_seed(sender), {{cosigner, get_seed(cosigner)}}})
+        .send_payment(make_payment("deal", AtomicTransfer{legs, {}, {cosignature}}, sender));
+  };
+  const PaymentResult original = send_deal(0, 2, {first, second});
+  const PaymentResult repeat = send_deal(2, 0, {second, first});
+  ASSERT_EQ(repeat.status, applied);
+  EXPECT_EQ(repeat.receipt.transaction, original.receipt.transaction);
+  EXPECT_EQ(send_deal(2, 0, {first, first, second}).status, conflict);
+  EXPECT_EQ(get_paid_amount(), 11);
+}
+
+TEST_F(PayerTest, SignsAgainAfterAnExpiryOrANewGeneration) {
+  set_behavior([](ProducerBehavior& behavior) {
+    behavior.find_refusal = [&behavior](const Transaction&) -> std::optional<RefusalReason> {
+      if (behavior.received.size() > 2) return std::nullopt;
+      return behavior.received.size() == 1 ? RefusalReason::expired : RefusalReason::wrong_generation;
+    };
+  });
+  expect_result(make_transfer("key", 5), applied, 0);
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST_F(PayerTest, KeepsTheCallersExpiryTime) {
+  set_behavior([](ProducerBehavior& behavior) {
+    behavior.find_refusal = [](const Transaction&) { return RefusalReason::expired; };
+  });
+  const Payer expiring(*client, 0, {.key_seed = get_seed(0), .expiry_time_ms = 1});
+  EXPECT_EQ(expiring.send_payment(make_transfer("key", 5)).error.value().code.get_name(), "expired");
+  set_behavior([](ProducerBehavior& behavior) { EXPECT_EQ(behavior.received.size(), 1); });
+}
+
+TEST_F(PayerTest, DoesNotReportAFailureThatTheIdProofContradicts) {
+  const KeyedPayment payment = make_transfer("key", excessive_amount);
+  expect_result(payment, failed, 0);
+  const PaymentsAnswer old_answer = client->prove_payments(0, {&payment.id, 1}).value();
+  expect_result(make_correction(make_transfer("key", 5), 0), applied, 1);
+  for (const bool has_proof : {true, false}) {
+    set_behavior([&](ProducerBehavior& behavior) {
+      behavior.modify_response = [old_answer, has_proof](ClientResponse& response) {
+        auto* query = std::get_if<QueryResponse>(&response);
+        if (auto* answer = query != nullptr ? std::get_if<PaymentsAnswer>(&query->answer) : nullptr) {
+          answer->transactions = old_answer.transactions;
+          if (!has_proof) answer->id_proof.reset();
+        }
+      };
+    });
+    EXPECT_EQ(payer.send_payment(payment).status, unknown);
+  }
+}
+
+TEST_F(PayerTest, DoesNotAcceptAnIdProofFromBeforeItsReceipt) {
+  const KeyedPayment payment = make_transfer("key", excessive_amount);
+  const PaymentsAnswer old_answer = client->prove_payments(0, {&payment.id, 1}).value();
+  set_behavior([&](ProducerBehavior& behavior) {
+    behavior.find_answer = [old_answer, count = 0](const Query& query) mutable {
+      const bool replays = std::holds_alternative<PaymentsQuery>(query) && ++count < 3;
+      return replays ? std::optional<Answer>(old_answer) : std::nullopt;
+    };
+  });
+  expect_result(payment, failed, 0);
+  set_behavior([](ProducerBehavior& behavior) { EXPECT_EQ(behavior.received.size(), 1); });
+}
+
+class ImportedKeyTest : public PayerTest {
+ protected:
+  ImportedKeyTest() : PayerTest(AccountMode::legacy) {}
+};
+
+TEST_F(ImportedKeyTest, HasTheReceiptOfItsOriginal) {
+  Transaction original{0, 7, UINT64_MAX, Transfer{1, 5, ClientReference{{9}}}};
+  sign_transaction(original, client->get_chain().chain_id, SigningKey(get_seed(0)));
+  ASSERT_TRUE(client->submit_and_wait(original).value().proof);
+  const ImportIds import{{{make_transfer("paid", 5).id, OriginalTransaction{0, 7}}, {make_transfer("failed", 5).id}}};
+  expect_result({.id = begin_import_id, .operation = BeginImport()}, applied, 0);
+  expect_result({.id = replace_payment_number({}, 2), .operation = import}, applied, 0);
+  expect_result({.id = enable_ids_id, .operation = EnableIds()}, applied, 0);
+
+  const PaymentResult repeat = payer.send_payment(make_transfer("paid", 5));
+  EXPECT_EQ(repeat.status, applied);
+  EXPECT_TRUE(repeat.is_imported);
+  EXPECT_EQ(repeat.receipt.transaction, original);
+  expect_result(make_transfer("paid", 6), conflict, 0);
+  expect_result(make_transfer("paid", 5, ClientReference{{8}}), conflict, 0);
+  expect_result(make_retry(make_transfer("failed", 5)), cancelled, 0);
+  EXPECT_EQ(get_paid_amount(), 5);
+}
+
+TEST(IdempotencyKey, HasTheTimeVersionAndVariantOfAUuid) {
+  std::array<uint8_t, 16> bytes{};
+  bytes.fill(0xFF);
+  EXPECT_EQ(format_uuid(bytes, 0x0123456789AB), "01234567-89ab-7fff-bfff-ffffffffffff");
+  EXPECT_EQ(format_uuid({}, std::nullopt), "00000000-0000-4000-8000-000000000000");
+  EXPECT_NE(generate_idempotency_key(), generate_idempotency_key());
+}
+
+}  // namespace
+}  // namespace proofledger
