@@ -12,9 +12,6 @@ target_link_libraries(data_path_benchmark PRIVATE allocator benchmark::benchmark
 add_executable(history_benchmark history_benchmark.cpp)
 target_link_libraries(history_benchmark PRIVATE proofledger_queries test_support CLI11::CLI11)
 
-add_executable(payout_history_benchmark payout_history_benchmark.cpp)
-target_link_libraries(payout_history_benchmark PRIVATE benchmark::benchmark_main proofledger_payout test_support)
-
 add_executable(storage_benchmark storage_benchmark.cpp)
 target_link_libraries(storage_benchmark PRIVATE proofledger_history proofledger_net)
 

@@ -3,7 +3,8 @@
 import shutil
 from pathlib import Path
 
-from harness import ClusterTestCase, flip_bit, wait_until, write_csv
+from harness import ClusterTestCase, flip_bit, wait_until
+from payout_case import pay_cents
 
 FRAME_SIZE = 128
 FIRST_FRAME_TAG = 0xA5
@@ -17,9 +18,8 @@ def find_record_offset(path, height):
 
 class LostBlockCase(ClusterTestCase):
     def corrupt_blocks(self, cluster, *heights):
-        load_file = write_csv(self.get_path("load.csv"), ["recipient", "amount"], 5000 * [(3, "0.01")])
         for sender in 1, 2:
-            cluster.run_command("payout", load_file, "--from", sender)
+            pay_cents(cluster, sender, 3, 5000)
         # Without a snapshot, the state would be lost with the block.
         for node in cluster.list_nodes("producer"):
             wait_until(f"{node['name']} has a snapshot",

@@ -3,21 +3,24 @@
 import collections
 import contextlib
 import csv
-import functools
 import itertools
-import os
 import signal
-import tempfile
-import weakref
-from pathlib import Path
+import typing
 
-from harness import (SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, poll_until, send_http_request, wait_until,
-                     write_csv)
+from harness import SMALL_CLUSTER, TIMEOUT_SECONDS, ClusterTestCase, send_http_request, wait_until, write_csv
 
-LOG_FIRST_NONCE = 2**63
-ROW_FIRST_NONCE = 2**63 + 2**32 + 1
+# A run sends no more rows until it has receipts.
+FIRST_WINDOW_ROW_COUNT = 16_384
 # The senders are above the recipients.
 RECIPIENT_COUNT = 40
+
+
+class Row(typing.NamedTuple):
+    key: str
+    recipient: int
+    # In minor units.
+    amount: int
+    reference: str = ""
 
 
 def format_amount(amount):
@@ -25,9 +28,29 @@ def format_amount(amount):
 
 
 def make_rows(row_count, prefix="INV"):
-    """Returns (recipient, minor units, reference). Every tenth row has no reference, so that many rows are equal."""
-    return [(1 + index % RECIPIENT_COUNT, 1 + index % 7, f"{prefix}-{index}" if index % 10 != 9 else "")
-            for index in range(row_count)]
+    """Every tenth row has no reference, so that many rows differ only in their ids."""
+    return [Row(f"{prefix}-{index}", 1 + index % RECIPIENT_COUNT, 1 + index % 7,
+                f"{prefix}-{index}" if index % 10 != 9 else "") for index in range(row_count)]
+
+
+def write_rows(path, rows):
+    """Replaces the file atomically, and returns the arguments that pay it with the results beside it."""
+    write_csv(path.with_suffix(".new"), ["id", "recipient", "amount", "reference"],
+              [(row.key, row.recipient, format_amount(row.amount), row.reference) for row in rows]).replace(path)
+    return {"currency": "USD", "count": len(rows), "total": format_amount(sum(row.amount for row in rows)),
+            "plain_ids": True, "results": path.with_suffix(".results"), "timeout": TIMEOUT_SECONDS - 10}
+
+
+def start_payout(cluster, sender, rows, name="payout", **options):
+    path = cluster.directory.parent / f"{name}-{sender}.csv"
+    return cluster.start_command("payout", path, "--from", sender, **write_rows(path, rows) | options)
+
+
+def pay_cents(cluster, sender, recipient, row_count):
+    """Creates `row_count` outcomes, with the references row-0, row-1 and so on."""
+    cluster.run_command("wallet", "enable-ids", wallet=sender)
+    rows = [Row(f"row-{index}", recipient, 1, f"row-{index}") for index in range(row_count)]
+    start_payout(cluster, sender, rows).wait_for_json()
 
 
 def read_csv(path):
@@ -52,138 +75,84 @@ def pause_finality(cluster):
             cluster.send_signal(name, signal.SIGCONT)
 
 
-def fetch_executed_nonces(cluster, sender):
-    """Returns the union over all producers, since any of them may lag."""
-    nonces = set()
-    for node in cluster.list_nodes("producer"):
-        account = wait_until(f"{node['name']} returns the account",
-                             lambda: send_http_request(f"{node['url']}/v1/accounts/{sender}")[1].get("pending"))
-        nonces.update(range(int(account["next_nonce"])),
-                      *(range(int(used["first"]), int(used["last"]) + 1) for used in account["used_nonces"]))
-    return nonces
+def fetch_executed_balances(cluster, wallet):
+    """Returns the balance at each producer, pending blocks included."""
+    def fetch_account(node):
+        return wait_until(f"{node['name']} returns the account",
+                          lambda: send_http_request(f"{node['url']}/v1/accounts/{wallet}")[1].get("pending"))
+
+    return [int(fetch_account(node)["balance"]) for node in cluster.list_nodes("producer")]
 
 
-def wait_for_final_status(cluster, sender, nonce):
-    """Returns the status of the nonce once it is final at every producer."""
-    def fetch_final_status():
-        statuses = [send_http_request(f"{node['url']}/v1/transactions/{sender}/{nonce}")[1]
-                    for node in cluster.list_nodes("producer")]
-        return all(status.get("status") == "final" for status in statuses) and statuses[0]
-
-    return wait_until(f"nonce {nonce} is final", fetch_final_status, 0.02)
-
-
-@contextlib.contextmanager
-def block_after_comparison(cluster, sender, start_command):
-    """Yields a run that has read the log and its payments, and blocks when it saves its cosigned legs to a FIFO."""
-    directory = Path(tempfile.mkdtemp(dir=cluster.directory.parent))
-    path = directory / f"{cluster.fetch_node_status('producer-0')['chain_id']}-{sender}-legs"
-    os.mkfifo(path)
-    command = start_command(cache_directory=directory)
-
-    def open_writer():
-        with contextlib.suppress(OSError):
-            return os.open(path, os.O_WRONLY | os.O_NONBLOCK)
-        return None
-
-    os.close(wait_until("the run reads the FIFO", open_writer, 0.02))
-    try:
-        yield command
-    finally:
-        weakref.finalize(command, os.close, os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-        path.unlink()
-
-
-def interrupt_command(cluster, sender, start_command, may_wait_for_finality=False, is_continuation=False):
-    """Kills a command while its first transaction is pending, or it waits, and waits until that is final.
-
-    With `is_continuation`, finality pauses only after the run's comparison, so that it sends its rows.
-    """
-    used_nonces = fetch_executed_nonces(cluster, sender)
-    with contextlib.ExitStack() as stack:
-        if is_continuation:
-            with block_after_comparison(cluster, sender, start_command) as command:
-                stack.enter_context(pause_finality(cluster))
-        else:
-            stack.enter_context(pause_finality(cluster))
-            command = start_command()
-
-        def has_progress():
-            return command.process.poll() is not None or fetch_executed_nonces(cluster, sender) - used_nonces
-
-        if may_wait_for_finality and not is_continuation:
-            poll_until(has_progress, 2, 0.02)
-        else:
-            wait_until("the command has sent a transaction or ended", has_progress, 0.02)
-        kill_command(command)
-    for nonce in fetch_executed_nonces(cluster, sender) - used_nonces:
-        wait_for_final_status(cluster, sender, nonce)
+def issue_token(cluster, name, **options):
+    token_file = cluster.directory.parent / f"{name}.token"
+    cluster.run_command("token", "issue", output=token_file, **{"accounts": "all", **options})
+    return token_file
 
 
 class PayoutTestCase(ClusterTestCase):
     """Gives each test its own sender."""
 
-    shared_cluster_options = SMALL_CLUSTER
+    shared_cluster_options = {**SMALL_CLUSTER, "account_mode": "ids"}
     senders = itertools.count(RECIPIENT_COUNT + 1)
 
     def setUp(self):
         self.sender = next(self.senders)
-        self.results_file = self.get_path(f"results-{self.sender}.csv")
+        self.results_file = self.get_path(f"payout-{self.sender}.results")
         self.initial_balances = self.cluster.export_balances()
 
-    def write_rows(self, rows, name="payout"):
-        return write_csv(self.get_path(f"{name}-{self.sender}.csv"), ["recipient", "amount", "reference"],
-                         [(recipient, format_amount(amount), reference) for recipient, amount, reference in rows])
+    def start_payout(self, rows, **options):
+        """Runs with the same `name` share their file and their results."""
+        return start_payout(self.cluster, self.sender, rows, **options)
 
-    def start_payout(self, file, **options):
-        options = {"from": self.sender, "timeout": TIMEOUT_SECONDS - 10, **options}
-        return self.cluster.start_command("payout", file, **options)
+    def run_payout(self, rows, expected_exit_code=0, **options):
+        return self.start_payout(rows, **options).wait_for_json(expected_exit_code)
 
-    def run_payout(self, file, expected_exit_code=0, **options):
-        return self.start_payout(file, **options).wait_for_json(expected_exit_code)
+    def run_text(self, text, count, total, expected_exit_code=0, **options):
+        path = self.get_path(f"text-{self.sender}.csv")
+        path.write_bytes(text if isinstance(text, bytes) else text.encode())
+        options = {"currency": "USD", "count": count, "total": total, "results": self.results_file, **options}
+        return self.cluster.run_command("payout", path, "--from", self.sender, expected_exit_code=expected_exit_code,
+                                        **options)
 
-    def register_file(self, file, **options):
-        """Leaves a final log entry for the file, and none of its rows sent."""
-        used_nonces = fetch_executed_nonces(self.cluster, self.sender)
-        interrupt_command(self.cluster, self.sender, lambda: self.start_payout(file, **options))
-        self.assertGreater(fetch_executed_nonces(self.cluster, self.sender), used_nonces)
-
-    def pause_finality(self):
-        return pause_finality(self.cluster)
-
-    def wait_until_pending(self, nonce):
-        wait_until(f"nonce {nonce} is pending", lambda: self.get_nonce_status(nonce) == "pending")
-
-    def suspend_after_entry(self, file, **options):
-        with self.pause_finality():
-            command = self.start_payout(file, **options)
-            self.wait_until_pending(LOG_FIRST_NONCE)
-            command.process.send_signal(signal.SIGSTOP)
-        return command
-
-    def block_after_comparison(self, file, **options):
-        return block_after_comparison(self.cluster, self.sender, functools.partial(self.start_payout, file, **options))
+    def register_rows(self, rows):
+        """Leaves the results file of a run that ended before any row was admitted."""
+        token_file = issue_token(self.cluster, f"read-only-{self.sender}", read_only=True)
+        self.assertEqual(self.run_payout(rows, 1, token_file=token_file)["outcomes"], {"unknown": len(rows)})
 
     @contextlib.contextmanager
-    def continue_without_finality(self, file, **options):
-        """Yields a run of a registered file, whose rows stay pending. It needs finality until its comparison."""
-        with contextlib.ExitStack() as stack:
-            with self.block_after_comparison(file, **options) as command:
-                stack.enter_context(self.pause_finality())
+    def start_without_finality(self, rows, **options):
+        """Yields a run with at least one pending row, and none final."""
+        initial_balance = min(fetch_executed_balances(self.cluster, self.sender))
+        with pause_finality(self.cluster):
+            command = self.start_payout(rows, **options)
+            self.addCleanup(command.process.kill)
+            wait_until("a row is pending",
+                       lambda: min(fetch_executed_balances(self.cluster, self.sender)) < initial_balance, 0.02)
             yield command
-
-    def get_nonce_status(self, nonce):
-        return self.run_wallet_command("status", nonce=nonce)["status"]
 
     def run_wallet_command(self, name, **options):
         return self.cluster.run_command("wallet", name, wallet=self.sender, **options)
+
+    def pay_separately(self, row, **options):
+        options |= {"reference": row.reference} if row.reference else {}
+        return self.cluster.transfer(self.sender, row.recipient, format_amount(row.amount), idempotency_key=row.key,
+                                     **options)
+
+    @contextlib.contextmanager
+    def freeze_wallet(self, wallet):
+        self.cluster.run_command("wallet", "freeze", wallet=wallet)
+        try:
+            yield
+        finally:
+            self.cluster.run_command("wallet", "unfreeze", wallet=wallet)
 
     def list_outcomes(self):
         return [row["outcome"] for row in read_csv(self.results_file)]
 
     def assert_paid_exactly(self, rows):
         expected = collections.Counter(self.initial_balances)
-        for recipient, amount, _ in rows:
-            expected[recipient] += amount
-            expected[self.sender] -= amount
+        for row in rows:
+            expected[row.recipient] += row.amount
+            expected[self.sender] -= row.amount
         self.assertEqual(self.cluster.export_balances(), dict(expected))

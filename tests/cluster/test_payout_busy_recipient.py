@@ -2,7 +2,7 @@
 
 from api_client import call_operation, make_transfer, sign_transactions
 from harness import wait_until
-from payout_case import PayoutTestCase
+from payout_case import PayoutTestCase, Row
 
 FIRST_DRAFT_NONCE = 3 << 62
 DRAFT_COUNT = 600
@@ -10,6 +10,8 @@ ROW_COUNT = 1000
 
 
 class BusyRecipientTest(PayoutTestCase):
+    shared_cluster_options = {**PayoutTestCase.shared_cluster_options, "account_mode": "legacy"}
+
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
@@ -21,8 +23,9 @@ class BusyRecipientTest(PayoutTestCase):
             row["status"] == "final" for row in call_operation(url, "submitBatch", batch, wait="final")[1]["results"]))
 
     def pay_invoices(self, recipient):
-        rows = [(recipient, 1 + index, f"INV-{index}") for index in range(ROW_COUNT)]
-        return self.start_payout(self.write_rows(rows)).wait_for_result()
+        self.run_wallet_command("enable-ids")
+        rows = [Row(f"INV-{index}", recipient, 1 + index) for index in range(ROW_COUNT)]
+        return self.start_payout(rows).wait_for_result()
 
     def test_recipient_without_nonce_ranges_is_paid(self):
         self.assertTrue(self.pay_invoices(2)["ok"])

@@ -1,28 +1,30 @@
-"""A payout without a cache, on producers that have pruned a leg that the wallet cosigned."""
+"""A repeated payout on producers that have pruned its receipts."""
 
-from harness import ClusterTestCase, wait_until, write_csv
+from harness import DEFAULT_BALANCE, ClusterTestCase, wait_until
+from payout_case import Row, read_csv, start_payout
 from test_retention import SETTINGS
 
 
 class PayoutPrunedHistoryTest(ClusterTestCase):
-    def test_pruned_leg_is_read_from_two_archives(self):
-        cluster = self.workspace.start_cluster(archives=4, validators=4, set=SETTINGS)
-        legs = write_csv(self.get_path("legs.csv"), ["sender", "recipient", "amount"], [(9, 50, "1"), (50, 1, "7.77")])
-        height = cluster.run_command("transfer", legs=legs, reference="INV-1")["height"]
+    def test_pruned_row_is_read_from_an_archive_and_never_paid_again(self):
+        cluster = self.workspace.start_cluster(archives=4, validators=4, set=SETTINGS, account_mode="ids")
+        rows = [Row("INV-1", 1, 777)]
+        start_payout(cluster, 99, rows).wait_for_json()
+        height = int(read_csv(self.get_path("payout-99.results"))[0]["height"])
         producers = [node["name"] for node in cluster.list_nodes("producer")]
         while any(cluster.fetch_node_status(name)["snapshot_height"] < 1100 for name in producers):
-            cluster.run_command("bench", rate=500, seconds=5)
+            cluster.run_command("bench", rate=500, seconds=5, wallets=90)
         for name in producers:
-            wait_until(f"{name} has pruned the leg", lambda: cluster.fetch_node_status(name)["pruned_height"] >= height)
-        file = write_csv(self.get_path("rows.csv"), ["recipient", "amount", "reference"], [(1, "7.77", "INV-1")])
-
-        def refuse_payout(cache_name, **options):
-            return cluster.run_command("payout", file, "--from", 50, cache_directory=self.get_path(cache_name),
-                                       expected_exit_code=1, **options)
+            wait_until(f"{name} has pruned the row", lambda: cluster.fetch_node_status(name)["pruned_height"] >= height)
 
         archives = [node["name"] for node in cluster.list_nodes("archive")]
-        cluster.kill_node(archives[0])
-        self.assert_error(refuse_payout("first-cache"), "payout_similar", "of wallet 9")
-        for name in archives[1:3]:
+        for name in archives[:2]:
             cluster.kill_node(name)
-        self.assertIn(refuse_payout("second-cache", timeout=10)["error"]["code"], ("answer_unconfirmed", "timeout"))
+        self.assertTrue(start_payout(cluster, 99, rows).wait_for_json()["is_already_paid"])
+        self.assert_error(start_payout(cluster, 99, [Row("INV-1", 1, 778)]).wait_for_json(1), "idempotency_conflict")
+        for name in archives[2:]:
+            cluster.kill_node(name)
+        error = start_payout(cluster, 99, rows, timeout=10).wait_for_json(1)["error"]
+        self.assertIn(error["code"], ("pruned", "query_timeout", "timeout"))
+        cluster.start()
+        self.assertEqual(cluster.export_balances()[99], DEFAULT_BALANCE - 777)

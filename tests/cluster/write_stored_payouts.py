@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes tests/fixtures/stored-payouts.tar.xz, a cluster with the payouts that test_payout_upgrade.py repeats.
+"""Writes tests/fixtures/stored-payouts.tar.xz, a cluster with the payouts of versions 0.1.0 and 0.2.0.
 
 PROOFLEDGER_BIN_DIRECTORY must have the programs of version 0.2.0, and PROOFLEDGER_OLD_BIN_DIRECTORY those of 0.1.0.
 """
@@ -8,8 +8,8 @@ import os
 from pathlib import Path
 
 import harness
-from harness import BIN_DIRECTORY, write_csv
-from payout_case import interrupt_command
+from harness import BIN_DIRECTORY, send_http_request, wait_until, write_csv
+from payout_case import kill_command, pause_finality
 from write_stored_cluster import ARCHIVE, write_archive
 
 PAYOUT_ARCHIVE = ARCHIVE.with_name("stored-payouts.tar.xz")
@@ -29,6 +29,38 @@ PAYOUTS = {
     14: ("0.2.0", {"skip_paid": True}, False),
     15: ("0.2.0", {"skip_paid": True}, True),
 }
+
+
+def fetch_executed_nonces(cluster, sender):
+    """Returns the union over all producers, since any of them may lag."""
+    nonces = set()
+    for node in cluster.list_nodes("producer"):
+        account = wait_until(f"{node['name']} returns the account",
+                             lambda: send_http_request(f"{node['url']}/v1/accounts/{sender}")[1].get("pending"))
+        nonces.update(range(int(account["next_nonce"])),
+                      *(range(int(used["first"]), int(used["last"]) + 1) for used in account["used_nonces"]))
+    return nonces
+
+
+def wait_for_final_status(cluster, sender, nonce):
+    """Returns the status of the nonce once it is final at every producer."""
+    def fetch_final_status():
+        statuses = [send_http_request(f"{node['url']}/v1/transactions/{sender}/{nonce}")[1]
+                    for node in cluster.list_nodes("producer")]
+        return all(status.get("status") == "final" for status in statuses) and statuses[0]
+
+    return wait_until(f"nonce {nonce} is final", fetch_final_status, 0.02)
+
+
+def interrupt_command(cluster, sender, start_command):
+    """Kills a command while its first transaction is pending, and waits until that is final."""
+    used_nonces = fetch_executed_nonces(cluster, sender)
+    with pause_finality(cluster):
+        command = start_command()
+        wait_until("the command has sent a transaction", lambda: fetch_executed_nonces(cluster, sender) - used_nonces)
+        kill_command(command)
+    for nonce in fetch_executed_nonces(cluster, sender) - used_nonces:
+        wait_for_final_status(cluster, sender, nonce)
 
 
 def start_payout(cluster, sender, **options):

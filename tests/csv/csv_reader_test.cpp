@@ -14,13 +14,15 @@ namespace {
 using namespace std::string_literals;
 using testing::HasSubstr;
 
+const CsvFormat plain_format{.required = {"id", "value"}, .optional = {"note"}};
+
 /// Returns "LINE:id/value/note" for each row, or the error message.
-std::string read_rows(const std::string& text, const std::string& amount_column = "") {
+std::string read_rows(const std::string& text, const CsvFormat& format = plain_format) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "input.csv";
   std::ofstream(path, std::ios::binary) << text;
   std::vector<std::string> rows;
-  const auto result = read_csv_file(path, {.required = {"id", "value"}, .optional = {"note"}, .amount = amount_column},
+  const auto result = read_csv_file(path, format,
                                     [&](const CsvRow& row) {
                                       rows.push_back(fmt::format("{}:{}", row.line_number, fmt::join(row.fields, "/")));
                                       return Status{};
@@ -38,16 +40,6 @@ std::string encode_utf16(std::u16string_view text, bool is_big_endian) {
   return bytes;
 }
 
-TEST(CsvReader, RefusesAShortRowWhoseAmountMayBeOfAnUnlistedColumn) {
-  for (const char* text : {"id;value;year\n1;5;2026\n2;2027", "id\tvalue\tstaff\n1\t5\t7\n2\t1002",
-                           "id;value;year\n1;5;2026;\n2;2027;", "id;staff;value;note\n1;7;5;a\n2;5;1"})
-    EXPECT_THAT(read_rows(text, "value"), HasSubstr("line 3: expected")) << text;
-  for (const char* text :
-       {"id;value;year\n1;5;2026\n2;7;", "id;value;name\n1;5;Ana\n2;7", "id;name;value;year\n1;Ana;5\n2;Bo;7"})
-    EXPECT_EQ(read_rows(text, "value"), "2:1/5/ 3:2/7/") << text;
-  EXPECT_EQ(read_rows("id;value;note\n1;5;1\n2;7", "value"), "2:1/5/1 3:2/7/");
-}
-
 TEST(CsvReader, ReadsEveryDialectAlike) {
   for (const char* text : {
            "id,value,note\n1,2,a\n3,4,\n",
@@ -57,33 +49,52 @@ TEST(CsvReader, ReadsEveryDialectAlike) {
            "id\tvalue\tnote\n1\t2\ta\n3\t4\t\n\t\t\n",
            "id|value|note\n1|2|a\n3|4|\n",
            " NOTE , Value ,ID\n a ,\" 2\u00A0\",1\n,4,3\n,,\n",
-           ",id,name,value,note,,\n0,1,x,2,a,,\n1,3,y,4,,,\n",
+           ",id,value,note,,\n,1,2,a,,\n,3,4\n",
        }) {
     EXPECT_EQ(read_rows(text), "2:1/2/a 3:3/4/") << text;
   }
 }
 
 TEST(CsvReader, SkipsTitleRowsAndCountsEveryLine) {
-  EXPECT_EQ(read_rows("sep=;\r\nPayroll, January 2027;;\r\nDate;2027-01-31;\r\n\r\nid;value;note\r\n"
-                      "1;2;\"a\r\nb \"\"c\"\";\"\r\n;;\r\n3;4,5;\r\n"),
-            "6:1/2/a\nb \"c\"; 9:3/4,5/");
+  CsvFormat format = plain_format;
+  format.controlled_key_index = 0;
+  EXPECT_EQ(read_rows("sep=;\r\nPayroll \"A\", January 2027;;\r\nDate;2027-01-31;\r\n\r\nid;value;note\r\n"
+                      "1;2;\"a\r\nb \"\"c\"\";\"\r\n;;\r\nid;value;note\r\n3;4,5;5\" pipe\r\n;6,5;Total\r\n",
+                      format),
+            "6:1/2/a\nb \"c\"; 10:3/4,5/5\" pipe");
 }
 
-TEST(CsvReader, TitleOfMinorUnitsStatesNoOtherScale) {
-  const TemporaryDirectory directory;
-  const auto is_accepted = [&](const std::string& title, const std::string& currency_code) {
-    std::ofstream(directory.get_path() / "balances.csv") << title << "\nwallet,balance\n1,5\n";
-    const CsvColumns columns{.required = {"wallet", "balance"}, .amount = "balance", .currency_code = currency_code};
-    return read_csv_file(directory.get_path() / "balances.csv", columns, [](const CsvRow&) { return Status(); })
-        .has_value();
-  };
-  for (const char* currency_code : {"USD", ""}) {
-    for (const char* title : {"Opening balances", "Balances (USD)", "Balances in US cents", "USD, minor units"})
-      EXPECT_TRUE(is_accepted(title, currency_code)) << title;
-    for (const char* title : {"Opening balances (USD thousands)", "Balances in dollars", "Balances ($)"})
-      EXPECT_FALSE(is_accepted(title, currency_code)) << title;
-  }
-  EXPECT_FALSE(is_accepted("Balances (EUR)", "USD"));
+TEST(CsvReader, ListsAllUnknownColumnsUntilEachIsIgnored) {
+  CsvFormat format = plain_format;
+  const std::string text = "id,Status,value,\"Due\ndate\",EMPFÄNGER,note\n1,x,2,y,z,a\n";
+  EXPECT_THAT(read_rows(text, format), HasSubstr(R"(unknown columns "Status", "Due\ndate", "EMPFÄNGER")"));
+  format.ignored = {"status", "empfänger", "absent"};
+  EXPECT_THAT(read_rows(text, format), HasSubstr(R"(columns "Due\ndate" may change the meaning of a row; give --ig)"));
+  format.ignored->insert(format.ignored->end(), {"due date", "note"});
+  EXPECT_EQ(read_rows(text, format), "3:1/2/");
+}
+
+TEST(CsvReader, UnnamedColumnWithValuesMustBeIgnored) {
+  CsvFormat format = plain_format;
+  format.ignored.emplace();
+  EXPECT_THAT(read_rows(",id,value\n0,1,2\n", format), HasSubstr("line 2: field 1 has the value \"0\""));
+  format.ignored = {""};
+  EXPECT_EQ(read_rows(",id,value\n0,1,2\n", format), "2:1/2/");
+}
+
+TEST(CsvReader, ConvertsTheDeclaredEncodingUnlessTheFileHasAByteOrderMark) {
+  CsvFormat format = plain_format;
+  format.encoding = "windows-1252";
+  EXPECT_EQ(read_rows("id;value;note\n1;2 \x80;M\xFCller\n", format), "2:1/2 €/Müller");
+  EXPECT_EQ(read_rows("\xEF\xBB\xBFid;value;note\n1;2 €;Müller\n", format), "2:1/2 €/Müller");
+  format.encoding = "unknown";
+  EXPECT_THAT(read_rows("id,value\n", format), HasSubstr("is unknown"));
+}
+
+TEST(CsvReader, ReportsEveryMalformedRow) {
+  std::string text = "id,value\n";
+  for (int index = 0; index < 30; ++index) text += "1,12,50\n2,3\n";
+  EXPECT_THAT(read_rows(text), testing::AllOf(HasSubstr("line 2:"), HasSubstr("line 40:"), HasSubstr("30 errors")));
 }
 
 TEST(CsvReader, DecodesUtf16AcrossBlockBoundaries) {
@@ -98,16 +109,17 @@ TEST(CsvReader, DecodesUtf16AcrossBlockBoundaries) {
 
 TEST(CsvReader, RefusesWhatCouldBeMisread) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "line 1: expected the header \"id,value\""},
-      {"PK\x03\x04\x1B[2J", R"(got "PK\x03\x04\x1b[2J")"},
+      {"", R"(expected a header with the columns "id", "value")"},
+      {"PK\x03\x04\x1B[2J", "in the first 64 KiB"},
+      {"id,\x1B[2J\n", R"(the row "id", "\x1b[2J" lacks "value")"},
+      {std::string(65'527, '\n') + " id,value2\n1,2\n", "expected a header"},
+      {"id,value\n1,2\nid;value\n3;4\n", "a header for each of the delimiters"},
       {"id,value,Value\n", "line 1: the header has the column \"value\" twice"},
       {"title\n1,2.50\nid,value\n3,4\n", "line 2: the row is above the header"},
-      {"id,value\n1,12,50\n", "line 2: expected 2 fields, got 3; a value with a comma needs quotation marks"},
-      {"id,value,note\n1,12,50,\n", "line 2: expected 3 fields, got 4"},
-      {"id,value,note\n1,12,50\n2,13\n", "line 3: expected 3 fields, got 2"},
-      {"id,value,,\n1,12,50,\n", "line 2: expected 2 fields, got 4"},
-      {"id;value\n1;2;3\n", "line 2: expected 2 fields, got 3"},
-      {"id,value\n1,2\n3,4\"\n", "line 3: misplaced quotation mark"},
+      {"id,value\n1,12,50\n", "line 2: field 3 has the value \"50\", but no column name; a value with a comma needs"},
+      {"id,value,,\n1,12,50,\n", "line 2: field 3 has the value"},
+      {"id;value\n1;2;3\n", "line 2: field 3 has the value"},
+      {"id,value,note\n1,2,\"\n3,4,\"\n", "line 2: a field has a line break"},
       {"id,value\n1,\"2\n3,4\n", "line 2: quoted field is not terminated"},
       {"id,value\n1,"s + std::string(2 * csv_record_size_max, '7'), "line 2: the row exceeds"},
   };

@@ -27,5 +27,11 @@ TEST(SpreadsheetRow, KeepsTheDigitsOfNumbers) {
             "'9223372036854775808,'123456789012,'00123,'12E5,'1.2345678901234567\n");
 }
 
+TEST(SpreadsheetRow, UnescapingRemovesOnlyTheInsertedApostrophes) {
+  EXPECT_EQ(unescape_field("'=a;'@b"), "=a;@b");
+  EXPECT_EQ(unescape_field("'00123"), "00123");
+  EXPECT_EQ(unescape_field("'t Hooft;'s"), "'t Hooft;'s");
+}
+
 }  // namespace
 }  // namespace proofledger

@@ -26,8 +26,8 @@
 #include "net/address.hpp"
 #include "net/http_target.hpp"
 #include "node/config.hpp"
-#include "payout/payout_file.hpp"
-#include "payout/payout_log.hpp"
+#include "payout/legs_file.hpp"
+#include "payout/payout_results.hpp"
 #include "payout/spreadsheet_amount.hpp"
 #include "producer/settings.hpp"
 #include "sessions/settings.hpp"
@@ -123,38 +123,52 @@ FuzzTarget make_amount_target(uint8_t decimal_count) {
       [=](Amount amount) { return format_amount(amount, decimal_count); });
 }
 
-/// An amount that is read without a given decimal separator must have no other reading with one.
-Result<SpreadsheetAmount> check_spreadsheet_amount(std::string_view text) {
-  const Currency currency{{'K', 'W', 'D'}, 3};
-  const Result<SpreadsheetAmount> inferred = parse_spreadsheet_amount(text, currency, 0);
-  for (const char decimal_separator : {'.', ','}) {
-    const Result<SpreadsheetAmount> other = parse_spreadsheet_amount(text, currency, decimal_separator);
-    PROOFLEDGER_ASSERT(!inferred || !other || inferred->is_ambiguous || other->amount == inferred->amount,
-                       "\"{}\" has two readings", text);
+/// A separator that is chosen without a declared total must leave no other reading.
+Result<Amount> check_spreadsheet_amount(std::string_view text) {
+  const AmountParser parser({{'K', 'W', 'D'}, 3});
+  DecimalSurvey survey;
+  survey.add_amount(parser, text, 1);
+  Result<Amount> amount =
+      survey.choose_separator(std::nullopt).and_then([&](char separator) { return parser.read_amount(text, separator).amount; });
+  for (const char separator : {'.', ','}) {
+    const Result<Amount> other = parser.read_amount(text, separator).amount;
+    PROOFLEDGER_ASSERT(!amount || !other || *other == *amount, "\"{}\" has two readings", text);
   }
-  return inferred;
+  return amount;
 }
 
+/// An accepted file has the declared count and total, and its results lead back to each of its rows.
 Result<PayoutFile> check_payout_file(const fs::path& path) {
-  Result<PayoutFile> file = read_payout_file(path, {.currency = {{'U', 'S', 'D'}, 2}, .account_count = 100});
+  const PayoutFileOptions options{.profile = {.ignored_columns = {"name"}, .allows_plain_ids = true},
+                                  .currency = {{'U', 'S', 'D'}, 2},
+                                  .row_count = 2,
+                                  .total_amount = 123950};
+  RowErrors errors(path);
+  Result<PayoutFile> file = read_payout_file(options, errors);
   if (!file) return file;
-  Amount total_amount = 0;
-  file->rows.visit_rows([&](const PayoutRow& row) { total_amount += row.transfer.amount; });
-  PROOFLEDGER_ASSERT(total_amount == file->total_amount, "the rows sum to {}", total_amount);
+  std::vector<PayoutRow> rows;
+  file->rows.visit_rows([&](const PayoutRow& row) { rows.push_back(row); });
+  PROOFLEDGER_ASSERT(rows.size() == 2 && rows[0].id != rows[1].id && rows[0].amount + rows[1].amount == 123950,
+                     "the {} rows do not match the control values", rows.size());
+  const fs::path results_path = path.string() + ".results";
+  const Result<EarlierResults> results =
+      write_payout_results(results_path, *file).and_then([&] { return read_payout_results(results_path, *file); });
+  PROOFLEDGER_ASSERT(results && results->removed_rows.empty() && results->attempts[0] && results->attempts[1],
+                     "the results lack the id {:?} or {:?}", rows[0].key, rows[1].key);
   return file;
 }
 
-Result<Transfer> check_payout_log_entry(std::string_view bytes) {
-  return decode<Transfer>(as_byte_span(bytes)).map([](const Transfer& transfer) {
-    const auto batch = decode_log_entry({.nonce = payout_log_nonces.first + 1000, .operation = transfer});
-    PROOFLEDGER_ASSERT(!batch || encode_log_entry(*batch).value() == transfer, "the entry has two encodings");
-    return transfer;
+Result<std::vector<Leg>> check_legs_file(const fs::path& path) {
+  RowErrors errors(path);
+  return read_legs_file(errors).and_then([&](const LegsFile& file) {
+    return convert_legs(errors, file, 0, [](const LegRow&) { return Currency{{'U', 'S', 'D'}, 2}; });
   });
 }
 
 constexpr std::string_view payout_seed =
-    "\xEF\xBB\xBFPayroll;;\r\nRecipient;Amount;Reference;Currency\r\n1;1.234,50;\"a\r\n\"\"b\"\"\";USD\r\n;;\r\n"
-    "pl-0000000042-1135;$5;123e4567-e89b-12d3-a456-426614174000\r\n";
+    "\xEF\xBB\xBFPayroll;;\r\nID;Recipient;Amount;Reference;Currency;Name\r\n"
+    "\"=a;@1\";1;1.234,50;\"a\r\n\"\"b\"\"\";USD;x\r\n;;\r\n"
+    "b-2;pl-0000000042-1135;$5;123e4567-e89b-12d3-a456-426614174000\r\nTotal;;1.239,50\r\n";
 
 constexpr std::string_view token_seed =
     "plt_0123456789abcdef_0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
@@ -277,8 +291,7 @@ std::vector<FuzzTarget> list_text_targets() {
       make_round_trip_target(
           "address", [] { return std::array<AccountId, 2>{42, UINT32_MAX}; }, parse_address, format_address),
       make_parser_target("spreadsheet_amount", "KWD 1,234.567", check_spreadsheet_amount),
-      make_parser_target("payout_log_entry", as_string_view(encode(Transfer{UINT32_MAX, 0x1000005})),
-                         check_payout_log_entry),
+      make_file_parser_target("legs_csv", "sender,recipient,amount,currency\n1,2,\"1,234.50\",USD\n", check_legs_file),
       make_file_parser_target("payout_csv", payout_seed, check_payout_file),
       make_parser_target("api_token", token_seed, digest_token),
       make_parser_target("http_authorization", fmt::format("authorization:Bearer {}", token_seed), authenticate_header),

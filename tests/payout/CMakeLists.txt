@@ -1,1 +1,1 @@
-add_module_tests(payout proofledger_payout proofledger_access client_test_support)
+add_module_tests(payout proofledger_payout test_support)

@@ -31,10 +31,7 @@ export class PayoutRunner {
   async run(hasEnded: () => boolean, writeEvent: WriteEvent, signal: AbortSignal): Promise<void> {
     for (let index = 0; !hasEnded(); index++) {
       const name = `payout-${index}`;
-      const is_satisfied = await this.payFile(
-        [`--name=${name}`, ...(index === 0 ? [] : [`--after=payout-${index - 1}`])],
-        signal,
-      );
+      const is_satisfied = await this.payFile(name, signal);
       writeEvent({
         kind: "assertion",
         check: "tools",
@@ -51,18 +48,21 @@ export class PayoutRunner {
     this.balances.set(id, (this.balances.get(id) ?? 0) + amount);
   }
 
-  private payFile(identityOptions: string[], signal: AbortSignal): Promise<boolean> {
-    const rows = createRange(ROW_COUNT).map(() => {
+  private payFile(name: string, signal: AbortSignal): Promise<boolean> {
+    let total = 0;
+    const rows = createRange(ROW_COUNT).map((index) => {
       const [recipient, amount] = [this.random.drawElement(this.recipients), this.random.drawInteger(10, 99)];
       this.addToBalance(this.sender, -amount);
       this.addToBalance(recipient, amount);
-      return `${recipient},0.${amount}\n`;
+      total += amount;
+      return `${name}-${index},${recipient},0.${amount}\n`;
     });
-    const file = join(this.cluster.directory, "..", "payout.csv");
-    writeFileSync(file, `recipient,amount\n${rows.join("")}`);
+    const file = join(this.cluster.directory, "..", `${name}.csv`);
+    writeFileSync(file, `id,recipient,amount\n${rows.join("")}`);
+    const command = ["payout", file, `--from=${this.sender}`, "--plain-ids", `--results=${file}.results`];
+    const controlOptions = ["--currency=USD", `--count=${ROW_COUNT}`, `--total=${(total / 100).toFixed(2)}`];
     const runPayout = async (abortSignal: AbortSignal) =>
-      (await this.cluster.runCommand(["payout", file, `--from=${this.sender}`, ...identityOptions], abortSignal))
-        .isSuccess;
+      (await this.cluster.runCommand([...command, ...controlOptions], abortSignal)).isSuccess;
     const runInterrupted = () => runPayout(AbortSignal.timeout(this.random.drawInteger(1, INTERRUPTION_DELAY_MAX_MS)));
     return waitUntil(async () => {
       await runInterrupted();

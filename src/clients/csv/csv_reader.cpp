@@ -1,266 +1,226 @@
 #include "csv/csv_reader.hpp"
 
-#include <fmt/format.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
-#include <map>
-#include <optional>
 
-#include "csv/amount_suffix.hpp"
-#include "csv/currency_column.hpp"
-#include "csv/currency_text.hpp"
 #include "csv/record_parser.hpp"
-#include "csv/short_row_check.hpp"
 #include "csv/text_stream.hpp"
+#include "csv/title_check.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr std::string_view delimiters = ",;\t|";
+constexpr std::string_view digits = "0123456789";
 
 auto match_name(std::string_view name) {
-  return [name](const std::string& field) { return boost::iequals(field, name, std::locale::classic()); };
+  return [name](const std::string& field) { return is_same_column(field, name); };
 }
 
-bool may_contain_secret(std::string_view line) {
-  const auto is_hex_digit = [](uint8_t byte) { return std::isxdigit(byte) != 0; };
-  return !std::ranges::search_n(line, 32, true, {}, is_hex_digit).empty();
+size_t count_required_columns(const CsvFormat& format, const CsvFields& fields) {
+  return std::ranges::count_if(format.required,
+                               [&](const std::string& name) { return std::ranges::any_of(fields, match_name(name)); });
 }
 
-Result<char> find_delimiter(std::string_view first_block, const CsvTableHandler& handler) {
+std::string quote_names(const CsvFields& names) {
+  CsvFields quoted_names;
+  for (const std::string& name : names) quoted_names.push_back(fmt::format("{:?}", name));
+  return fmt::to_string(fmt::join(quoted_names, ", "));
+}
+
+/// Quotes nothing of a file without any required column, which may be a key or a token.
+Error describe_missing_header(const CsvFormat& format, const CsvFields& closest_record) {
+  const std::string expectation = fmt::format("expected a header with the columns {}", quote_names(format.required));
+  if (closest_record.empty()) return {"csv_invalid", expectation + " in the first 64 KiB of a CSV file"};
+  CsvFields missing_names = format.required;
+  std::erase_if(missing_names,
+                [&](const std::string& name) { return std::ranges::any_of(closest_record, match_name(name)); });
+  return {"column_missing", fmt::format("{}, but the row {} lacks {}", expectation, quote_names(closest_record),
+                                        quote_names(missing_names))};
+}
+
+Result<char> find_delimiter(std::string_view first_block, const CsvFormat& format) {
+  std::string header_delimiters;
+  CsvFields closest_record;
+  size_t closest_count = 0;
   for (const char delimiter : delimiters) {
     bool has_header = false;
     CsvRecordParser parser(delimiter, [&](const CsvFields& fields) {
-      has_header = has_header || handler.is_header(fields);
-      return Status{};
+      if (has_header) return Status();
+      const size_t count = count_required_columns(format, fields);
+      if (count > closest_count) std::tie(closest_count, closest_record) = std::pair(count, fields);
+      has_header = count == format.required.size();
+      return Status();
     });
     std::ignore = parser.parse_block(first_block).and_then([&] { return parser.finish(); });
-    if (has_header) return delimiter;
+    if (has_header) header_delimiters += delimiter;
   }
-  const std::string_view first_line = first_block.substr(0, first_block.find_first_of("\r\n"));
-  return make_error("csv_invalid", "expected the header {}, got {}", handler.describe_header(),
-                    may_contain_secret(first_line) ? "what may be a key or a token" : quote_field(first_line));
+  if (header_delimiters.empty()) return tl::unexpected(describe_missing_header(format, closest_record));
+  if (header_delimiters.size() == 1) return header_delimiters.front();
+  return make_error("csv_invalid", "the file has a header for each of the delimiters {:?}", header_delimiters);
 }
 
-Error add_position(const std::filesystem::path& path, size_t line_number, const Error& error) {
-  return {error.code, fmt::format("{} line {}: {}", path.string(), line_number, error.message)};
-}
-
-size_t count_leading_digits(std::string_view field) {
-  return std::min(field.find_first_not_of("0123456789"), field.size());
-}
-
-/// Returns true for a number, also before a unit or a remark, as in "500 USD" and "500 net".
-bool may_end_amount(std::string_view field) {
-  const std::string_view number = field.substr(0, field.find_first_not_of("0123456789."));
-  if (number.empty() || std::ranges::count(number, '.') > 1) return false;
-  const std::string_view suffix = field.substr(number.size() - (number.ends_with('.') ? 1 : 0));
-  const bool is_group = count_leading_digits(field) == 3;
-  const SuffixKind kind = classify_suffix(suffix, is_group);
-  return kind == SuffixKind::words ? is_group && !is_proper_name(suffix) : kind != SuffixKind::name;
-}
-
-/// Passes on the fields of the columns that have the given names.
-class ColumnSelector : public CsvTableHandler {
- public:
-  ColumnSelector(const CsvColumns& columns, const CsvRowHandler& on_row) : columns_(columns), on_row_(on_row) {}
-
-  std::string describe_header() const override { return fmt::format("\"{}\"", fmt::join(columns_.required, ",")); }
-
-  bool is_header(const CsvFields& fields) const override {
-    return std::ranges::all_of(columns_.required,
-                               [&](const std::string& name) { return std::ranges::any_of(fields, match_name(name)); });
-  }
-
-  Status handle_title(const CsvFields& fields) override {
-    if (columns_.amount.empty()) return {};
-    AmountUnit unit{.is_minor_unit = true};
-    if (!columns_.currency_code.empty()) unit.currency_codes = {columns_.currency_code};
-    return check_unit_text("the title row", join_title(fields), unit);
-  }
-
-  Status handle_header(const CsvFields& fields, char delimiter) override {
-    for (const CsvFields* names : {&columns_.required, &columns_.optional}) {
-      for (const std::string& name : *names) {
-        if (std::ranges::count_if(fields, match_name(name)) > 1) {
-          return make_error("csv_invalid", "the header has the column \"{}\" twice", name);
-        }
-        field_indexes_.push_back(std::ranges::find_if(fields, match_name(name)) - fields.begin());
-      }
-    }
-    column_count_ = fields.size();
-    may_split_amounts_ = delimiter == ',';
-    selected_fields_.resize(field_indexes_.size());
-    for (size_t index = 0; index < fields.size(); ++index) {
-      if (!columns_.amount.empty() && match_name(columns_.amount)(fields[index])) amount_index_ = index;
-      if (columns_.currency_code.empty() || is_selected(index)) continue;
-      currency_checks_.try_emplace(index, fields[index], columns_.currency_code,
-                                   is_currency_column_name(fields[index]));
-    }
-    return {};
-  }
-
-  AmountColumn describe_amount_column() const override {
-    AmountColumn column{.index = amount_index_.value_or(column_count_)};
-    for (size_t index = column.index + 1; index < column_count_; ++index) {
-      if (!is_selected(index)) column.later_indexes.push_back(index);
-    }
-    return column;
-  }
-
-  /// Without the field of an unlisted column before it, the amount is further to the left.
-  Status check_short_row(std::span<const std::string> fields) const override {
-    if (!amount_index_ || *amount_index_ >= fields.size()) return {};
-    for (size_t index = 0, shift = 0; index < *amount_index_ && shift < column_count_ - fields.size(); ++index) {
-      if (is_selected(index)) continue;
-      const std::string& field = fields[*amount_index_ - ++shift];
-      if (is_integer_field(field))
-        return tl::unexpected(
-            make_short_row_error(column_count_, fields.size(), columns_.amount + " " + quote_field(field)));
-    }
-    return {};
-  }
-
-  Status handle_row(CsvFields& fields, size_t line_number) override {
-    if (amount_index_ && may_split_amounts_) PROOFLEDGER_RETURN_IF_ERROR(check_split_amount(fields, *amount_index_));
-    for (auto& [index, check] : currency_checks_)
-      PROOFLEDGER_RETURN_IF_ERROR(check.add_field(fields[index], line_number));
-    for (size_t index = 0; index < field_indexes_.size(); ++index) {
-      selected_fields_[index] = field_indexes_[index] < fields.size() ? std::move(fields[field_indexes_[index]]) : "";
-    }
-    return on_row_({line_number, selected_fields_});
-  }
-
-  Status finish_table(const std::filesystem::path& path) const {
-    for (const auto& [index, check] : currency_checks_) {
-      if (const auto mismatch = check.find_mismatch())
-        return tl::unexpected(add_position(path, mismatch->first, mismatch->second));
-    }
-    return {};
-  }
-
- private:
-  bool is_selected(size_t index) const { return std::ranges::count(field_indexes_, index) != 0; }
-
-  /// A split moves the following fields to the right, so the first unlisted column after the amount gets a number.
-  Status check_split_amount(const CsvFields& fields, size_t amount_index) const {
-    size_t unlisted_index = amount_index;
-    while (is_selected(unlisted_index)) ++unlisted_index;
-    if (unlisted_index >= fields.size()) return {};
-    const std::string& next_field = fields[amount_index + 1];
-    if (!may_end_amount(next_field) || count_leading_digits(next_field) > 3 || !may_end_amount(fields[unlisted_index]))
-      return {};
-    return make_error("csv_invalid",
-                      "{} {} and the next field {} may be one number; write it without a comma, or if they are two "
-                      "values, separate the fields by semicolons",
-                      columns_.amount, quote_field(fields[amount_index]), quote_field(next_field));
-  }
-
-  const CsvColumns& columns_;
-  const CsvRowHandler& on_row_;
-  /// The size of the header for an absent column.
-  std::vector<size_t> field_indexes_;
-  CsvFields selected_fields_;
-  size_t column_count_ = 0;
-  bool may_split_amounts_ = false;
-  std::optional<size_t> amount_index_;
-  /// By column index.
-  std::map<size_t, CurrencyColumnCheck> currency_checks_;
-};
-
-/// Classifies records as titles, the header and rows.
+/// Classifies the records, and selects the fields of each row.
 class TableReader {
  public:
-  TableReader(CsvTableHandler& handler, char delimiter) : handler_(handler), delimiter_(delimiter) {}
+  TableReader(const CsvFormat& format, char delimiter, RowErrors& errors, const CsvRowHandler& on_row,
+              const CsvRecordHandler& on_record)
+      : format_(format), delimiter_(delimiter), errors_(errors), on_row_(on_row), on_record_(on_record) {}
 
-  Status handle_record(CsvFields& fields, size_t line_number) {
-    if (header_size_ != 0) {
-      PROOFLEDGER_RETURN_IF_ERROR(check_field_count(fields));
-      if (short_row_check_) short_row_check_->add_row(fields, line_number);
-      fields.resize(named_field_count_);
-      return handler_.handle_row(fields, line_number);
-    }
-    if (handler_.is_header(fields)) {
-      header_size_ = fields.size();
-      while (fields.back().empty()) fields.pop_back();
-      named_field_count_ = fields.size();
-      PROOFLEDGER_RETURN_IF_ERROR(handler_.handle_header(fields, delimiter_));
-      if (delimiter_ != ',') short_row_check_.emplace(handler_, named_field_count_, header_size_);
-      return {};
-    }
-    // Skipping a data row would lose it silently.
-    if (!resembles_data_row(fields)) return handler_.handle_title(fields);
-    return make_error("csv_invalid", "the row is above the header, but has several numbers like a data row");
-  }
+  bool has_header() const { return !header_.empty(); }
 
-  Status finish_table(const std::filesystem::path& path) const {
-    const auto error = short_row_check_ ? short_row_check_->find_error() : std::nullopt;
-    return error ? tl::unexpected(add_position(path, error->first, error->second)) : Status();
+  Status handle_record(const CsvFields& fields, uint64_t line_number, bool is_multiline) {
+    const CsvRecordKind kind = classify_record(fields);
+    if (on_record_) on_record_({kind, line_number, delimiter_, fields});
+    if (kind == CsvRecordKind::title && !format_.controlled_key_index) titles_.emplace_back(line_number, fields);
+    if (kind == CsvRecordKind::header) return handle_header(fields);
+    if (kind != CsvRecordKind::row) return {};
+    if (row_count_++ == format_.row_count_max)
+      return make_error(format_.row_limit_error_code, "the file has over {} rows", format_.row_count_max);
+    for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
+    const Status status = check_row(fields, is_multiline).and_then([&] { return on_row_({line_number, selected_fields_}); });
+    if (!status) errors_.add_error(line_number, status.error());
+    return {};
   }
 
  private:
-  /// An unquoted 12,50 shows only as one more field, so a file with commas needs exactly the header's field count.
-  Status check_field_count(const CsvFields& fields) const {
-    const bool has_surplus = std::ranges::any_of(std::span(fields).subspan(std::min(named_field_count_, fields.size())),
-                                                 [](const std::string& field) { return !field.empty(); });
-    if (!has_surplus && (delimiter_ != ',' || fields.size() == header_size_)) return {};
-    const bool has_split_value = delimiter_ == ',' && fields.size() > named_field_count_;
-    return make_error("csv_invalid", "expected {} fields, got {}{}", has_surplus ? named_field_count_ : header_size_,
-                      fields.size(), has_split_value ? "; a value with a comma needs quotation marks" : "");
+  static constexpr size_t absent_index = SIZE_MAX;
+
+  std::string_view get_field(const CsvFields& fields, size_t column_index) const {
+    const size_t index = field_indexes_[column_index];
+    return index < fields.size() ? std::string_view(fields[index]) : std::string_view();
   }
 
-  CsvTableHandler& handler_;
+  CsvRecordKind classify_record(const CsvFields& fields) const {
+    if (header_.empty()) {
+      return count_required_columns(format_, fields) == format_.required.size() ? CsvRecordKind::header
+                                                                                : CsvRecordKind::title;
+    }
+    const bool lacks_key = format_.controlled_key_index && get_field(fields, *format_.controlled_key_index).empty();
+    return lacks_key || fields == header_ ? CsvRecordKind::skipped : CsvRecordKind::row;
+  }
+
+  bool is_ignored(std::string_view name) const {
+    return format_.ignored && std::ranges::any_of(*format_.ignored, match_name(name));
+  }
+
+  Status select_column(const std::string& name) {
+    if (std::ranges::count_if(header_, match_name(name)) > 1)
+      return make_error("csv_invalid", "the header has the column {} twice", quote_field(name));
+    const auto column = std::ranges::find_if(header_, match_name(name));
+    field_indexes_.push_back(column == header_.end() ? absent_index : column - header_.begin());
+    return {};
+  }
+
+  Status handle_header(const CsvFields& fields) {
+    header_ = fields;
+    ignores_unnamed_columns_ = is_ignored("");
+    for (const std::string& name : format_.required) PROOFLEDGER_RETURN_IF_ERROR(select_column(name));
+    for (const std::string& name : format_.optional) {
+      if (is_ignored(name)) {
+        field_indexes_.push_back(absent_index);
+      } else {
+        PROOFLEDGER_RETURN_IF_ERROR(select_column(name));
+      }
+    }
+    selected_fields_.resize(field_indexes_.size());
+    check_titles();
+    return format_.ignores_all_other_columns ? Status() : check_other_columns();
+  }
+
+  Status check_other_columns() const {
+    CsvFields names;
+    for (size_t index = 0; index < header_.size(); ++index) {
+      if (!header_[index].empty() && std::ranges::count(field_indexes_, index) == 0 && !is_ignored(header_[index]))
+        names.push_back(header_[index]);
+    }
+    if (names.empty()) return {};
+    return make_error("column_unknown", "unknown columns {} may change the meaning of a row; {}", quote_names(names),
+                      format_.ignored ? "give --ignore-column NAME for each that does not" : "remove them");
+  }
+
+  /// Without control values, nothing else would expose a row that a sort has moved above the header.
+  void check_titles() {
+    for (const auto& [line_number, fields] : titles_) {
+      const std::string_view first_field = get_field(fields, 0);
+      bool is_row = first_field.starts_with("pl-") || first_field.find_first_not_of(digits) == std::string_view::npos;
+      for (size_t index = 0; index < format_.required.size(); ++index)
+        is_row = is_row && get_field(fields, index).find_first_of(digits) != std::string_view::npos;
+      if (is_row) errors_.add_error(line_number, {"csv_invalid", "the row is above the header, but has its numbers"});
+      const Status status = format_.currency_codes.empty() ? Status() : check_title(fields, format_.currency_codes);
+      if (!status) errors_.add_error(line_number, status.error());
+    }
+  }
+
+  Status check_row(const CsvFields& fields, bool is_multiline) const {
+    if (is_multiline && !format_.controlled_key_index)
+      return make_error("csv_invalid", "a field has a line break, so its quotation marks may hide rows");
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const bool is_surplus = index >= header_.size();
+      if (fields[index].empty() || ignores_unnamed_columns_ || (!is_surplus && !header_[index].empty())) continue;
+      if (format_.ignores_all_other_columns && !is_surplus) continue;
+      return make_error("csv_invalid", "field {} has the value {}, but no column name{}{}", index + 1,
+                        quote_field(fields[index]),
+                        delimiter_ == ',' ? "; a value with a comma needs quotation marks" : "",
+                        format_.ignored ? "; --ignore-column '' ignores unnamed columns" : "");
+    }
+    return {};
+  }
+
+  const CsvFormat& format_;
   char delimiter_;
-  /// 0 until the header is found.
-  size_t header_size_ = 0;
-  size_t named_field_count_ = 0;
-  std::optional<ShortRowCheck> short_row_check_;
+  RowErrors& errors_;
+  const CsvRowHandler& on_row_;
+  const CsvRecordHandler& on_record_;
+  /// With their line numbers.
+  std::vector<std::pair<uint64_t, CsvFields>> titles_;
+  /// Empty until it is found.
+  CsvFields header_;
+  bool ignores_unnamed_columns_ = false;
+  /// Of the required and the optional columns.
+  std::vector<size_t> field_indexes_;
+  std::vector<std::string_view> selected_fields_;
+  uint64_t row_count_ = 0;
 };
 
 }  // namespace
 
-Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handler) {
+Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
+                     const CsvRecordHandler& on_record) {
   std::optional<TableReader> reader;
   std::optional<CsvRecordParser> parser;
   const auto add_current_position = [&](const Error& error) {
-    return add_position(path, parser ? parser->get_line_number() : 1, error);
+    return add_position(errors.get_path(), parser->get_line_number(), error);
   };
   const auto parse_block = [&](std::string_view block) -> Status {
     if (!parser) {
-      const Result<char> delimiter = find_delimiter(block, handler);
-      PROOFLEDGER_RETURN_IF_ERROR(delimiter);
-      reader.emplace(handler, *delimiter);
+      const Result<char> delimiter = find_delimiter(block, format);
+      if (!delimiter)
+        return make_error(delimiter.error().code, "{}: {}", errors.get_path().string(), delimiter.error().message);
+      reader.emplace(format, *delimiter, errors, on_row, on_record);
       parser.emplace(*delimiter,
-                     [&](CsvFields& fields) { return reader->handle_record(fields, parser->get_line_number()); });
+                     [&](const CsvFields& fields) { return reader->handle_record(fields, parser->get_line_number(), parser->is_multiline_record()); });
     }
-    return parser->parse_block(block);
+    return parser->parse_block(block).map_error(add_current_position);
   };
-  PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(
-      path, [&](std::string_view block) { return parse_block(block).map_error(add_current_position); }));
-  return parser->finish().map_error(add_current_position).and_then([&] { return reader->finish_table(path); });
+  PROOFLEDGER_RETURN_IF_ERROR(stream_text_file(errors.get_path(), parse_block, format.encoding));
+  PROOFLEDGER_RETURN_IF_ERROR(parser->finish().map_error(add_current_position));
+  // The end of the first block may have truncated a name to a required one.
+  return reader->has_header() ? Status() : tl::unexpected(describe_missing_header(format, {}));
 }
 
-Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row) {
-  ColumnSelector selector(columns, on_row);
-  return read_csv_table(path, selector).and_then([&] { return selector.finish_table(path); });
+Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row) {
+  RowErrors errors(path, RowErrors::listed_count_max);
+  return read_csv_file(format, errors, on_row).and_then([&] { return errors.get_status(); });
 }
 
-std::string join_title(const CsvFields& fields) {
-  CsvFields filled_fields = fields;
-  std::erase(filled_fields, "");
-  return fmt::to_string(fmt::join(filled_fields, ", "));
-}
-
-Error make_short_row_error(size_t column_count, size_t field_count, std::string_view reading) {
-  return {"csv_invalid", fmt::format("expected {} fields, got {}, so the row may also mean {}; add a delimiter for "
-                                     "each empty field, and end every row as the longest does",
-                                     column_count, field_count, reading)};
-}
-
-bool is_integer_field(std::string_view field) {
-  return !field.empty() && field.find_first_not_of("0123456789") == std::string_view::npos;
+bool is_same_column(std::string_view left, std::string_view right) {
+  const auto normalize_name = [](std::string_view name) {
+    return icu::UnicodeString::fromUTF8(trim_white_space(name)).foldCase().findAndReplace(u"\n", u" ");
+  };
+  return (normalize_name(left) == normalize_name(right)) != 0;
 }
 
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum) {

@@ -1,83 +1,69 @@
 #pragma once
 
-#include <cstdint>
-#include <filesystem>
+// The one reader of tables: payout, results, legs, balance and trace files.
+
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
-#include <vector>
 
-#include "base/result.hpp"
+#include "csv/row_errors.hpp"
 
 namespace proofledger {
 
-/// Lower-case column names. A file may have them in any order and case, among other columns.
-struct CsvColumns {
-  std::vector<std::string> required;
-  std::vector<std::string> optional;
-  /// If set, the column of amounts in minor units. A row in which an unquoted comma may have split it is refused.
-  std::string amount;
-  /// If set, a title or an unlisted column that names another currency is refused.
-  std::string currency_code;
+using CsvFields = std::vector<std::string>;
+
+/// Column names match in any letter case and order.
+struct CsvFormat {
+  CsvFields required;
+  CsvFields optional;
+  /// Any further column is an error, since it may change the meaning of a row. The empty name covers all unnamed
+  /// columns. Unset if the command has no --ignore-column.
+  std::optional<CsvFields> ignored;
+  bool ignores_all_other_columns = false;
+  /// Set if the caller compares the rows with a declared count and total, which expose a lost row. A record in which
+  /// this required column is empty is then no row, and a field may have line breaks.
+  std::optional<size_t> controlled_key_index;
+  /// If not empty, titles must pass check_title().
+  CsvFields currency_codes;
+  /// An iconv name, for a file without a byte order mark. Empty for UTF-8.
+  std::string encoding;
+  uint64_t row_count_max = UINT64_MAX;
+  ErrorCode row_limit_error_code = "csv_invalid";
 };
 
 struct CsvRow {
   /// The line on which the row starts. The first is 1.
-  size_t line_number = 0;
-  /// One field for each required and optional column. The field of an absent optional column is empty.
+  uint64_t line_number = 0;
+  /// One trimmed field for each required and optional column. The field of an absent optional column is empty.
+  std::span<const std::string_view> fields;
+};
+
+enum class CsvRecordKind : uint8_t { title, header, row, skipped };
+
+struct CsvRecord {
+  CsvRecordKind kind = CsvRecordKind::row;
+  uint64_t line_number = 0;
+  char delimiter = ',';
   std::span<const std::string> fields;
 };
 
 using CsvRowHandler = std::function<Status(const CsvRow& row)>;
+using CsvRecordHandler = std::function<void(const CsvRecord& record)>;
 
-using CsvFields = std::vector<std::string>;
+/// Streams the file or pipe errors.get_path(). The header is the first record with all required columns, under one of
+/// the delimiters comma, semicolon, tab and vertical bar. The records above it are titles. Malformed rows and the
+/// errors of `on_row` go to `errors`; only an error that prevents further reading is returned. `on_record` receives
+/// each non-blank record before `on_row` does.
+Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
+                     const CsvRecordHandler& on_record = {});
 
-/// A short row that lacks its amount has the value of a later column at `index`. It is refused if that value is an
-/// integer, and such a column has one in any row.
-struct AmountColumn {
-  size_t index = 0;
-  /// Ascending.
-  std::vector<size_t> later_indexes;
-  /// Only integers of equal length count.
-  bool compares_digit_counts = false;
-};
+/// Also fails with the errors of the rows.
+Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row);
 
-/// Recognizes the header of a file, and receives its records.
-class CsvTableHandler {
- public:
-  virtual ~CsvTableHandler() = default;
+/// Returns true if both name the same column.
+bool is_same_column(std::string_view left, std::string_view right);
 
-  /// For the error about a missing header.
-  virtual std::string describe_header() const = 0;
-  virtual bool is_header(const CsvFields& fields) const = 0;
-  virtual Status handle_title(const CsvFields& /*fields*/) { return {}; }
-  /// `fields` end with the last name.
-  virtual Status handle_header(const CsvFields& fields, char delimiter) = 0;
-  /// Follows handle_header().
-  virtual AmountColumn describe_amount_column() const { return {}; }
-  /// Fails if a row of only these `fields`, fewer than the header's, has a second reading. ShortRowCheck decides after
-  /// the last row whether the error holds.
-  virtual Status check_short_row(std::span<const std::string> /*fields*/) const { return {}; }
-  /// `fields` has the size of the header, and may be modified.
-  virtual Status handle_row(CsvFields& fields, size_t line_number) = 0;
-};
-
-/// Streams the records of a CSV file to `handler`. The delimiter is the comma, semicolon, tab or vertical bar that
-/// yields a header. A byte order mark, the line endings, quotes, blank rows and white space around fields do not affect
-/// the result. Stops at the first error, also one from `handler`, and prefixes its message with the path and line
-/// number.
-Status read_csv_table(const std::filesystem::path& path, CsvTableHandler& handler);
-
-/// Calls read_csv_table() for a header with all required `columns`, and passes the data rows to `on_row`.
-Status read_csv_file(const std::filesystem::path& path, const CsvColumns& columns, const CsvRowHandler& on_row);
-
-/// Returns the fields of a title row as one text.
-std::string join_title(const CsvFields& fields);
-
-/// `reading` is what else a row with `field_count` fields may mean.
-Error make_short_row_error(size_t column_count, size_t field_count, std::string_view reading);
-
-bool is_integer_field(std::string_view field);
 /// Parses a decimal integer from 0 to `maximum`. The error names `column_name`.
 Result<uint64_t> parse_csv_integer(std::string_view column_name, std::string_view field, uint64_t maximum);
 

@@ -16,9 +16,8 @@ inline constexpr size_t csv_record_size_max = size_t{1} << 20;
 /// Splits text into records with libcsv, and counts lines, which end in LF, CRLF or CR.
 class CsvRecordParser {
  public:
-  /// Receives each record that has a non-empty field, and may modify it. Fields are trimmed of white space, and their
-  /// line breaks are LF.
-  using RecordHandler = std::function<Status(std::vector<std::string>& fields)>;
+  /// Receives each record that has a non-empty field. Fields are trimmed, and their line breaks are LF.
+  using RecordHandler = std::function<Status(const std::vector<std::string>& fields)>;
 
   CsvRecordParser(char delimiter, RecordHandler on_record);
   CsvRecordParser(const CsvRecordParser&) = delete;
@@ -31,17 +30,15 @@ class CsvRecordParser {
 
   /// Returns the line on which the current record starts, or the one that caused the error. The first is 1.
   size_t get_line_number() const { return line_number_; }
+  bool is_multiline_record() const { return quoted_line_break_count_ != 0; }
 
  private:
   static void handle_field(void* data, size_t size, void* self);
   static void handle_record_end(int terminator, void* self);
-  Status check_multiline_fields() const;
 
   std::unique_ptr<csv_parser> parser_;
   RecordHandler on_record_;
   std::vector<std::string> fields_;
-  /// The fields of the current record that have a line break, with their indexes, before trimming.
-  std::vector<std::pair<size_t, std::string>> multiline_fields_;
   size_t line_number_ = 1;
   size_t quoted_line_break_count_ = 0;
   /// Bytes in the blocks that ended no record, since the last one that did.
@@ -50,10 +47,7 @@ class CsvRecordParser {
   Status status_;
 };
 
-/// Returns true if several of `fields` are numbers other than dates. A title has at most one, such as a control total.
-bool resembles_data_row(const std::vector<std::string>& fields);
-
-/// Removes ASCII white space and the no-break spaces U+00A0 and U+202F from both ends.
+/// Removes ASCII white space, no-break spaces and zero-width spaces from both ends.
 std::string_view trim_white_space(std::string_view text);
 
 }  // namespace proofledger

@@ -29,6 +29,10 @@ bool needs_apostrophe(std::string_view field) {
   return starts_formula(field) || is_lossy_number(field);
 }
 
+bool may_end_cell(char byte) {
+  return byte == ';' || byte == '\t' || byte == '\r' || byte == '\n';
+}
+
 void append_field(std::string& output, std::string_view field) {
   const bool needs_quotes = field.find_first_of(",;\t\r\n\"") != std::string_view::npos;
   if (needs_quotes) output += '"';
@@ -40,16 +44,22 @@ void append_field(std::string& output, std::string_view field) {
   for (size_t offset = 0; offset < field.size(); ++offset) {
     const char byte = field[offset];
     output.append(byte == '"' ? 2 : 1, byte);
-    const bool may_end_cell = byte == ';' || byte == '\t' || byte == '\r' || byte == '\n';
-    if (may_end_cell && starts_formula(field.substr(offset + 1))) output += '\'';
+    if (may_end_cell(byte) && starts_formula(field.substr(offset + 1))) output += '\'';
   }
   output += '"';
 }
 
 }  // namespace
 
-bool is_escaped_field(std::string_view field) {
-  return field.starts_with('\'') && needs_apostrophe(field.substr(1));
+std::string unescape_field(std::string_view field) {
+  if (field.starts_with('\'') && needs_apostrophe(field.substr(1))) field.remove_prefix(1);
+  std::string text;
+  for (size_t offset = 0; offset < field.size(); ++offset) {
+    const bool is_escape = field[offset] == '\'' && offset > 0 && may_end_cell(field[offset - 1]) &&
+                           starts_formula(field.substr(offset + 1));
+    if (!is_escape) text += field[offset];
+  }
+  return text;
 }
 
 void append_spreadsheet_row(std::string& output, std::initializer_list<std::string_view> fields) {

@@ -6,7 +6,6 @@
 #include <optional>
 #include <system_error>
 
-#include "base/assert.hpp"
 #include "csv/spreadsheet_row.hpp"
 
 namespace proofledger {
@@ -14,19 +13,21 @@ namespace {
 
 constexpr size_t block_size = size_t{64} << 10;
 
-class Utf16Decoder {
+class TextDecoder {
  public:
-  Utf16Decoder() : descriptor_(iconv_open("UTF-8", "UTF-16")) {
-    PROOFLEDGER_ASSERT(reinterpret_cast<intptr_t>(descriptor_) != -1, "iconv does not support UTF-16");
+  explicit TextDecoder(const std::string& encoding) : descriptor_(iconv_open("UTF-8", encoding.c_str())) {}
+  TextDecoder(const TextDecoder&) = delete;
+  TextDecoder& operator=(const TextDecoder&) = delete;
+  ~TextDecoder() {
+    if (is_supported()) iconv_close(descriptor_);
   }
-  Utf16Decoder(const Utf16Decoder&) = delete;
-  Utf16Decoder& operator=(const Utf16Decoder&) = delete;
-  ~Utf16Decoder() { iconv_close(descriptor_); }
+
+  bool is_supported() const { return reinterpret_cast<intptr_t>(descriptor_) != -1; }
 
   /// Replaces `block` by its UTF-8 form. An incomplete last character is kept for the next call.
   bool decode_block(std::string& block) {
     input_ += block;
-    block.resize(2 * input_.size());
+    block.resize(4 * input_.size());
     char* input = input_.data();
     char* output = block.data();
     size_t input_size = input_.size();
@@ -46,18 +47,24 @@ class Utf16Decoder {
 
 }  // namespace
 
-Status stream_text_file(const std::filesystem::path& path, const TextBlockHandler& on_block) {
+Status stream_text_file(const std::filesystem::path& path, const TextBlockHandler& on_block, std::string encoding) {
   std::ifstream file(path, std::ios::binary);
-  std::optional<Utf16Decoder> decoder;
+  std::optional<TextDecoder> decoder;
   std::string block;
   for (bool is_first = true; file; is_first = false) {
     block.resize(block_size);
     block.resize(file.read(block.data(), block_size).gcount());
     if (file.bad()) break;
-    if (is_first && (block.starts_with("\xFF\xFE") || block.starts_with("\xFE\xFF"))) decoder.emplace();
-    if (is_first && block.starts_with(utf8_byte_order_mark)) block.erase(0, utf8_byte_order_mark.size());
+    if (is_first) {
+      if (block.starts_with("\xFF\xFE") || block.starts_with("\xFE\xFF")) encoding = "UTF-16";
+      if (block.starts_with(utf8_byte_order_mark)) {
+        block.erase(0, utf8_byte_order_mark.size());
+      } else if (!encoding.empty() && !decoder.emplace(encoding).is_supported()) {
+        return make_error("usage_invalid", "the encoding {:?} is unknown; `iconv --list` prints the names", encoding);
+      }
+    }
     if (decoder && (!decoder->decode_block(block) || (file.eof() && decoder->has_incomplete_character()))) {
-      return make_error("csv_invalid", "{} has a UTF-16 byte order mark, but is not valid UTF-16", path.string());
+      return make_error("csv_invalid", "{} is not valid {}", path.string(), encoding);
     }
     PROOFLEDGER_RETURN_IF_ERROR(on_block(block));
   }

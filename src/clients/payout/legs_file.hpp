@@ -2,9 +2,10 @@
 
 // The CSV file of one atomic transfer.
 
-#include <filesystem>
 #include <functional>
+#include <map>
 
+#include "csv/row_errors.hpp"
 #include "ledger/operation.hpp"
 
 namespace proofledger {
@@ -19,16 +20,18 @@ struct LegRow {
 };
 
 struct LegsFile {
-  std::vector<std::string> titles;
+  /// By line number.
+  std::map<uint64_t, std::vector<std::string>> titles;
   std::vector<LegRow> rows;
 };
 
-/// Reads 1 to leg_count_max rows with the columns sender, recipient and amount, and optionally currency.
-Result<LegsFile> read_legs_file(const std::filesystem::path& path);
+/// Reads 1 to leg_count_max rows with the columns sender, recipient and amount, and optionally currency, from
+/// errors.get_path(). The malformed rows are only added to `errors`, so that convert_legs() reports all at once.
+Result<LegsFile> read_legs_file(RowErrors& errors);
 
 /// Converts each amount to minor units of the currency that `find_currency` returns for its row.
 /// `decimal_separator` is 0 if unknown.
-Result<std::vector<Leg>> convert_legs(const std::filesystem::path& path, const LegsFile& file, char decimal_separator,
+Result<std::vector<Leg>> convert_legs(RowErrors& errors, const LegsFile& file, char decimal_separator,
                                       const std::function<Result<Currency>(const LegRow&)>& find_currency);
 
 }  // namespace proofledger

@@ -1,49 +1,45 @@
 #pragma once
 
+// The ledger pays each row's id at most once, so a run keeps no state: it looks up every id, and sends the open ones.
+
+#include "client/payer.hpp"
 #include "payout/payout_file.hpp"
-#include "payout/row_sender.hpp"
 
 namespace proofledger {
 
 struct PayoutOptions {
-  /// The payout's idempotency key. If it is empty, the file's rows are.
-  std::string name;
-  /// Selects an existing payout by the nonce of one of its rows, instead of by its key.
-  std::optional<Nonce> payout_nonce;
-  /// Either names the previous period's payout. It and all earlier payments were for other obligations.
-  std::string predecessor_name;
-  std::optional<Nonce> predecessor_nonce;
-  /// Only marks the rows that are paid already, and sends nothing.
+  std::filesystem::path results_file;
   bool is_dry_run = false;
-  /// Pays the rows again that have failed or were cancelled.
+  /// Accepts rows with an outcome that the results file lacks.
+  bool resumes = false;
   bool retries_failed_rows = false;
-  /// The file replaces that of an earlier payout, and only the rows that this has not paid are sent.
-  bool is_amendment = false;
-  /// A row that equals a transfer outside the payout counts as paid by it.
-  bool skips_paid_rows = false;
-  /// The unpaid rows are further payments, even if they resemble paid ones.
-  bool allows_repeats = false;
-  /// No unpaid row of an amended file replaces a paid row that the file lacks.
-  bool allows_changed_rows = false;
-  /// No leg that the wallet cosigned below this height has paid a row.
-  Height first_cosigned_height = 0;
-  /// See LogCache and FingerprintCache.
-  std::filesystem::path cache_directory;
-  /// Fetches the headers that the cache is verified by. Null selects the wallet's client.
-  Client* anchor_client = nullptr;
-  /// Another payout that finalizes no row for this long counts as interrupted.
-  Duration stall_timeout = 5s;
-  RowProgressHandler on_progress = [](uint64_t) {};
-  /// Called before the receipts of earlier transactions that the cache lacks are fetched.
-  std::function<void(uint64_t nonce_count)> on_history_fetch = [](uint64_t) {};
+  /// Replaces the failed attempts that the results file records by the edited rows.
+  bool corrects_failed_rows = false;
+  /// Cancels the unpaid ids of the results file that the payout file lacks.
+  bool cancels_removed_rows = false;
 };
 
-/// Fails with "insufficient_funds" if `unpaid_amount` exceeds the final balance.
-Status check_payout_funds(AccountId sender, const FinalAccount& state, Amount unpaid_amount);
+struct PayoutPlan {
+  uint32_t previously_paid_row_count = 0;
+  /// Of the rows that the run sends.
+  uint32_t due_row_count = 0;
+  Amount due_amount = 0;
+  /// The open ids that cancels_removed_rows cancels.
+  std::vector<std::pair<PaymentId, std::string>> removed_keys;
+};
 
-/// Pays each row of `file` at most once over all runs, on any machine, and stores the results in file.rows. `state` is
-/// the sender before the run. Succeeds once every row has a verified result, which may be a failure. After an error,
-/// the results that are stored hold, and the same call with a new client continues the payout.
-Status run_payout(Wallet& wallet, const FinalAccount& state, PayoutFile& file, const PayoutOptions& options);
+/// Payer::look_up_payments().
+using PaymentLookup = std::function<Result<std::vector<PaymentResult>>(std::span<const PaymentId>)>;
+
+/// Looks up every row, sets its result, and compares the ledger with the results file. Sends and writes nothing. Rows
+/// that prevent the run go to `errors`.
+Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors);
+
+/// Returns once all of plan.removed_keys are cancelled, and fails if one was paid meanwhile.
+Status cancel_removed_rows(const Payer& payer, const PayoutPlan& plan);
+
+/// Sends the rows with the status `unknown`, as long as one becomes final within each submission timeout.
+/// `on_progress` receives the number of rows that have become final.
+Status send_rows(const Payer& payer, PayoutFile& file, const std::function<void(uint32_t)>& on_progress);
 
 }  // namespace proofledger

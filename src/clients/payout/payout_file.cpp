@@ -1,180 +1,307 @@
 #include "payout/payout_file.hpp"
 
-#include <boost/algorithm/string/case_conv.hpp>
-#include <map>
-#include <set>
+#include <boost/algorithm/string/predicate.hpp>
 
-#include "base/hex.hpp"
-#include "csv/csv_reader.hpp"
 #include "csv/spreadsheet_row.hpp"
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
-#include "payout/row_hashes.hpp"
+#include "payout/row_key.hpp"
 #include "payout/spreadsheet_amount.hpp"
-#include "payout/totals_row.hpp"
 #include "wallet/reference.hpp"
 
 namespace proofledger {
 namespace {
 
-/// Above what a chunk of valid rows can have.
-constexpr size_t raw_chunk_size_max = size_t{8} << 20;
+/// Above the size of any valid field, so a truncated one stays invalid.
+constexpr size_t stored_field_size_max = 1100;
+constexpr size_t listed_skipped_line_count_max = 10;
 
-/// What the amounts show about the file's decimal separator.
-struct SeparatorEvidence {
-  /// The first ambiguous amount with each separator.
-  std::map<char, RawRow> ambiguous_rows;
-  /// The decimal separators of the amounts that have one reading.
-  std::set<char> proven_separators;
+/// Where a row's fields are among those of `format`.
+struct PayoutLayout {
+  static constexpr size_t recipient_index = 0;
+  static constexpr size_t amount_index = 1;
+  static constexpr size_t first_key_index = 2;
+
+  CsvFormat format;
+  KeyTemplate key_template;
+  size_t reference_index = 0;
+  size_t currency_index = 0;
+
+  size_t get_field_count() const { return format.required.size() + format.optional.size(); }
 };
 
-/// The part of the work on a chunk that does not depend on other chunks.
+Result<PayoutLayout> plan_layout(const PayoutProfile& profile) {
+  Result<std::map<std::string, std::string>> names = profile.parse_assignments();
+  PROOFLEDGER_RETURN_IF_ERROR(names);
+  const Result<KeyTemplate> key_template = profile.id_template.empty() ? KeyTemplate::make_for_column(names->at("id"))
+                                                                       : KeyTemplate::parse_text(profile.id_template);
+  PROOFLEDGER_RETURN_IF_ERROR(key_template);
+  PayoutLayout layout{.format = {.required = {names->at("recipient"), names->at("amount")},
+                                 .ignored = profile.ignored_columns,
+                                 .controlled_key_index = PayoutLayout::recipient_index,
+                                 .encoding = profile.encoding,
+                                 .row_count_max = payout_row_count_max,
+                                 .row_limit_error_code = "payout_too_large"},
+                      .key_template = *key_template};
+  CsvFormat& format = layout.format;
+  std::ranges::copy(key_template->get_columns(), std::back_inserter(format.required));
+  // A column that --column names must exist.
+  const std::array roles{std::pair("reference", &layout.reference_index), std::pair("currency", &layout.currency_index)};
+  for (const bool is_named : {true, false}) {
+    for (const auto& [role, index] : roles) {
+      if (names->contains(role) != is_named) continue;
+      *index = layout.get_field_count();
+      (is_named ? format.required : format.optional).emplace_back(is_named ? names->at(role) : role);
+    }
+  }
+  return layout;
+}
+
+bool is_address(std::string_view field) {
+  return field.starts_with("pl-") || boost::istarts_with(field, "pl-", std::locale::classic());
+}
+
+/// Rows whose fields are not parsed yet.
+struct RawChunk {
+  std::vector<uint64_t> line_numbers;
+  std::string text;
+  /// The end of each field in `text`.
+  std::vector<size_t> field_ends;
+};
+
 struct ParsedChunk {
   RowChunk rows;
-  /// By the index in `rows`.
-  std::vector<RowText> texts;
-  std::vector<std::pair<uint64_t, Error>> errors;
-  SeparatorEvidence evidence;
-  RowHashes hashes;
+  std::vector<RowError> errors;
+  DecimalSurvey survey;
 };
 
-Status add_row(const RawRow& row, const PayoutFileOptions& options, ParsedChunk& chunk) {
-  const Result<AccountId> recipient = parse_account_field("recipient", row.recipient);
-  PROOFLEDGER_RETURN_IF_ERROR(recipient);
-  if (*recipient >= options.account_count) {
-    return make_error("unknown_recipient", "recipient {} does not exist", quote_field(row.recipient));
-  }
-  const auto amount = parse_spreadsheet_amount(row.amount, options.currency, options.decimal_separator);
-  PROOFLEDGER_RETURN_IF_ERROR(amount);
-  if (amount->is_ambiguous) {
-    chunk.evidence.ambiguous_rows.try_emplace(amount->decimal_separator, row);
-  } else if (amount->decimal_separator != 0) {
-    chunk.evidence.proven_separators.insert(amount->decimal_separator);
-  }
-  const Result<ClientReference> reference =
-      row.reference.empty() ? default_row_reference : encode_reference(row.reference);
-  if (!reference)
-    return make_error(reference.error().code, "{}; correct it, or save the file as \"CSV UTF-8\"",
-                      reference.error().message);
-  if (is_escaped_field(row.reference)) {
-    return make_error("reference_invalid",
-                      "reference {} starts with the apostrophe that an export adds for spreadsheets. Remove it or, if "
-                      "an earlier run of this file has signed it, write the reference as {}",
-                      quote_field(row.reference), format_hex(reference->bytes));
-  }
-  chunk.texts.push_back(row.text);
-  chunk.rows.push_back({row.line_number, {*recipient, amount->amount, *reference}, row.reference});
-  return {};
-}
-
-ParsedChunk parse_chunk(const std::vector<RawRow>& rows, const PayoutFileOptions& options) {
-  ParsedChunk chunk;
-  chunk.rows.reserve(rows.size());
-  for (const RawRow& row : rows) {
-    if (const Status status = add_row(row, options, chunk); !status)
-      chunk.errors.emplace_back(row.line_number, status.error());
-  }
-  if (!chunk.errors.empty()) return chunk;
-  chunk.hashes = hash_row_chunk(chunk.rows);
-  return chunk;
-}
-
-class PayoutFileReader {
+/// The part of the work on a chunk that does not depend on other chunks. Thread-safe.
+class RowParser {
  public:
-  PayoutFileReader(const std::filesystem::path& path, const PayoutFileOptions& options)
-      : options_(options), file_{.path = path}, errors_(path) {}
+  RowParser(const PayoutFileOptions& options, const PayoutLayout& layout)
+      : options_(options), layout_(layout), amount_parser_(options.currency) {}
 
-  Result<PayoutFile> read_file() && {
-    const Result<ExtraColumns> extra_columns = read_payout_table(
-        file_.path, options_.columns, options_.currency, options_.account_count, errors_, [&](RawRow row) -> Status {
-          if (file_.row_count++ == payout_row_count_max) {
-            return make_error("payout_too_large", "a file has at most {} rows", payout_row_count_max);
-          }
-          raw_size_ += row.recipient.size() + row.amount.size() + row.reference.size() + row.text.label.size();
-          raw_rows_.push_back(std::move(row));
-          if (raw_size_ > raw_chunk_size_max) {
-            return make_error("payout_too_large", "{} rows have over {} bytes", raw_rows_.size(), raw_chunk_size_max);
-          }
-          if (raw_rows_.size() == RowStore::chunk_row_count) start_chunk();
-          return {};
-        });
-    PROOFLEDGER_RETURN_IF_ERROR(extra_columns);
-    if (!raw_rows_.empty()) start_chunk();
-    pipeline_.finish_tasks();
-    totals_check_.finish_file();
-    for (const auto& [separator, row] : evidence_.ambiguous_rows) {
-      if (evidence_.proven_separators != std::set{separator})
-        errors_.add_error(row.line_number, make_ambiguity_error(row.amount));
+  ParsedChunk parse_chunk(const RawChunk& raw) const {
+    ParsedChunk chunk;
+    chunk.rows.reserve(raw.line_numbers.size());
+    std::vector<std::string_view> fields(layout_.get_field_count());
+    auto field_end = raw.field_ends.begin();
+    size_t offset = 0;
+    for (const uint64_t line_number : raw.line_numbers) {
+      for (std::string_view& field : fields) {
+        field = std::string_view(raw.text).substr(offset, *field_end - offset);
+        offset = *field_end++;
+      }
+      add_row(fields, line_number, chunk);
     }
-    PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
-    if (file_.row_count == 0) return make_error("payout_empty", "{} has no row below its header", file_.path.string());
-    file_.content_hash = hashes_.content_hash;
-    file_.sequence_hash = hashes_.sequence_hash;
-    file_.extra_columns = *extra_columns;
-    return std::move(file_);
+    return chunk;
   }
 
  private:
-  void start_chunk() {
-    pipeline_.start_task(
-        [rows = std::exchange(raw_rows_, {}), &options = options_] { return parse_chunk(rows, options); });
-    raw_rows_.reserve(RowStore::chunk_row_count);
-    raw_size_ = 0;
+  /// An invalid row is added too, so that its amount is checked once the decimal separator is known.
+  void add_row(std::span<const std::string_view> fields, uint64_t line_number, ParsedChunk& chunk) const {
+    PayoutRow& row = chunk.rows.emplace_back(PayoutRow{.line_number = line_number,
+                                                       .amount_text = std::string(fields[PayoutLayout::amount_index]),
+                                                       .reference_text = std::string(fields[layout_.reference_index])});
+    row.amount = chunk.survey.add_amount(amount_parser_, row.amount_text, line_number);
+    for (const Status& status : {parse_key(fields.subspan(PayoutLayout::first_key_index), row),
+                                 parse_recipient(fields[PayoutLayout::recipient_index], row), parse_reference(row),
+                                 amount_parser_.check_currency(fields[layout_.currency_index])}) {
+      if (!status) chunk.errors.push_back({line_number, status.error()});
+    }
   }
 
-  void add_chunk(ParsedChunk chunk) {
-    for (const auto& [line_number, error] : chunk.errors) errors_.add_error(line_number, error);
-    for (size_t index = 0; index < chunk.rows.size(); ++index) {
-      const PayoutRow& row = chunk.rows[index];
-      if (const Status status = add_to_total(row); !status) errors_.add_error(row.line_number, status.error());
-      totals_check_.add_row(row.line_number, row.transfer.recipient, row.transfer.amount, chunk.texts[index]);
-    }
-    evidence_.ambiguous_rows.merge(chunk.evidence.ambiguous_rows);
-    evidence_.proven_separators.merge(chunk.evidence.proven_separators);
-    hashes_.append_chunk(chunk.hashes);
-    file_.rows.append_chunk(chunk.rows);
+  Status parse_key(std::span<const std::string_view> fields, PayoutRow& row) const {
+    return layout_.key_template.build_key(fields)
+        .and_then([&](std::string key) {
+          row.key = std::move(key);
+          return derive_payment_id(options_.chain_id, options_.sender, row.key);
+        })
+        .map([&](const PaymentId& id) { row.id = id; });
   }
 
-  Status add_to_total(const PayoutRow& row) {
-    const Amount amount = row.transfer.amount;
-    if (amount > amount_max - file_.total_amount) {
-      return make_error("amount_invalid", "the total exceeds the maximum {}",
-                        format_amount(amount_max, options_.currency.decimal_count));
+  Status parse_recipient(std::string_view field, PayoutRow& row) const {
+    const Result<AccountId> recipient = parse_account_field("recipient", field);
+    PROOFLEDGER_RETURN_IF_ERROR(recipient);
+    if (!options_.profile.allows_plain_ids && !is_address(field)) {
+      return make_error("address_invalid",
+                        "recipient {} is no address such as {}; give --plain-ids if the column has wallet ids",
+                        quote_field(field), format_address(42));
     }
-    file_.total_amount += amount;
+    if (*recipient >= options_.account_count)
+      return make_error("unknown_recipient", "recipient {} does not exist", quote_field(field));
+    row.recipient = *recipient;
+    return {};
+  }
+
+  static Status parse_reference(PayoutRow& row) {
+    const std::string& text = row.reference_text;
+    const Result<ClientReference> reference = encode_reference(text);
+    if (!reference) {
+      return make_error(reference.error().code, "{}; correct it, save the file as \"CSV UTF-8\", or give --encoding",
+                        reference.error().message);
+    }
+    if (text.starts_with('\'') && unescape_field(text) != text) {
+      return make_error("reference_invalid",
+                        "reference {} has the apostrophe that an export adds for spreadsheets; remove it",
+                        quote_field(text));
+    }
+    row.reference = *reference;
     return {};
   }
 
   const PayoutFileOptions& options_;
+  const PayoutLayout& layout_;
+  AmountParser amount_parser_;
+};
+
+/// Returns true for a row such as a total whose label is in the recipient's column.
+bool has_no_id_or_wallet(const CsvRow& row, const PayoutLayout& layout) {
+  const auto key_fields = row.fields.subspan(PayoutLayout::first_key_index, layout.key_template.get_columns().size());
+  return std::ranges::all_of(key_fields, &std::string_view::empty) &&
+         !may_be_wallet(row.fields[PayoutLayout::recipient_index]);
+}
+
+class PayoutFileReader {
+ public:
+  PayoutFileReader(const PayoutFileOptions& options, const PayoutLayout& layout, RowErrors& errors)
+      : options_(options), layout_(layout), errors_(errors), file_{.options = options}, parser_(options, layout) {}
+
+  Result<PayoutFile> read_file() && {
+    const auto add_record = [&](const CsvRecord& record) {
+      if (record.kind == CsvRecordKind::skipped) add_skipped_line(record.line_number);
+    };
+    Status status = read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
+    if (!status && status.error().code == "column_missing") {
+      status.error().message +=
+          "; --column ROLE=NAME selects another name, --id builds ids from other columns, and `payout add-ids` numbers "
+          "the rows";
+    }
+    PROOFLEDGER_RETURN_IF_ERROR(status);
+    if (!raw_.line_numbers.empty()) start_chunk();
+    pipeline_.finish_tasks();
+    report_duplicates();
+    const std::string& name = options_.profile.decimal_separator;
+    const Result<char> separator =
+        name.empty() ? survey_.choose_separator(options_.total_amount) : Result<char>(name == "point" ? '.' : ',');
+    if (separator && (*separator != '.' || !survey_.compute_total('.'))) convert_amounts(*separator);
+    PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
+    if (!separator)
+      return make_error(separator.error().code, "{} {}", errors_.get_path().string(), separator.error().message);
+    return check_control_values(*separator).map([&] { return std::move(file_); });
+  }
+
+ private:
+  void add_skipped_line(uint64_t line_number) {
+    if (skipped_lines_.size() < listed_skipped_line_count_max) skipped_lines_.push_back(line_number);
+  }
+
+  Status add_row(const CsvRow& row) {
+    if (has_no_id_or_wallet(row, layout_)) {
+      add_skipped_line(row.line_number);
+      return {};
+    }
+    raw_.line_numbers.push_back(row.line_number);
+    for (const std::string_view field : row.fields) {
+      raw_.text += field.substr(0, stored_field_size_max);
+      raw_.field_ends.push_back(raw_.text.size());
+    }
+    if (raw_.line_numbers.size() == RowStore::chunk_row_count) start_chunk();
+    return {};
+  }
+
+  void start_chunk() {
+    pipeline_.start_task([this, raw = std::exchange(raw_, {})] { return parser_.parse_chunk(raw); });
+  }
+
+  void add_chunk(const ParsedChunk& chunk) {
+    for (const RowError& row : chunk.errors) errors_.add_error(row.line_number, row.error);
+    for (const PayoutRow& row : chunk.rows) {
+      file_.index.add_row(row.id);
+      file_.has_non_ascii_reference |= std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
+    }
+    survey_.merge_from(chunk.survey);
+    file_.rows.append_chunk(chunk.rows);
+  }
+
+  void report_duplicates() {
+    const std::map<uint32_t, uint32_t> first_indexes = file_.index.sort_entries();
+    if (first_indexes.empty()) return;
+    std::vector<uint64_t> line_numbers;
+    file_.rows.visit_rows([&](const PayoutRow& row) {
+      const auto first = first_indexes.find(static_cast<uint32_t>(line_numbers.size()));
+      line_numbers.push_back(row.line_number);
+      if (first == first_indexes.end() || row.key.empty()) return;
+      errors_.add_error(row.line_number, {"id_duplicate", fmt::format("id {:?} is also on line {}", row.key,
+                                                                      line_numbers[first->second])});
+    });
+  }
+
+  void convert_amounts(char decimal_separator) {
+    const AmountParser parser(options_.currency);
+    file_.rows.update_rows([&](PayoutRow& row) {
+      const Result<Amount> amount = parser.read_amount(row.amount_text, decimal_separator).amount;
+      if (!amount) errors_.add_error(row.line_number, amount.error());
+      row.amount = amount.value_or(0);
+    });
+  }
+
+  Status check_control_values(char decimal_separator) const {
+    const uint32_t row_count = file_.index.get_row_count();
+    const std::optional<Amount> total = survey_.compute_total(decimal_separator);
+    if (row_count == options_.row_count && total == options_.total_amount) return {};
+    const uint8_t decimal_count = options_.currency.decimal_count;
+    return make_error(
+        "control_mismatch", "{} has {} rows with the total {}, but --count is {} and --total is {}{}",
+        errors_.get_path().string(), row_count, total ? format_amount(*total, decimal_count) : "above the maximum",
+        options_.row_count, format_amount(options_.total_amount, decimal_count),
+        skipped_lines_.empty() ? "" : fmt::format("; lines without a recipient: {}", fmt::join(skipped_lines_, ", ")));
+  }
+
+  const PayoutFileOptions& options_;
+  const PayoutLayout& layout_;
+  RowErrors& errors_;
   PayoutFile file_;
-  RowHashes hashes_;
-  RowErrors errors_;
-  SeparatorEvidence evidence_;
-  TotalsRowCheck totals_check_{errors_, options_.columns.payment_lines};
-  std::vector<RawRow> raw_rows_;
-  size_t raw_size_ = 0;
-  OrderedPipeline<ParsedChunk> pipeline_{[this](ParsedChunk chunk) { add_chunk(std::move(chunk)); }};
+  RowParser parser_;
+  DecimalSurvey survey_;
+  RawChunk raw_;
+  std::vector<uint64_t> skipped_lines_;
+  OrderedPipeline<ParsedChunk> pipeline_{[this](const ParsedChunk& chunk) { add_chunk(chunk); }};
 };
 
 }  // namespace
 
-Result<AccountId> parse_account_field(std::string_view column_name, const std::string& text) {
-  std::string lower_case_text = boost::to_lower_copy(text, std::locale::classic());
-  // Data frames write the integers of a column with an empty cell this way.
-  if (lower_case_text.ends_with(".0")) lower_case_text.resize(text.size() - 2);
-  Result<AccountId> account_id = parse_address(lower_case_text);
-  if (account_id) return account_id;
-  if (lower_case_text.starts_with("pl-")) {
-    return make_error("address_invalid", "{} {} has an incorrect checksum or length", column_name, quote_field(text));
+std::map<uint32_t, uint32_t> RowIndex::sort_entries() {
+  std::ranges::sort(entries_);
+  std::map<uint32_t, uint32_t> first_indexes;
+  for (auto first = entries_.begin(), entry = first; entry != entries_.end(); ++entry) {
+    if (entry->id != first->id) first = entry;
+    if (entry != first) first_indexes.emplace(entry->row_index, first->row_index);
   }
-  const bool may_be_total = text.find_first_of("0123456789") == std::string::npos;
-  return make_error("address_invalid", "{} {} is neither an address such as {} nor a wallet id{}", column_name,
-                    quote_field(text), format_address(42), may_be_total ? "; if this is a totals row, remove it" : "");
+  return first_indexes;
 }
 
-Result<PayoutFile> read_payout_file(const std::filesystem::path& path, const PayoutFileOptions& options) {
-  return PayoutFileReader(path, options).read_file();
+std::optional<uint32_t> RowIndex::find_row(const PaymentId& id) const {
+  const auto entry = std::ranges::lower_bound(entries_, id, {}, &Entry::id);
+  return entry != entries_.end() && entry->id == id ? std::optional(entry->row_index) : std::nullopt;
+}
+
+Result<AccountId> parse_account_field(std::string_view column_name, std::string_view field) {
+  // Data frames write the integers of a column with an empty cell with ".0".
+  std::string text(field.substr(0, field.size() - (field.ends_with(".0") ? 2 : 0)));
+  if (is_address(text)) text.replace(0, 2, "pl");
+  if (Result<AccountId> account_id = parse_address(text)) return account_id;
+  if (is_address(text))
+    return make_error("address_invalid", "{} {} has an incorrect checksum or length", column_name, quote_field(field));
+  return make_error("address_invalid", "{} {} is neither an address such as {} nor a wallet id", column_name,
+                    quote_field(field), format_address(42));
+}
+
+Result<PayoutFile> read_payout_file(const PayoutFileOptions& options, RowErrors& errors) {
+  return plan_layout(options.profile).and_then([&](const PayoutLayout& layout) {
+    return PayoutFileReader(options, layout, errors).read_file();
+  });
 }
 
 }  // namespace proofledger

@@ -2,58 +2,98 @@
 
 #include "csv/spreadsheet_row.hpp"
 #include "files/output_file.hpp"
+#include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
+#include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
 
-std::string format_results(const RowChunk& rows, const Currency& currency) {
+std::string format_results(const RowChunk& rows, const PayoutFileOptions& options) {
+  const std::string sender = format_address(options.sender);
   std::string text;
   for (const PayoutRow& row : rows) {
     const PayoutRowResult& result = row.result;
-    append_spreadsheet_row(text, {std::to_string(row.line_number), std::to_string(row.transfer.recipient),
-                                  format_amount(row.transfer.amount, currency.decimal_count), row.reference_text,
-                                  get_result_name(result), result.height == 0 ? "" : std::to_string(result.height),
-                                  result.status == RowStatus::unpaid ? "" : std::to_string(result.nonce)});
+    const std::string recipient =
+        options.profile.allows_plain_ids ? std::to_string(row.recipient) : format_address(row.recipient);
+    append_spreadsheet_row(
+        text, {std::to_string(row.line_number), row.key, recipient,
+               format_amount(row.amount, options.currency.decimal_count), get_currency_code(options.currency),
+               row.reference_text, get_result_name(result), result.height == 0 ? "" : std::to_string(result.height),
+               std::to_string(result.attempt), sender});
   }
   return text;
+}
+
+Status add_result(const CsvRow& row, const PayoutFile& file, EarlierResults& results) {
+  const Result<AccountId> sender = parse_account_field("sender", row.fields[1]);
+  PROOFLEDGER_RETURN_IF_ERROR(sender);
+  // Each wallet has its own ids, so another one would pay the rows again.
+  if (*sender != file.options.sender)
+    return make_error("results_invalid", "the sender is wallet {}, but --from is {}", *sender, file.options.sender);
+  const Result<uint64_t> attempt = parse_csv_integer("attempt", row.fields[2], UINT16_MAX);
+  PROOFLEDGER_RETURN_IF_ERROR(attempt);
+  std::string key = unescape_field(row.fields[0]);
+  const Result<PaymentId> id = derive_payment_id(file.options.chain_id, *sender, key);
+  PROOFLEDGER_RETURN_IF_ERROR(id);
+  if (const std::optional<uint32_t> row_index = file.index.find_row(*id)) {
+    results.attempts[*row_index] = static_cast<uint16_t>(*attempt);
+  } else {
+    results.removed_rows.push_back({row.line_number, std::move(key), *id});
+  }
+  return {};
 }
 
 }  // namespace
 
 std::string_view get_result_name(const PayoutRowResult& result) {
-  constexpr std::array status_names{"unpaid", "unknown", "", "conflict", "cancelled"};
+  constexpr std::array status_names{"unpaid", "unknown", "", "conflict"};
   if (result.status == RowStatus::finalized) return get_outcome_name(result.outcome);
   return status_names.at(static_cast<size_t>(result.status));
 }
 
-PayoutTotals compute_totals(const RowStore& rows, Height initial_height) {
+PayoutTotals compute_totals(const RowStore& rows) {
   PayoutTotals totals;
   rows.visit_rows([&](const PayoutRow& row) {
     ++totals.row_counts[get_result_name(row.result)];
-    totals.has_non_ascii_reference |= std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
     if (!row.result.is_paid()) return;
     ++totals.paid_row_count;
-    totals.paid_amount += row.transfer.amount;
-    if (row.result.height <= initial_height) ++totals.previously_paid_row_count;
+    totals.paid_amount += row.amount;
   });
   return totals;
 }
 
-Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file, const PayoutTotals& totals,
-                            const Currency& currency) {
+Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file) {
   return write_output_file(path, [&](std::ostream& output) {
     // Some CSV libraries take the mark for a part of the first name, so it is written only where Excel needs it.
-    if (totals.has_non_ascii_reference) output << utf8_byte_order_mark;
-    output << "line,recipient,amount,reference,outcome,height,nonce\n";
+    if (file.has_non_ascii_reference) output << utf8_byte_order_mark;
+    output << "line,id,recipient,amount,currency,reference,outcome,height,attempt,sender\n";
     OrderedPipeline<std::string> pipeline([&](const std::string& text) { output << text; });
     for (size_t index = 0; index < file.rows.get_chunk_count(); ++index) {
-      pipeline.start_task([&, index] { return format_results(file.rows.read_chunk(index), currency); });
+      pipeline.start_task([&, index] { return format_results(file.rows.read_chunk(index), file.options); });
     }
     pipeline.finish_tasks();
     return Status();
   });
+}
+
+Result<EarlierResults> read_payout_results(const std::filesystem::path& path, const PayoutFile& file) {
+  EarlierResults results{.attempts = std::vector<std::optional<uint16_t>>(file.index.get_row_count())};
+  if (!is_replaceable_file(path) || !std::filesystem::exists(path) || std::filesystem::is_empty(path)) return results;
+  const CsvFormat format{.required = {"id", "sender", "attempt", "outcome"},
+                         .ignores_all_other_columns = true,
+                         .controlled_key_index = 0};
+  RowErrors errors(path, /*stored_count_max=*/1);
+  const Status status =
+      read_csv_file(format, errors, [&](const CsvRow& row) { return add_result(row, file, results); }).and_then([&] {
+        return errors.get_status();
+      });
+  if (status) return results;
+  return make_error("results_invalid",
+                    "--results names a file that is no result of this wallet's payouts with ids. If a version before "
+                    "0.3.0 wrote it, import that payout first; otherwise name a new file. {}",
+                    status.error().message);
 }
 
 }  // namespace proofledger

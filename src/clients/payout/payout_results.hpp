@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
+// The results file reports each row's outcome. It also lists the ids that a run may have sent, so that a later run
+// notices an id that an edit has added to the paid ones or removed from the open ones. No payment depends on it.
 
-#include "ledger/account.hpp"
 #include "payout/payout_file.hpp"
 
 namespace proofledger {
@@ -10,21 +10,35 @@ namespace proofledger {
 struct PayoutTotals {
   uint32_t paid_row_count = 0;
   Amount paid_amount = 0;
-  /// The paid rows that were final before the run.
-  uint32_t previously_paid_row_count = 0;
   /// By get_result_name().
   std::map<std::string_view, uint32_t> row_counts;
-  bool has_non_ascii_reference = false;
 };
 
 /// Returns the name of the outcome of a final row, and otherwise that of its status.
 std::string_view get_result_name(const PayoutRowResult& result);
 
-/// `initial_height` is the final height before the run.
-PayoutTotals compute_totals(const RowStore& rows, Height initial_height);
+PayoutTotals compute_totals(const RowStore& rows);
 
 /// Writes one CSV row for each row of `file`, or fails with "file_unwritable".
-Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file, const PayoutTotals& totals,
-                            const Currency& currency);
+Status write_payout_results(const std::filesystem::path& path, const PayoutFile& file);
+
+struct RemovedRow {
+  /// In the results file.
+  uint64_t line_number = 0;
+  std::string key;
+  PaymentId id;
+};
+
+/// What an earlier run recorded.
+struct EarlierResults {
+  /// For each row of the payout file; unset if the results lack its id.
+  std::vector<std::optional<uint16_t>> attempts;
+  /// The results whose ids the payout file lacks.
+  std::vector<RemovedRow> removed_rows;
+};
+
+/// A missing or empty file, a pipe and a device have no results. Any other content than the results of the same sender
+/// fails with "results_invalid".
+Result<EarlierResults> read_payout_results(const std::filesystem::path& path, const PayoutFile& file);
 
 }  // namespace proofledger

@@ -29,20 +29,19 @@ Status fetch_currencies(Client& client, std::span<const AccountId> account_ids, 
 
 }  // namespace
 
-Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender) {
+Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, const FinalAccount& sender, RowErrors& errors) {
   if (sender.has_genesis_registry && client.get_chain().genesis.currencies.size() == 1) return true;
   const Currency& currency = sender.currency;
-  RowErrors errors(file.path);
   for (size_t chunk_index = 0; chunk_index < file.rows.get_chunk_count(); ++chunk_index) {
     const RowChunk rows = file.rows.read_chunk(chunk_index);
     std::set<AccountId> recipients;
-    for (const PayoutRow& row : rows) recipients.insert(row.transfer.recipient);
+    for (const PayoutRow& row : rows) recipients.insert(row.recipient);
     CurrencyByAccount currencies;
     const Status status = fetch_currencies(client, std::vector(recipients.begin(), recipients.end()), currencies);
-    if (!status && status.error().code == "forbidden") return errors.get_status().map([] { return false; });
+    if (!status && status.error().code == "forbidden") return false;
     PROOFLEDGER_RETURN_IF_ERROR(status);
     for (const PayoutRow& row : rows) {
-      const auto entry = currencies.find(row.transfer.recipient);
+      const auto entry = currencies.find(row.recipient);
       if (entry == currencies.end() || entry->second == currency.code) continue;
       errors.add_error(row.line_number,
                        {"currency_mismatch",
@@ -50,7 +49,7 @@ Result<bool> check_recipient_currencies(Client& client, const PayoutFile& file, 
                                     quote_field(get_currency_code({entry->second})), get_currency_code(currency))});
     }
   }
-  return errors.get_status().map([] { return true; });
+  return true;
 }
 
 }  // namespace proofledger

@@ -1,12 +1,9 @@
-#include "payout/row_sender.hpp"
-
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <condition_variable>
+#include <algorithm>
 #include <deque>
-#include <mutex>
+#include <future>
 
-#include "base/parallel.hpp"
+#include "payout/payout.hpp"
+#include "payout/row_payment.hpp"
 
 namespace proofledger {
 namespace {
@@ -16,183 +13,88 @@ using Clock = std::chrono::steady_clock;
 /// The window is the number of chunks that finished in the last window_duration, within these bounds. A slow cluster
 /// therefore gets no more rows than it can finalize before they time out.
 constexpr size_t window_chunk_count_min = 4;
-constexpr size_t window_chunk_count_max = 64;
+constexpr size_t window_chunk_count_max = 32;
 constexpr Duration window_duration = 2s;
-constexpr size_t signing_task_row_count = 512;
-constexpr unsigned signer_thread_count_max = 8;
-constexpr Duration progress_interval = 100ms;
 
-struct PendingChunk {
-  RowChunk rows;
-  size_t unanswered_count = 0;
-};
-
-struct SignedRows {
-  std::shared_ptr<PendingChunk> chunk;
-  std::vector<Submission> submissions;
-};
-
-/// What the client's thread updates. It outlives the sender, which an exception may destroy early.
-struct SharedState {
-  std::mutex mutex;
-  std::condition_variable chunk_finished;
-  uint64_t finished_row_count = 0;
+struct ChunkOutcome {
+  uint32_t finished_row_count = 0;
   std::optional<Error> error;
-
-  void record_results(PendingChunk& chunk, std::span<const SubmissionResult> results) {
-    const std::scoped_lock lock(mutex);
-    for (const SubmissionResult& result : results) {
-      PayoutRowResult& row = chunk.rows[result.tag].result;
-      if (!result.proof) {
-        if (!error) error = describe_missing_receipt(result);
-        continue;
-      }
-      const bool is_cancelled = std::holds_alternative<CancelNonces>(result.transaction.operation);
-      const RowStatus conflict_status = is_cancelled ? RowStatus::cancelled : RowStatus::conflict;
-      row.status = result.status == SubmissionStatus::finalized ? RowStatus::finalized : conflict_status;
-      row.outcome = result.get_record().outcome;
-      row.height = result.get_height();
-      ++finished_row_count;
-    }
-    finish_rows(chunk, results.size());
-  }
-
-  void record_error(PendingChunk& chunk, size_t row_count, const Error& cause) {
-    const std::scoped_lock lock(mutex);
-    if (!error) error = cause;
-    finish_rows(chunk, row_count);
-  }
-
-  void finish_rows(PendingChunk& chunk, size_t row_count) {
-    chunk.unanswered_count -= row_count;
-    if (chunk.unanswered_count == 0) chunk_finished.notify_one();
-  }
 };
 
-class RowSender {
- public:
-  RowSender(Wallet& wallet, RowStore& rows, Nonce first_nonce)
-      : wallet_(wallet), rows_(rows), next_nonce_(first_nonce) {}
-
-  Result<bool> send_rows(const EntryWaiter& wait_for_entry, const RowProgressHandler& on_progress) {
-    Result<bool> has_entry = fill_window().and_then(wait_for_entry);
-    if (!has_entry || !*has_entry) return has_entry;
-    release_held_rows();
-    return collect_results(on_progress).map([] { return true; });
+/// Runs on any thread.
+ChunkOutcome send_chunk(const Payer& payer, PayoutFile& file, size_t chunk_index) {
+  std::vector<KeyedPayment> payments;
+  for (const PayoutRow& row : file.rows.read_chunk(chunk_index)) {
+    if (row.result.status != RowStatus::unknown) continue;
+    KeyedPayment& payment = payments.emplace_back(make_row_payment(row, file.options.currency.code));
+    // Naming the predecessor keeps concurrent retries from making one attempt each.
+    if (row.result.attempt != 0) payment.replaced_attempt = row.result.attempt - 1;
   }
+  if (payments.empty()) return {};
+  const std::vector<PaymentResult> results = payer.send_payments(payments);
 
- private:
-  Status collect_results(const RowProgressHandler& on_progress) {
-    Status status;
-    while (true) {
-      if (status) status = fill_window();
-      if (pending_chunks_.empty()) break;
-      std::unique_lock lock(state_->mutex);
-      const bool is_finished = state_->chunk_finished.wait_for(
-          lock, progress_interval, [&] { return pending_chunks_.front()->unanswered_count == 0; });
-      if (status && state_->error) status = tl::unexpected(*state_->error);
-      const uint64_t finished_row_count = state_->finished_row_count;
-      lock.unlock();
-      if (is_finished) store_oldest_chunk();
-      on_progress(finished_row_count);
-    }
-    // An earlier run may have paid the rows that this one has not reached.
-    for (; next_chunk_index_ < rows_.get_chunk_count(); ++next_chunk_index_) {
-      rows_.write_chunk(next_chunk_index_, assign_row_nonces(rows_.read_chunk(next_chunk_index_), next_nonce_));
-    }
-    return status;
-  }
-
-  Status fill_window() {
-    const Clock::time_point now = Clock::now();
-    while (!finish_times_.empty() && finish_times_.front() < now - window_duration) finish_times_.pop_front();
-    const size_t window_size = std::clamp(finish_times_.size(), window_chunk_count_min, window_chunk_count_max);
-    while (pending_chunks_.size() < window_size && next_chunk_index_ < rows_.get_chunk_count()) {
-      const Result<Height> expiry_height = wallet_.choose_expiry_height();
-      PROOFLEDGER_RETURN_IF_ERROR(expiry_height);
-      start_chunk(assign_row_nonces(rows_.read_chunk(next_chunk_index_++), next_nonce_), *expiry_height);
-    }
-    return {};
-  }
-
-  void start_chunk(RowChunk rows, Height expiry_height) {
-    const auto chunk = std::make_shared<PendingChunk>(PendingChunk{std::move(rows)});
-    std::vector<std::vector<size_t>> tasks;
-    for (size_t index = 0; index < chunk->rows.size(); ++index) {
-      if (chunk->rows[index].result.status != RowStatus::unknown) continue;
-      if (chunk->unanswered_count++ % signing_task_row_count == 0) tasks.emplace_back();
-      tasks.back().push_back(index);
-    }
-    {
-      const std::scoped_lock lock(state_->mutex);
-      state_->finished_row_count += chunk->rows.size() - chunk->unanswered_count;
-    }
-    pending_chunks_.push_back(chunk);
-    for (std::vector<size_t>& indexes : tasks) {
-      boost::asio::post(signers_, [this, chunk, indexes = std::move(indexes), expiry_height] {
-        sign_rows(chunk, indexes, expiry_height);
-      });
+  ChunkOutcome outcome;
+  RowChunk rows = file.rows.read_chunk(chunk_index);
+  auto next_result = results.begin();
+  for (PayoutRow& row : rows) {
+    if (row.result.status != RowStatus::unknown) continue;
+    if (const PaymentResult& result = *next_result++; result.status != PaymentState::unknown) {
+      row.result = make_row_result(result);
+      ++outcome.finished_row_count;
+    } else if (!outcome.error) {
+      outcome.error = {result.error->code, fmt::format("id {:?}: {}", row.key, result.error->message)};
     }
   }
+  file.rows.write_chunk(chunk_index, rows);
+  return outcome;
+}
 
-  /// Runs on a signer thread.
-  void sign_rows(const std::shared_ptr<PendingChunk>& chunk, std::span<const size_t> indexes, Height expiry_height) {
-    std::vector<Transaction> transactions(indexes.size());
-    std::ranges::transform(indexes, transactions.begin(), [&](size_t index) {
-      const PayoutRow& row = chunk->rows[index];
-      return Transaction{.nonce = row.result.nonce, .expiry_height = expiry_height, .operation = row.transfer};
-    });
-    wallet_.sign_batch(transactions);
-    std::vector<Submission> submissions(indexes.size());
-    for (size_t offset = 0; offset < indexes.size(); ++offset)
-      submissions[offset] = {transactions[offset], indexes[offset]};
-    if (const std::scoped_lock lock(held_rows_mutex_); held_rows_) {
-      held_rows_->push_back({chunk, std::move(submissions)});
-      return;
-    }
-    submit_rows({chunk, std::move(submissions)});
+/// Starts no further chunk after an error.
+ChunkOutcome send_chunks(const Payer& payer, PayoutFile& file, const std::function<void(uint32_t)>& on_progress) {
+  ChunkOutcome total;
+  std::deque<std::future<ChunkOutcome>> running_chunks;
+  std::deque<Clock::time_point> finish_times;
+  for (size_t next_index = 0;;) {
+    while (!finish_times.empty() && finish_times.front() < Clock::now() - window_duration) finish_times.pop_front();
+    const size_t window_size = std::clamp(finish_times.size(), window_chunk_count_min, window_chunk_count_max);
+    while (!total.error && running_chunks.size() < window_size && next_index < file.rows.get_chunk_count())
+      running_chunks.push_back(std::async(std::launch::async, send_chunk, std::cref(payer), std::ref(file), next_index++));
+    if (running_chunks.empty()) return total;
+    const ChunkOutcome outcome = running_chunks.front().get();
+    running_chunks.pop_front();
+    if (outcome.finished_row_count != 0) finish_times.push_back(Clock::now());
+    if (!total.error) total.error = outcome.error;
+    total.finished_row_count += outcome.finished_row_count;
+    on_progress(total.finished_row_count);
   }
-
-  void release_held_rows() {
-    const std::scoped_lock lock(held_rows_mutex_);
-    for (const SignedRows& rows : held_rows_.value()) submit_rows(rows);
-    held_rows_.reset();
-  }
-
-  void submit_rows(const SignedRows& rows) {
-    const Status status = wallet_.get_client().submit(
-        rows.submissions,
-        [state = state_, chunk = rows.chunk](auto results) { state->record_results(*chunk, results); });
-    if (!status) state_->record_error(*rows.chunk, rows.submissions.size(), status.error());
-  }
-
-  void store_oldest_chunk() {
-    const RowChunk& rows = pending_chunks_.front()->rows;
-    for (const PayoutRow& row : rows) wallet_.observe_final_height(row.result.height);
-    rows_.write_chunk(next_chunk_index_ - pending_chunks_.size(), rows);
-    pending_chunks_.pop_front();
-    finish_times_.push_back(Clock::now());
-  }
-
-  Wallet& wallet_;
-  RowStore& rows_;
-  Nonce next_nonce_;
-  size_t next_chunk_index_ = 0;
-  std::mutex held_rows_mutex_;
-  /// Signed before the entry is final. Unset afterwards.
-  std::optional<std::vector<SignedRows>> held_rows_{std::in_place};
-  std::deque<std::shared_ptr<PendingChunk>> pending_chunks_;
-  std::deque<Clock::time_point> finish_times_;
-  const std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
-  /// Last, so that its threads end before the other members are destroyed.
-  boost::asio::thread_pool signers_{std::min(get_core_count(), signer_thread_count_max)};
-};
+}
 
 }  // namespace
 
-Result<bool> send_rows(Wallet& wallet, RowStore& rows, Nonce first_nonce, const EntryWaiter& wait_for_entry,
-                       const RowProgressHandler& on_progress) {
-  return RowSender(wallet, rows, first_nonce).send_rows(wait_for_entry, on_progress);
+Status send_rows(const Payer& payer, PayoutFile& file, const std::function<void(uint32_t)>& on_progress) {
+  for (uint32_t finished_count = 0;;) {
+    const ChunkOutcome pass = send_chunks(payer, file, [&](uint32_t count) { on_progress(finished_count + count); });
+    if (!pass.error) return {};
+    if (pass.error->code != "timeout" || pass.finished_row_count == 0) return tl::unexpected(*pass.error);
+    finished_count += pass.finished_row_count;
+  }
+}
+
+Status cancel_removed_rows(const Payer& payer, const PayoutPlan& plan) {
+  for (std::span keys = plan.removed_keys; !keys.empty();) {
+    std::vector<KeyedPayment> cancellations;
+    for (const auto& [id, key] : keys.first(std::min(keys.size(), RowStore::chunk_row_count)))
+      cancellations.push_back({.id = id, .operation = CancelId{}});
+    for (const PaymentResult& result : payer.send_payments(cancellations)) {
+      if (result.error) return tl::unexpected(*result.error);
+      if (result.status != PaymentState::cancelled) {
+        return make_error("row_missing", "id {:?} was paid before its cancellation, so nothing else was; restore its row",
+                          keys.front().second);
+      }
+      keys = keys.subspan(1);
+    }
+  }
+  return {};
 }
 
 }  // namespace proofledger

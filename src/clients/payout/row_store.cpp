@@ -46,4 +46,15 @@ void RowStore::visit_rows(const std::function<void(const PayoutRow&)>& visit) co
   pipeline.finish_tasks();
 }
 
+void RowStore::update_rows(const std::function<void(PayoutRow&)>& update) {
+  size_t written_count = 0;
+  OrderedPipeline<RowChunk> pipeline([&](RowChunk rows) {
+    std::ranges::for_each(rows, update);
+    write_chunk(written_count++, rows);
+  });
+  for (size_t index = 0; index < get_chunk_count(); ++index)
+    pipeline.start_task([this, index] { return read_chunk(index); });
+  pipeline.finish_tasks();
+}
+
 }  // namespace proofledger

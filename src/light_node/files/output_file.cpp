@@ -93,6 +93,10 @@ Status check_output_access(const fs::path& path) {
   return ::access(target.parent_path().c_str(), W_OK) == 0 ? Status() : make_write_error(target.parent_path());
 }
 
+bool is_replaceable_file(const fs::path& path) {
+  return find_standard_stream(path) == nullptr && !is_inherited_descriptor(path) && !fs::is_other(read_status(path));
+}
+
 Status write_output_file(const fs::path& path, const ContentWriter& write_content) {
   if (std::streambuf* buffer = find_standard_stream(path))
     return write_stream(std::ostream(buffer), path, write_content);

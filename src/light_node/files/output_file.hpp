@@ -16,6 +16,9 @@ using ContentWriter = std::function<Status(std::ostream&)>;
 /// Fails unless write_output_file() may write `path`. Leaves the file system unchanged.
 Status check_output_access(const std::filesystem::path& path);
 
+/// Returns false for a device, a pipe or an inherited descriptor, to which a second write_output_file() would append.
+bool is_replaceable_file(const std::filesystem::path& path);
+
 /// Atomically replaces the file that `path` leads to, and keeps its mode. A device, a pipe or an empty file is
 /// written directly. The file of a standard stream or of another inherited descriptor is appended to.
 Status write_output_file(const std::filesystem::path& path, const ContentWriter& write_content);

@@ -30,7 +30,7 @@ Status parse_action(std::string_view text, size_t row_index, TraceRow& row) {
   return {};
 }
 
-Status parse_transfer(std::span<const std::string> fields, uint32_t wallet_count, TraceRow& row) {
+Status parse_transfer(std::span<const std::string_view> fields, uint32_t wallet_count, TraceRow& row) {
   const Result<uint64_t> sender = parse_csv_integer("sender", fields[1], UINT32_MAX);
   PROOFLEDGER_RETURN_IF_ERROR(sender);
   const Result<uint64_t> recipient = parse_csv_integer("recipient", fields[2], UINT32_MAX);
@@ -60,7 +60,7 @@ Status check_target(const TraceRow& row, const TraceRow& target) {
   return {};
 }
 
-Result<TraceRow> parse_row(std::span<const std::string> fields, std::span<const TraceRow> earlier_rows,
+Result<TraceRow> parse_row(std::span<const std::string_view> fields, std::span<const TraceRow> earlier_rows,
                            uint32_t wallet_count) {
   const Result<uint64_t> offset = parse_csv_integer("offset_us", fields[0], offset_max.count());
   PROOFLEDGER_RETURN_IF_ERROR(offset);
@@ -85,9 +85,12 @@ const char* get_trace_action_name(TraceAction action) {
 
 Result<std::vector<TraceRow>> read_trace_file(const std::filesystem::path& path, uint32_t wallet_count) {
   std::vector<TraceRow> rows;
-  const CsvColumns columns{.required = {"offset_us", "sender", "recipient", "amount", "action"}};
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, columns, [&](const CsvRow& csv_row) {
-    return parse_row(csv_row.fields, rows, wallet_count).map([&](const TraceRow& row) { rows.push_back(row); });
+  const CsvFormat format{.required = {"offset_us", "sender", "recipient", "amount", "action"}, .ignores_all_other_columns = true};
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, [&](const CsvRow& csv_row) {
+    const Result<TraceRow> row = parse_row(csv_row.fields, rows, wallet_count);
+    // An invalid row keeps its index, which later rows name.
+    rows.push_back(row.value_or(TraceRow{.transaction_row = static_cast<uint32_t>(rows.size())}));
+    return row.map([](const TraceRow&) {});
   }));
   return rows;
 }

@@ -1,3 +1,4 @@
+#include "cli/invalid_rows.hpp"
 #include "cli/operation_command.hpp"
 #include "payout/legs_file.hpp"
 #include "payout/spreadsheet_amount.hpp"
@@ -31,13 +32,14 @@ Result<CommandOutput> run_atomic_transfer(const OperationOptions& options, const
   const Result<ClientReference> reference = parse_reference_option(options);
   PROOFLEDGER_RETURN_IF_ERROR(reference);
   if (!options.receipt_file.empty()) PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.receipt_file, {legs_file}));
-  const Result<LegsFile> file = read_legs_file(legs_file);
-  PROOFLEDGER_RETURN_IF_ERROR(file);
+  RowErrors errors(legs_file);
+  const Result<LegsFile> file = read_legs_file(errors);
+  if (!file) return report_invalid_rows({}, file.error(), errors);
   const Result<WalletConnection> connection = connect_wallets(options.wallet);
   PROOFLEDGER_RETURN_IF_ERROR(connection);
   const Result<std::vector<Leg>> legs =
-      convert_legs(legs_file, *file, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
-  PROOFLEDGER_RETURN_IF_ERROR(legs);
+      convert_legs(errors, *file, decimal_separator, std::bind_front(find_leg_currency, std::cref(*connection)));
+  if (!legs) return report_invalid_rows({}, legs.error(), errors);
   const AtomicTransfer transfer{*legs, *reference};
   if (sender) return run_operation(options, *connection, *sender, transfer);
   return run_operation(options, *connection, choose_default_sender(transfer, options.nonce), transfer, "--from");

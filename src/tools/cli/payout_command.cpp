@@ -1,230 +1,280 @@
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
+#include "cli/invalid_rows.hpp"
 #include "cli/progress_bar.hpp"
-#include "cli/wallet_session.hpp"
-#include "csv/csv_reader.hpp"
+#include "files/output_file.hpp"
+#include "ledger/amount.hpp"
 #include "payout/payout.hpp"
 #include "payout/payout_results.hpp"
 #include "payout/recipient_check.hpp"
+#include "payout/row_numbering.hpp"
 #include "payout/spreadsheet_amount.hpp"
 
 namespace proofledger {
 namespace {
 
 constexpr unsigned network_thread_count = 2;
-/// Fetching fewer receipts takes about a second at most.
-constexpr uint64_t announced_fetch_count_min = 100'000;
+
+struct InputOptions {
+  std::filesystem::path file;
+  std::filesystem::path profile_file;
+  PayoutProfile profile;
+
+  Result<PayoutProfile> load_profile() const {
+    return profile_file.empty() ? profile : load_payout_profile(profile_file, profile);
+  }
+};
 
 struct PayoutCommandOptions {
   WalletOptions wallet;
-  std::filesystem::path file;
-  std::filesystem::path results_file;
-  std::string decimal_separator;
-  std::vector<std::string> column_assignments;
-  std::vector<std::string> ignored_columns;
-  std::vector<std::string> ignored_words;
-  std::vector<uint64_t> payment_lines;
-  bool has_integer_amounts = false;
+  InputOptions input;
+  std::string currency;
+  uint32_t row_count = 0;
+  std::string total;
   PayoutOptions payout;
 };
 
-std::filesystem::path choose_cache_directory(const PayoutCommandOptions& options) {
-  if (!options.payout.cache_directory.empty()) return options.payout.cache_directory;
-  const std::filesystem::path& cluster_directory = options.wallet.connection.cluster_directory;
-  if (!cluster_directory.empty()) return cluster_directory / "payout-cache";
-  const char* home_directory = ::secure_getenv("HOME");
-  return home_directory == nullptr ? "" : std::filesystem::path(home_directory) / ".cache/proofledger/payouts";
+/// CLI11 would also require them of the subcommand add-ids.
+Status check_required_options(const CLI::App& command) {
+  std::vector<std::string> names{"file", "--from", "--currency", "--count", "--total", "--results"};
+  if (command.count("--dry-run") != 0) names.pop_back();
+  std::erase_if(names, [&](const std::string& name) { return command.count(name) != 0; });
+  if (names.empty()) return {};
+  return make_error(usage_error_code,
+                    "missing {}. Since version 0.3.0, a payout needs an id in each row and the control values of the "
+                    "system that computed it; see --help",
+                    fmt::join(names, ", "));
 }
 
-/// Returns the file with its control totals in `summary`.
-Result<PayoutFile> load_file(const PayoutCommandOptions& options, const WalletSession& session,
-                             boost::json::object& summary) {
-  Result<ColumnMapping> columns = parse_column_mapping(options.column_assignments);
-  if (!columns) return make_error(usage_error_code, "--column: {}", columns.error().message);
-  columns->ignored = options.ignored_columns;
-  columns->ignored_words = options.ignored_words;
-  columns->payment_lines = options.payment_lines;
-  columns->sender_id = session.wallet.get_id();
-  columns->has_integer_amounts = options.has_integer_amounts;
-  PayoutFileOptions file_options{
-      .currency = session.state.currency, .account_count = session.state.account_count, .columns = *columns};
-  if (!options.decimal_separator.empty())
-    file_options.decimal_separator = options.decimal_separator == "point" ? '.' : ',';
-  Result<PayoutFile> file = read_payout_file(options.file, file_options);
+Status check_mode(const WalletSession& session) {
+  if (session.state.account.mode == AccountMode::ids) return {};
+  return make_error("import_required",
+                    "wallet {0} may have payouts of a version before 0.3.0, which have no ids, so nothing was paid. "
+                    "Import them once with `proofledger wallet import --wallet {0}`; if none of its earlier payments "
+                    "can be requested again, `proofledger wallet enable-ids --wallet {0}` suffices",
+                    session.wallet.get_id());
+}
+
+Result<PayoutFile> load_file(const PayoutCommandOptions& options, const PayoutProfile& profile,
+                             const WalletSession& session, RowErrors& errors) {
+  const Currency& currency = session.state.currency;
+  if (!boost::iequals(options.currency, get_currency_code(currency))) {
+    return make_error("currency_mismatch", "--currency is {}, but wallet {} has {}", quote_field(options.currency),
+                      session.wallet.get_id(), get_currency_code(currency));
+  }
+  const Result<Amount> total_amount = parse_amount(options.total, currency.decimal_count);
+  if (!total_amount) return make_error(usage_error_code, "--total: {}", total_amount.error().message);
+  Result<PayoutFile> file = read_payout_file({.profile = profile,
+                                              .currency = currency,
+                                              .row_count = options.row_count,
+                                              .total_amount = *total_amount,
+                                              .chain_id = session.client->get_chain().chain_id,
+                                              .sender = session.wallet.get_id(),
+                                              .account_count = session.state.account_count},
+                                             errors);
   PROOFLEDGER_RETURN_IF_ERROR(file);
-  const Result<bool> is_checked = check_recipient_currencies(*session.client, *file, session.state);
+  const Result<bool> is_checked = check_recipient_currencies(*session.client, *file, session.state, errors);
   PROOFLEDGER_RETURN_IF_ERROR(is_checked);
+  PROOFLEDGER_RETURN_IF_ERROR(errors.get_status());
   if (!*is_checked)
     print_progress("the token may not read the recipients, so a row for another currency fails only when it is sent");
-  summary = {{"row_count", file->row_count},
-             {"total_amount", session.format_amount(file->total_amount)},
-             {"currency", get_currency_code(session.state.currency)}};
-  if (!file->extra_columns.names.empty()) {
-    boost::json::array& names = summary["ignored_columns"].emplace_array();
-    for (const std::string& name : file->extra_columns.names) names.emplace_back(escape_field(name));
-  }
   return file;
 }
 
-Status check_funds(const WalletSession& session, Amount unpaid_amount, boost::json::object& summary) {
-  const Amount balance = session.state.account.balance;
-  summary["balance"] = session.format_amount(balance);
-  summary["has_sufficient_funds"] = unpaid_amount <= balance;
-  return check_payout_funds(session.wallet.get_id(), session.state, unpaid_amount);
+/// The balance precedes the look-ups, so it includes whatever a concurrent run has paid of `due_amount` since.
+Status check_funds(const WalletSession& session, Amount due_amount) {
+  const Account& account = session.state.account;
+  if (due_amount != 0 && account.is_frozen)
+    return make_error("sender_frozen", "wallet {} is frozen", session.wallet.get_id());
+  if (due_amount <= account.balance) return {};
+  return make_error("insufficient_funds", "wallet {} has {} {}, but the unpaid rows need {}", session.wallet.get_id(),
+                    session.format_amount(account.balance), get_currency_code(session.state.currency),
+                    session.format_amount(due_amount));
 }
 
 Status check_failures(const PayoutFile& file, const PayoutTotals& totals) {
-  if (totals.paid_row_count == file.row_count) return {};
+  const uint32_t row_count = file.options.row_count;
+  if (totals.paid_row_count == row_count) return {};
+  if (const auto conflicts = totals.row_counts.find("conflict"); conflicts != totals.row_counts.end()) {
+    return make_error("idempotency_conflict", "{} of {} ids were used for other payments during the run; --results lists them",
+                      conflicts->second, row_count);
+  }
   return make_error("rows_failed",
-                    "{} of {} rows were not paid; --results lists them, and --retry-failed pays only those",
-                    file.row_count - totals.paid_row_count, file.row_count);
+                    "{} of {} rows were not paid; --results lists them. --retry-failed pays the failed ones, and "
+                    "--correct-failed edited ones; a cancelled id is never paid",
+                    row_count - totals.paid_row_count, row_count);
 }
 
-CommandOutput report_payout(const PayoutCommandOptions& options, const WalletSession& session, const PayoutFile& file,
-                            boost::json::object summary, Status status) {
-  const PayoutTotals totals = compute_totals(file.rows, session.state.height);
-  const Amount unpaid_amount = file.total_amount - totals.paid_amount;
-  summary["is_already_paid"] = totals.previously_paid_row_count == file.row_count;
-  summary["previously_paid_row_count"] = totals.previously_paid_row_count;
+/// Leaves each row's result in `file`.
+Status pay_rows(const WalletSession& session, const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
+  ProgressBar progress_bar(file.options.row_count);
+  Status status = send_rows(payer, file, [&](uint32_t finished_count) {
+    progress_bar.show_count(file.options.row_count - plan.due_row_count + finished_count);
+  });
+  if (const Status chain_status = session.client->check_chain(); !chain_status) {
+    // A restore of the cluster may have lost the block of any receipt.
+    file.rows.update_rows([](PayoutRow& row) { row.result = {RowStatus::unknown, {}, row.result.attempt}; });
+    status = chain_status;
+  }
+  if (!status) status.error().message += "; repeat the command to continue, which pays no row twice";
+  return status;
+}
+
+PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, const PayoutPlan& plan,
+                        boost::json::object& summary) {
+  PayoutTotals totals = compute_totals(file.rows);
+  const uint32_t previously_paid_count = std::min(plan.previously_paid_row_count, totals.paid_row_count);
+  summary["is_already_paid"] = previously_paid_count == file.options.row_count;
+  summary["previously_paid_row_count"] = previously_paid_count;
   summary["paid_row_count"] = totals.paid_row_count;
   summary["paid_amount"] = session.format_amount(totals.paid_amount);
-  summary["remaining_amount"] = session.format_amount(unpaid_amount);
+  summary["remaining_amount"] = session.format_amount(file.options.total_amount - totals.paid_amount);
   boost::json::object& outcomes = summary["outcomes"].emplace_object();
   for (const auto& [name, row_count] : totals.row_counts) outcomes[name] = row_count;
+  if (previously_paid_count == file.options.row_count)
+    print_progress("every id of this file was already paid, and nothing was paid now; another period needs other ids");
+  return totals;
+}
 
-  if (!status) {
-    status.error().message += "; repeat the command to continue, which pays no row twice";
-  } else {
-    status = options.payout.is_dry_run ? check_funds(session, unpaid_amount, summary) : check_failures(file, totals);
+Status run_payout(const PayoutOptions& options, const WalletSession& session, const Payer& payer, PayoutFile& file,
+                  RowErrors& errors, boost::json::object& summary) {
+  const Result<PayoutPlan> plan = plan_payout(std::bind_front(&Payer::look_up_payments, &payer), file, options, errors);
+  PROOFLEDGER_RETURN_IF_ERROR(plan);
+  if (options.is_dry_run) {
+    add_totals(session, file, *plan, summary);
+    summary["balance"] = session.format_amount(session.state.account.balance);
+    summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.balance;
+    return check_funds(session, plan->due_amount);
   }
-  if (!options.results_file.empty()) {
-    if (const Status written = write_payout_results(options.results_file, file, totals, session.state.currency);
-        !written) {
-      status = make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
-                          written.error().message);
-    }
-  }
-  if (totals.previously_paid_row_count == file.row_count) {
-    print_progress(
-        "this file was already paid, and nothing was paid now; the next period needs a new --name, and --after with "
-        "that of this payout");
-  }
-  return status ? CommandOutput{.json = std::move(summary)} : make_failure(std::move(summary), status.error());
+  PROOFLEDGER_RETURN_IF_ERROR(check_funds(session, plan->due_amount));
+  PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
+  if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
+    PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
+  const Status status = pay_rows(session, payer, file, *plan);
+  const PayoutTotals totals = add_totals(session, file, *plan, summary);
+  if (const Status written = write_payout_results(options.results_file, file); !written)
+    return make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
+                      written.error().message);
+  return status.and_then([&] { return check_failures(file, totals); });
 }
 
 Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
-  if (!options.results_file.empty())
-    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(options.results_file, {options.file}));
-  Result<WalletSession> session = options.payout.is_dry_run ? open_wallet(options.wallet)
-                                                            : open_signing_wallet(options.wallet, network_thread_count);
+  const Result<PayoutProfile> profile = options.input.load_profile();
+  PROOFLEDGER_RETURN_IF_ERROR(profile);
+  const PayoutOptions& payout = options.payout;
+  if (!payout.is_dry_run || !payout.results_file.empty())
+    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
+  PayerOptions payer_options;
+  if (!payout.is_dry_run) {
+    const Result<KeySeed> key_seed = load_wallet_key(options.wallet);
+    PROOFLEDGER_RETURN_IF_ERROR(key_seed);
+    payer_options.key_seed = *key_seed;
+  }
+  const Result<WalletSession> session = open_wallet(options.wallet, payer_options.key_seed, network_thread_count);
   PROOFLEDGER_RETURN_IF_ERROR(session);
-  boost::json::object summary;
-  Result<PayoutFile> file = load_file(options, *session, summary);
-  PROOFLEDGER_RETURN_IF_ERROR(file);
+  if (!payout.is_dry_run) PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
+  PROOFLEDGER_RETURN_IF_ERROR(check_mode(*session));
 
-  PayoutOptions payout_options = options.payout;
-  payout_options.cache_directory = choose_cache_directory(options);
-  payout_options.on_history_fetch = [](uint64_t nonce_count) {
-    if (nonce_count >= announced_fetch_count_min)
-      print_progress(fmt::format("reading the receipts of {} earlier nonces, which the cache lacks", nonce_count));
-  };
-  payout_options.stall_timeout += 20 * Duration(session->client->get_chain().genesis.proof_profile.merged_child_cpu_us);
-  // The cache has only verified receipts, but its anchors may precede --checkpoint, whose client rejects their headers.
-  WalletOptions unpinned_options = options.wallet;
-  unpinned_options.connection.checkpoint.clear();
-  const Result<WalletConnection> anchor_connection =
-      options.wallet.connection.checkpoint.empty() ? WalletConnection{} : connect_wallets(unpinned_options);
-  PROOFLEDGER_RETURN_IF_ERROR(anchor_connection);
-  payout_options.anchor_client = anchor_connection->client.get();
-  std::optional<ProgressBar> progress_bar;
-  payout_options.on_progress = [&](uint64_t finished_row_count) {
-    if (!progress_bar) progress_bar.emplace(file->row_count);
-    progress_bar->show_count(finished_row_count);
-  };
-  const Status status = run_payout(session->wallet, session->state, *file, payout_options);
-  // The rows have no results yet, and the results file of an earlier run stays.
-  if (!status && !progress_bar) return make_failure(std::move(summary), status.error());
-  progress_bar.reset();
-  return report_payout(options, *session, *file, std::move(summary), status);
+  RowErrors errors(options.input.file);
+  Result<PayoutFile> file = load_file(options, *profile, *session, errors);
+  if (!file && file.error().code == usage_error_code) return tl::unexpected(file.error());
+  if (!file) return report_invalid_rows({}, file.error(), errors);
+  boost::json::object summary{{"row_count", file->options.row_count},
+                              {"total_amount", session->format_amount(file->options.total_amount)},
+                              {"currency", get_currency_code(session->state.currency)}};
+  const Payer payer(*session->client, session->wallet.get_id(), payer_options);
+  const Status status = run_payout(payout, *session, payer, *file, errors, summary);
+  return status ? CommandOutput{.json = std::move(summary)} : report_invalid_rows(std::move(summary), status.error(), errors);
 }
 
-void add_identity_options(CLI::App& command, PayoutOptions& options) {
-  const auto add_name = [&](const std::string& option, std::string& name, const std::string& description) {
-    return command.add_option(option, name, description)
-        ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; })
-        ->type_name("TEXT");
-  };
-  const auto add_nonce = [&](const std::string& option, std::optional<Nonce>& nonce, const std::string& description) {
-    return command.add_option(option, nonce, description)
-        ->transform(make_decimal_range(0, nonce_max))
-        ->transform(remove_apostrophe)
-        ->type_name("N");
-  };
-  CLI::Option* name = add_name("--name", options.name, "Identifies the payout instead of its rows");
-  CLI::Option* predecessor_name = add_name("--after", options.predecessor_name,
-                                           "The name of the previous period's payout, whose rows are due again");
-  add_nonce("--payout-nonce", options.payout_nonce, "Identifies an existing payout by the nonce of one of its rows")
-      ->excludes(name);
-  add_nonce("--after-nonce", options.predecessor_nonce, "Like --after, with the nonce of one of that payout's rows")
-      ->excludes(predecessor_name);
+struct AddIdsOptions {
+  InputOptions input;
+  std::string prefix;
+  std::filesystem::path output_file;
+};
+
+Result<CommandOutput> run_add_ids_command(const AddIdsOptions& options) {
+  // Numbering an edited file again would give paid rows new ids.
+  if (std::filesystem::exists(options.output_file))
+    return make_error("file_exists", "{} exists, and its ids may be paid; edit that copy", options.output_file.string());
+  const Result<std::string> copy = options.input.load_profile().and_then(
+      [&](const PayoutProfile& profile) { return add_row_ids(options.input.file, profile, options.prefix); });
+  PROOFLEDGER_RETURN_IF_ERROR(copy);
+  if (options.output_file.empty()) return CommandOutput{.json = {{"text", *copy}}, .text = *copy};
+  PROOFLEDGER_RETURN_IF_ERROR(create_private_file(options.output_file, *copy));
+  return CommandOutput{.json = {{"output", options.output_file.string()}}};
+}
+
+void add_input_options(CLI::App& command, InputOptions& options, const std::string& file_description) {
+  command.add_option("file", options.file, file_description)->type_name("FILE");
   command
-      .add_option("--cosigned-from-height", options.first_cosigned_height,
-                  "Accepts lost blocks below this height in the search for cosigned legs")
-      ->transform(make_decimal_range(0, UINT64_MAX))
-      ->type_name("N");
+      .add_option("--column", options.profile.column_assignments,
+                  "The header name of the id, recipient, amount, reference or currency")
+      ->allow_extra_args(false)
+      ->type_name("ROLE=NAME");
+  command.add_option("--encoding", options.profile.encoding, "Such as windows-1252, if the file is not UTF-8 or UTF-16")
+      ->type_name("NAME");
+  command.add_option("--profile", options.profile_file, "TOML with the options that describe a source's files")
+      ->type_name("FILE");
+}
+
+void add_format_options(CLI::App& command, PayoutProfile& profile) {
+  command.add_option("--ignore-column", profile.ignored_columns, "This column does not affect any payment")
+      ->allow_extra_args(false)
+      ->type_name("NAME");
+  command.add_option("--id", profile.id_template, "Builds each id from columns, as in 'salary-{Period}/{Employee}'")
+      ->type_name("TEMPLATE");
+  command.add_flag("--plain-ids", profile.allows_plain_ids, "Accept recipients without a checksum");
+  command.add_option("--decimal-separator", profile.decimal_separator, "Needed only if both match --total")
+      ->check(CLI::IsMember({"point", "comma"}));
+}
+
+void add_run_options(CLI::App& command, PayoutOptions& options) {
+  command.add_option("--results", options.results_file, "Required. Each row's outcome; keep it for a repetition")
+      ->type_name("CSV");
+  command.add_flag("--dry-run", options.is_dry_run, "Check the file, its ids and the funds; send and write nothing");
+  command.add_flag("--resume", options.resumes, "Accept paid rows that the results file lacks");
+  command.add_flag("--retry-failed", options.retries_failed_rows, "Pay the unchanged rows that failed in an earlier run");
+  command.add_flag("--correct-failed", options.corrects_failed_rows, "Pay the failed rows that were edited since");
+  command.add_flag("--cancel-missing", options.cancels_removed_rows, "Cancel the unpaid rows that were removed since");
+}
+
+void add_add_ids_command(CommandLine& command_line, CLI::App& parent) {
+  const auto options = std::make_shared<AddIdsOptions>();
+  CLI::App& command = command_line.add_command(parent, "add-ids", "Copy a file, with a new column of numbered ids",
+                                               [options] { return run_add_ids_command(*options); });
+  add_input_options(command, options->input, "CSV with the columns recipient and amount");
+  command.get_option("file")->required();
+  command.add_option("--prefix", options->prefix, "Unique to this file, such as payroll-2027-01-")
+      ->required()
+      ->type_name("TEXT");
+  command.add_option("--output", options->output_file, "A new file (default: standard output)")->type_name("CSV");
 }
 
 }  // namespace
 
 void add_payout_command(CommandLine& command_line) {
   const auto options = std::make_shared<PayoutCommandOptions>();
-  CLI::App& command =
-      command_line.add_command(command_line.get_root(), "payout", "Pay each row of a CSV file exactly once",
-                               [options] { return run_payout_command(*options); });
-  command
-      .add_option("file", options->file,
-                  "CSV with the columns recipient and amount, and optionally reference and currency")
-      ->required()
-      ->type_name("FILE");
-  add_wallet_options(command, options->wallet, "--from", "Sender's id or address");
+  CLI::App& root = command_line.get_root();
+  CLI::App& command = command_line.add_command(root, "payout", "Pay each row of a CSV file exactly once", [options, &root] {
+    return check_required_options(*root.get_subcommand("payout")).and_then([&] { return run_payout_command(*options); });
+  });
+  add_input_options(command, options->input,
+                    "Required. CSV with the columns id, recipient and amount, and optionally reference and currency");
+  add_wallet_options(command, options->wallet, "--from", "Required. Sender's id or address");
+  command.get_option("--from")->required(false);
   add_signing_options(command, options->wallet);
-  command.add_flag("--dry-run", options->payout.is_dry_run,
-                   "Check the file and the funds, print the totals, and send nothing");
-  command.add_option("--results", options->results_file, "Write each row's outcome to this file")->type_name("CSV");
-  add_identity_options(command, options->payout);
-  command.add_flag("--retry-failed", options->payout.retries_failed_rows, "Pay the rows that failed in an earlier run");
-  command.add_flag("--amend", options->payout.is_amendment,
-                   "The file is an edited version of an earlier payout's: pay only the rows that are still unpaid");
-  command.add_flag("--skip-paid", options->payout.skips_paid_rows,
-                   "Count a row as paid if a transfer that no payout counts has its recipient, amount and reference");
-  command.add_flag("--allow-repeats", options->payout.allows_repeats,
-                   "The unpaid rows that resemble earlier transfers are further payments");
-  command.add_flag("--allow-changed-rows", options->payout.allows_changed_rows,
-                   "No unpaid row of the amended file replaces a paid row that it lacks");
-  command
-      .add_option("--column", options->column_assignments,
-                  "The header name of the recipient, amount, reference or currency")
-      ->allow_extra_args(false)
-      ->type_name("ROLE=NAME");
-  command.add_option("--ignore-column", options->ignored_columns, "Read the file as if it lacked this column")
-      ->allow_extra_args(false)
-      ->type_name("NAME");
-  command
-      .add_option("--ignore-word", options->ignored_words,
-                  "This word of a title or of the header states no currency or scale")
-      ->allow_extra_args(false)
-      ->type_name("WORD");
-  command.add_option("--payment-line", options->payment_lines, "The row at this line is a payment, and no totals row")
-      ->allow_extra_args(false)
-      ->type_name("LINE");
-  command.add_flag("--integer-amounts", options->has_integer_amounts,
-                   "Read an unquoted 12,50 as the amount 12 and another field");
-  command.add_option("--decimal-separator", options->decimal_separator, "Needed for amounts such as 1,234")
-      ->check(CLI::IsMember({"point", "comma"}));
-  command
-      .add_option("--cache-directory", options->payout.cache_directory,
-                  "Caches the wallet's earlier payments (default: in the cluster directory, or in ~/.cache)")
-      ->type_name("DIR");
+  command.add_option("--currency", options->currency, "Required. The currency of all amounts")->type_name("CODE");
+  command.add_option("--count", options->row_count, "Required. The number of rows, paid ones included")
+      ->transform(make_decimal_range(1, payout_row_count_max))
+      ->type_name("N");
+  command.add_option("--total", options->total, "Required. The sum of their amounts, such as 1234567.89")
+      ->type_name("DECIMAL");
+  add_run_options(command, options->payout);
+  add_format_options(command, options->input.profile);
+  add_add_ids_command(command_line, command);
 }
 
 }  // namespace proofledger

@@ -1,5 +1,6 @@
 #include "deployment/genesis_accounts.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <future>
 #include <numeric>
 
@@ -86,6 +87,10 @@ Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path,
     PROOFLEDGER_RETURN_IF_ERROR(wallet);
     const auto balance = parse_csv_integer("balance", row.fields[1], amount_max);
     PROOFLEDGER_RETURN_IF_ERROR(balance);
+    if (const std::string_view currency = row.fields[2];
+        !currency.empty() && !currency_code.empty() && !boost::iequals(currency, currency_code)) {
+      return make_error("currency_mismatch", "currency is {}, expected {}", quote_field(currency), currency_code);
+    }
     if (*wallet >= wallet_count_max) {
       return make_error("balances_invalid", "wallet {} is not below the wallet count {}; raise --wallets", *wallet,
                         wallet_count_max);
@@ -103,8 +108,9 @@ Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path,
     supply += *balance;
     return {};
   };
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(
-      path, {.required = {"wallet", "balance"}, .amount = "balance", .currency_code = currency_code}, add_row));
+  CsvFormat format{.required = {"wallet", "balance"}, .optional = {"currency"}};
+  if (!currency_code.empty()) format.currency_codes = {currency_code};
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, add_row));
 
   const uint32_t implied_count = std::max(default_wallet_count, static_cast<uint32_t>(balances.size()));
   while (!balances.empty() && balances.back() == 0) balances.pop_back();

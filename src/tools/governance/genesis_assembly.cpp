@@ -20,7 +20,7 @@ constexpr ErrorCode error_code = "accounts_invalid";
 constexpr size_t chunk_account_count = 1 << 16;
 constexpr size_t task_account_count = 1024;
 
-Result<CurrencyCode> parse_currency(const std::string& field, const std::vector<Currency>& currencies) {
+Result<CurrencyCode> parse_currency(std::string_view field, const std::vector<Currency>& currencies) {
   for (const Currency& currency : currencies) {
     const bool is_implied = field.empty() && currencies.size() == 1;
     if (is_implied || std::ranges::equal(field, currency.code)) return currency.code;
@@ -41,7 +41,7 @@ Result<Account> parse_account(const CsvRow& row, uint64_t expected_wallet, const
   const auto currency = parse_currency(row.fields[3], currencies);
   PROOFLEDGER_RETURN_IF_ERROR(currency);
   // A lenient parser would take the balance 1,000 for the balance 1 and the flag 000.
-  const std::string& registrar = row.fields[4];
+  const std::string_view registrar = row.fields[4];
   if (!registrar.empty() && registrar != "0" && registrar != "1") {
     return make_error("csv_invalid", "registrar must be 0 or 1, got {}", quote_field(registrar));
   }
@@ -60,18 +60,20 @@ Status read_accounts(const GenesisParts& parts,
     chunk.clear();
     return chunk_status;
   };
+  uint64_t row_count = 0;
   const auto add_row = [&](const CsvRow& row) -> Status {
-    auto account = parse_account(row, first_wallet + chunk.size(), parts.currencies);
+    auto account = parse_account(row, row_count++, parts.currencies);
     PROOFLEDGER_RETURN_IF_ERROR(account);
+    // After an error, the rows are only validated.
+    if (!chunk_status || row_count != first_wallet + chunk.size() + 1) return {};
     chunk.push_back(std::move(*account));
-    return chunk.size() == chunk_account_count ? flush_chunk() : Status();
+    if (chunk.size() == chunk_account_count) std::ignore = flush_chunk();
+    return {};
   };
-  CsvColumns columns{
-      .required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}, .amount = "balance"};
-  if (parts.currencies.size() == 1)
-    columns.currency_code = fmt::to_string(fmt::join(parts.currencies.front().code, ""));
-  const auto summary = read_csv_file(parts.accounts_file, columns, add_row);
-  // The line number that the reader adds would be that of the chunk's last row.
+  CsvFormat format{.required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}};
+  for (const Currency& currency : parts.currencies)
+    format.currency_codes.emplace_back(currency.code.begin(), currency.code.end());
+  const Status summary = read_csv_file(parts.accounts_file, format, add_row);
   PROOFLEDGER_RETURN_IF_ERROR(chunk_status);
   PROOFLEDGER_RETURN_IF_ERROR(summary);
   return chunk.empty() ? Status() : flush_chunk();

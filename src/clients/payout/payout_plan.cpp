@@ -1,0 +1,180 @@
+#include "ledger/address.hpp"
+#include "ledger/amount.hpp"
+#include "payout/ordered_pipeline.hpp"
+#include "payout/payout.hpp"
+#include "payout/payout_results.hpp"
+#include "payout/row_payment.hpp"
+#include "wallet/reference.hpp"
+
+namespace proofledger {
+namespace {
+
+/// A row whose id the ledger has used for another operation, or whose attempt was aborted.
+struct ChangedRow {
+  bool is_replaceable = false;
+  std::string description;
+};
+
+struct CheckedChunk {
+  size_t index = 0;
+  RowChunk rows;
+  /// By line number.
+  std::map<uint64_t, ChangedRow> changed_rows;
+};
+
+std::string describe_operation(const PaymentResult& result, const Currency& currency) {
+  const Operation& operation = result.receipt.transaction.operation;
+  const auto* transfer = std::get_if<Transfer>(&operation);
+  if (transfer == nullptr) return fmt::format("a transaction of the kind {}", operation_kind_names.at(operation.index()));
+  return fmt::format("{} to {} with the reference {:?}", format_amount(transfer->amount, currency.decimal_count),
+                     format_address(transfer->recipient), format_reference(transfer->reference));
+}
+
+class PayoutPlanner {
+ public:
+  PayoutPlanner(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors)
+      : look_up_(look_up), file_(file), options_(options), errors_(errors) {}
+
+  Result<PayoutPlan> make_plan() && {
+    PROOFLEDGER_RETURN_IF_ERROR(look_up_rows());
+    // A concurrent run writes its results before it sends, so they now have every row that the look-up found paid.
+    const Result<EarlierResults> earlier = read_payout_results(options_.results_file, file_);
+    PROOFLEDGER_RETURN_IF_ERROR(earlier);
+    auto recorded_attempt = earlier->attempts.begin();
+    file_.rows.update_rows([&](PayoutRow& row) { plan_row(row, *recorded_attempt++); });
+    PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
+    PROOFLEDGER_RETURN_IF_ERROR(check_removed_rows(earlier->removed_rows));
+    if (unrecorded_count_ == 0 || options_.resumes) return std::move(plan_);
+    return make_error("resume_required",
+                      "{} rows, first {}, have an outcome that the --results file lacks. If this file continues the "
+                      "payout that used these ids, give --resume; if its rows are new obligations, give them new ids",
+                      unrecorded_count_, first_unrecorded_row_);
+  }
+
+ private:
+  Status look_up_rows() {
+    Status status;
+    OrderedPipeline<Result<CheckedChunk>> pipeline([&](Result<CheckedChunk> chunk) {
+      if (!chunk) {
+        status = tl::unexpected(chunk.error());
+      } else if (!chunk->rows.empty()) {
+        file_.rows.write_chunk(chunk->index, chunk->rows);
+        changed_rows_.merge(chunk->changed_rows);
+      }
+    });
+    for (size_t index = 0; status && index < file_.rows.get_chunk_count(); ++index)
+      pipeline.start_task([this, index] { return look_up_chunk(index); });
+    pipeline.finish_tasks();
+    return status;
+  }
+
+  /// Runs on any thread. Returns no rows if all ids are unused.
+  Result<CheckedChunk> look_up_chunk(size_t chunk_index) const {
+    CheckedChunk chunk{chunk_index, file_.rows.read_chunk(chunk_index)};
+    std::vector<PaymentId> ids(chunk.rows.size());
+    std::ranges::transform(chunk.rows, ids.begin(), &PayoutRow::id);
+    Result<std::vector<PaymentResult>> results = look_up_(ids);
+    PROOFLEDGER_RETURN_IF_ERROR(results);
+    bool has_used_id = false;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if ((*results)[index].status == PaymentState::unused) continue;
+      has_used_id = true;
+      PayoutRow& row = chunk.rows[index];
+      const bool has_failed = (*results)[index].status == PaymentState::failed;
+      const PaymentResult result =
+          compare_operations(make_row_payment(row, file_.options.currency.code), std::move((*results)[index]));
+      row.result = make_row_result(result);
+      if (row.result.status == RowStatus::conflict || row.result.outcome == Outcome::aborted)
+        chunk.changed_rows[row.line_number] = {has_failed, describe_operation(result, file_.options.currency)};
+    }
+    if (!has_used_id) chunk.rows.clear();
+    return chunk;
+  }
+
+  void plan_row(PayoutRow& row, std::optional<uint16_t> recorded_attempt) {
+    const PayoutRowResult result = row.result;
+    if (result.status == RowStatus::unpaid) return make_due(row, 0);
+    plan_.previously_paid_row_count += result.is_paid() ? 1 : 0;
+    if (!recorded_attempt && unrecorded_count_++ == 0)
+      first_unrecorded_row_ = fmt::format("id {:?} on line {}", row.key, row.line_number);
+
+    const auto change = changed_rows_.find(row.line_number);
+    if (change == changed_rows_.end()) {
+      const bool has_failed = !result.is_paid() && result.outcome != Outcome::cancelled;
+      if (has_failed && options_.retries_failed_rows) make_due(row, result.attempt + 1);
+      return;
+    }
+    // A stale copy of the file must not undo a correction that its results file does not know.
+    const bool is_latest_attempt = recorded_attempt.value_or(result.attempt) >= result.attempt;
+    if (change->second.is_replaceable && options_.corrects_failed_rows && is_latest_attempt)
+      return make_due(row, result.attempt + 1);
+    if (result.status == RowStatus::conflict) report_conflict(row, change->second, is_latest_attempt);
+  }
+
+  void make_due(PayoutRow& row, int attempt) {
+    row.result = {.status = options_.is_dry_run ? RowStatus::unpaid : RowStatus::unknown,
+                  .attempt = static_cast<uint16_t>(attempt)};
+    ++plan_.due_row_count;
+    plan_.due_amount += row.amount;
+  }
+
+  void report_conflict(const PayoutRow& row, const ChangedRow& change, bool is_latest_attempt) {
+    std::string_view remedy = "restore the row, and pay any further amount under a new id";
+    if (change.is_replaceable) {
+      remedy = is_latest_attempt ? "--correct-failed pays the edited row instead"
+                                 : "another run has corrected it, so use that run's file and results";
+    }
+    errors_.add_error(row.line_number,
+                      {"idempotency_conflict",
+                       fmt::format("id {:?} was used for {}, with the outcome {} in attempt {}; {}", row.key,
+                                   change.description, get_outcome_name(row.result.outcome), row.result.attempt, remedy)});
+  }
+
+  /// An edit that changes an id shows as a removed row, and the row would be paid again under its new id.
+  Status check_removed_rows(std::span<const RemovedRow> rows) {
+    RowErrors errors(options_.results_file, RowErrors::listed_count_max);
+    for (size_t offset = 0; offset < rows.size(); offset += RowStore::chunk_row_count) {
+      const auto chunk = rows.subspan(offset, std::min(RowStore::chunk_row_count, rows.size() - offset));
+      std::vector<PaymentId> ids(chunk.size());
+      std::ranges::transform(chunk, ids.begin(), &RemovedRow::id);
+      const Result<std::vector<PaymentResult>> results = look_up_(ids);
+      PROOFLEDGER_RETURN_IF_ERROR(results);
+      for (size_t index = 0; index < chunk.size(); ++index)
+        check_removed_row(chunk[index], (*results)[index].status, errors);
+    }
+    return errors.get_status();
+  }
+
+  void check_removed_row(const RemovedRow& row, PaymentState state, RowErrors& errors) {
+    if (state == PaymentState::cancelled) return;
+    const bool is_paid = state == PaymentState::applied;
+    if (!is_paid && options_.cancels_removed_rows) {
+      plan_.removed_keys.emplace_back(row.id, row.key);
+      return;
+    }
+    errors.add_error(row.line_number,
+                     {"row_missing",
+                      fmt::format("id {:?} is missing from {}, and {}", row.key, errors_.get_path().string(),
+                                  is_paid ? "is paid; restore its row, or give a payout of other obligations its own "
+                                            "--results file"
+                                          : "may still be paid; restore its row, or give --cancel-missing")});
+  }
+
+  const PaymentLookup& look_up_;
+  PayoutFile& file_;
+  const PayoutOptions& options_;
+  RowErrors& errors_;
+  PayoutPlan plan_;
+  /// By line number.
+  std::map<uint64_t, ChangedRow> changed_rows_;
+  uint32_t unrecorded_count_ = 0;
+  std::string first_unrecorded_row_;
+};
+
+}  // namespace
+
+Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors) {
+  return PayoutPlanner(look_up, file, options, errors).make_plan();
+}
+
+}  // namespace proofledger

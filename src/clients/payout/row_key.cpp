@@ -1,0 +1,92 @@
+#include "payout/row_key.hpp"
+
+#include <algorithm>
+
+#include "csv/spreadsheet_row.hpp"
+#include "ledger/payment_id.hpp"
+
+namespace proofledger {
+namespace {
+
+constexpr std::string_view number_characters = "0123456789.,' ";
+
+/// Also true for grouped digits and for dates such as 31.01.2027.
+bool is_unsigned_number(std::string_view text) {
+  return !text.empty() && text.find_first_not_of(number_characters) == std::string_view::npos;
+}
+
+bool is_integer_or_decimal(std::string_view text) {
+  return is_unsigned_number(text.substr(text.starts_with('-') || text.starts_with('+') ? 1 : 0));
+}
+
+bool is_scientific_number(std::string_view text) {
+  const size_t offset = text.find_first_of("eE");
+  return offset != std::string_view::npos && is_integer_or_decimal(text.substr(0, offset)) &&
+         is_integer_or_decimal(text.substr(offset + 1));
+}
+
+tl::unexpected<Error> make_key_error(std::string_view key, std::string_view cause) {
+  return make_error("id_invalid", "id {} {}", quote_field(key), cause);
+}
+
+}  // namespace
+
+Status check_row_key(std::string_view key) {
+  if (key.size() > idempotency_key_length_max)
+    return make_key_error(key, fmt::format("has {} characters, the limit is {}", key.size(), idempotency_key_length_max));
+  if (key.starts_with(' ') || key.ends_with(' ')) return make_key_error(key, "starts or ends with a space");
+  if (!std::ranges::all_of(key, [](char byte) { return byte >= ' ' && byte <= '~'; }))
+    return make_key_error(key, "is not printable ASCII");
+  if (is_integer_or_decimal(key) || is_scientific_number(key)) {
+    return make_key_error(key,
+                          "is a bare number, which spreadsheets rewrite and other files reuse; add a prefix, as with "
+                          "--id 'invoice-{id}'");
+  }
+  if (key.find('\'') != std::string_view::npos && unescape_field(key) != key)
+    return make_key_error(key, "has the apostrophe that an export adds for spreadsheets; remove it");
+  return {};
+}
+
+Result<KeyTemplate> KeyTemplate::parse_text(std::string_view text) {
+  const auto make_template_error = [&](std::string_view cause) {
+    return make_error("usage_invalid", "--id {:?} {}, as in 'salary-{{Period}}/{{Employee}}'", std::string(text), cause);
+  };
+  CsvFields columns;
+  CsvFields literals(1);
+  bool is_in_column = false;
+  for (const char character : text) {
+    if (character != '{' && character != '}') {
+      (is_in_column ? columns : literals).back() += character;
+      continue;
+    }
+    if (is_in_column != (character == '}')) return make_template_error("must have balanced braces");
+    is_in_column = !is_in_column;
+    if (is_in_column && !columns.empty() && literals.back().empty())
+      return make_template_error("must have a separator between two columns");
+    (is_in_column ? columns : literals).emplace_back();
+  }
+  if (is_in_column) return make_template_error("must have balanced braces");
+  if (columns.empty() || std::ranges::count(columns, "") != 0) return make_template_error("must name columns in braces");
+  return KeyTemplate(std::move(columns), std::move(literals));
+}
+
+Result<std::string> KeyTemplate::build_key(std::span<const std::string_view> fields) const {
+  std::string key = literals_.front();
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const std::string_view field = fields[index];
+    const std::string& separator = literals_[index + 1];
+    const auto make_field_error = [&](std::string_view cause) {
+      return make_error("id_invalid", "{} {} {}", escape_field(columns_[index]), quote_field(field), cause);
+    };
+    if (field.empty()) return make_field_error("is empty, but the row's id needs it");
+    if (field.find('+') != std::string_view::npos && is_scientific_number(field))
+      return make_field_error("is in scientific notation, which may have lost digits");
+    const size_t field_offset = key.size();
+    key.append(field).append(separator);
+    if (index + 1 < columns_.size() && key.find(separator, field_offset) != field_offset + field.size())
+      return make_field_error(fmt::format("contains the separator {} of --id", quote_field(separator)));
+  }
+  return check_row_key(key).map([&] { return std::move(key); });
+}
+
+}  // namespace proofledger

@@ -1,0 +1,65 @@
+#include "payout/row_numbering.hpp"
+
+#include "csv/spreadsheet_row.hpp"
+#include "payout/payout_file.hpp"
+#include "payout/row_key.hpp"
+
+namespace proofledger {
+namespace {
+
+/// Changes no value, unlike append_spreadsheet_row(): the copy must pay what the original states.
+void append_fields(std::string& output, const CsvRecord& record) {
+  for (const std::string& field : record.fields) {
+    const bool needs_quotes = field.find_first_of(std::string{record.delimiter, '"', '\n'}) != std::string::npos;
+    output += record.delimiter;
+    if (needs_quotes) output += '"';
+    for (const char byte : field) output.append(byte == '"' ? 2 : 1, byte);
+    if (needs_quotes) output += '"';
+  }
+  output += '\n';
+}
+
+Status check_prefix(const std::string& prefix) {
+  if (const Status status = check_row_key(prefix + std::to_string(payout_row_count_max)); !status)
+    return make_error("usage_invalid", "--prefix: {}", status.error().message);
+  if (prefix.find_first_of(",;|\"") == std::string::npos && prefix.find_first_of("=+-@") != 0) return {};
+  return make_error("usage_invalid", "--prefix {} has a delimiter, or starts like a formula", quote_field(prefix));
+}
+
+}  // namespace
+
+Result<std::string> add_row_ids(const std::filesystem::path& path, const PayoutProfile& profile, std::string prefix) {
+  // Otherwise row 11 of "run1" and row 1 of "run11" would share an id.
+  if (!prefix.empty() && prefix.back() >= '0' && prefix.back() <= '9') prefix += '-';
+  PROOFLEDGER_RETURN_IF_ERROR(check_prefix(prefix));
+  const Result<std::map<std::string, std::string>> names = profile.parse_assignments();
+  PROOFLEDGER_RETURN_IF_ERROR(names);
+  const CsvFormat format{.required = {names->at("recipient"), names->at("amount")},
+                         .ignores_all_other_columns = true,
+                         .controlled_key_index = 0,
+                         .encoding = profile.encoding};
+
+  // The copy is UTF-8, and the mark takes precedence over the profile's encoding.
+  std::string output(profile.encoding.empty() ? "" : utf8_byte_order_mark);
+  uint64_t row_count = 0;
+  size_t record_offset = 0;
+  bool has_id_column = false;
+  const auto copy_record = [&](const CsvRecord& record) {
+    record_offset = output.size();
+    if (record.kind == CsvRecordKind::header) {
+      has_id_column = std::ranges::any_of(record.fields, [](const auto& name) { return is_same_column(name, "id"); });
+      output += "id";
+    }
+    append_fields(output, record);
+  };
+  const auto insert_id = [&](const CsvRow& row) {
+    if (may_be_wallet(row.fields[0])) output.insert(record_offset, prefix + std::to_string(++row_count));
+    return Status();
+  };
+  RowErrors errors(path, RowErrors::listed_count_max);
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(format, errors, insert_id, copy_record));
+  if (has_id_column) return make_error("id_invalid", "{} already has the column \"id\"", path.string());
+  return errors.get_status().map([&] { return std::move(output); });
+}
+
+}  // namespace proofledger

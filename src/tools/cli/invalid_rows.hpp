@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cli/wallet_session.hpp"
+#include "csv/row_errors.hpp"
+
+namespace proofledger {
+
+/// Like make_failure(), and lists all of `errors` as the member "invalid_rows", which only --json prints.
+inline CommandOutput report_invalid_rows(boost::json::object summary, const Error& error, RowErrors& errors) {
+  CommandOutput output = make_failure(std::move(summary), error);
+  if (errors.list_errors().empty()) return output;
+  output.text = fmt::format("{}--json lists every invalid row\n", format_members(output.json));
+  boost::json::array& rows = output.json["invalid_rows"].emplace_array();
+  for (const auto& [line_number, cause] : errors.list_errors())
+    rows.push_back({{"line", line_number}, {"code", cause.code.get_name()}, {"message", cause.message}});
+  return output;
+}
+
+}  // namespace proofledger
