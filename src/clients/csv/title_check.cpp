@@ -1,6 +1,5 @@
 #include "csv/title_check.hpp"
 
-#include <unicode/ucal.h>
 #include <unicode/ucurr.h>
 
 #include <boost/algorithm/string/split.hpp>
@@ -9,10 +8,12 @@
 namespace proofledger {
 namespace {
 
+constexpr UDate start_of_2020_ms = 1'577'836'800'000;
+
 bool is_currency_code(const std::string& word) {
   if (word.size() != 3) return false;
   UErrorCode error = U_ZERO_ERROR;
-  return ucurr_isAvailable(std::u16string(word.begin(), word.end()).c_str(), ucal_getNow(), U_DATE_MAX, &error) != 0;
+  return ucurr_isAvailable(std::u16string(word.begin(), word.end()).c_str(), start_of_2020_ms, U_DATE_MAX, &error) != 0;
 }
 
 }  // namespace

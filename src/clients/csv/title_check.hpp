@@ -6,8 +6,8 @@
 
 namespace proofledger {
 
-/// For a file whose command declares no currency. Fails with "currency_mismatch" if a word of `title` is a current ISO
-/// 4217 code that is not among `currency_codes`.
+/// For a file whose command declares no currency. Fails with "currency_mismatch" if a word of `title` is an ISO
+/// 4217 code in use since 2020, and is not among `currency_codes`.
 Status check_title(std::span<const std::string> title, std::span<const std::string> currency_codes);
 
 }  // namespace proofledger
