@@ -31,6 +31,9 @@ struct PayoutPlan {
 /// Payer::look_up_payments().
 using PaymentLookup = std::function<Result<std::vector<PaymentResult>>(std::span<const PaymentId>)>;
 
+/// Repeats a look-up until its proofs are at or above `height`, since an older one shows a paid id as unused.
+PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration timeout);
+
 /// Looks up every row, sets its result, and compares the ledger with the results file. Sends and writes nothing. Rows
 /// that prevent the run go to `errors`.
 Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors);

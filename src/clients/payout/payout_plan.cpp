@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "ledger/address.hpp"
 #include "ledger/amount.hpp"
 #include "payout/ordered_pipeline.hpp"
@@ -8,6 +10,8 @@
 
 namespace proofledger {
 namespace {
+
+constexpr Duration lookup_retry_delay = 50ms;
 
 /// A row whose id the ledger has used for another operation, or whose attempt was aborted.
 struct ChangedRow {
@@ -172,6 +176,19 @@ class PayoutPlanner {
 };
 
 }  // namespace
+
+PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration timeout) {
+  return [&payer, height, timeout](std::span<const PaymentId> ids) -> Result<std::vector<PaymentResult>> {
+    const auto is_current = [&](const PaymentResult& result) { return result.proof_height >= height; };
+    for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+      Result<std::vector<PaymentResult>> results = payer.look_up_payments(ids);
+      if (!results || std::ranges::all_of(*results, is_current)) return results;
+      if (std::chrono::steady_clock::now() >= deadline)
+        return make_error("timeout", "no producer proved the ids at height {} or above", height);
+      std::this_thread::sleep_for(lookup_retry_delay);
+    }
+  };
+}
 
 Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors) {
   return PayoutPlanner(look_up, file, options, errors).make_plan();

@@ -63,7 +63,7 @@ ChunkOutcome send_chunks(const Payer& payer, PayoutFile& file, const std::functi
     const ChunkOutcome outcome = running_chunks.front().get();
     running_chunks.pop_front();
     if (outcome.finished_row_count != 0) finish_times.push_back(Clock::now());
-    if (!total.error) total.error = outcome.error;
+    if (outcome.error && (!total.error || outcome.error->code == "chain_mismatch")) total.error = outcome.error;
     total.finished_row_count += outcome.finished_row_count;
     on_progress(total.finished_row_count);
   }

@@ -108,16 +108,14 @@ Status check_failures(const PayoutFile& file, const PayoutTotals& totals) {
 }
 
 /// Leaves each row's result in `file`.
-Status pay_rows(const WalletSession& session, const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
+Status pay_rows(const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
   ProgressBar progress_bar(file.options.row_count);
   Status status = send_rows(payer, file, [&](uint32_t finished_count) {
     progress_bar.show_count(file.options.row_count - plan.due_row_count + finished_count);
   });
-  if (const Status chain_status = session.client->check_chain(); !chain_status) {
-    // A restore of the cluster may have lost the block of any receipt.
-    file.rows.update_rows([](PayoutRow& row) { row.result = {RowStatus::unknown, {}, row.result.attempt}; });
-    status = chain_status;
-  }
+  // A restore of the cluster may have lost the block of any receipt.
+  if (!status && status.error().code == "chain_mismatch")
+    file.rows.update_rows([](PayoutRow& row) { row.result = {.status = RowStatus::unknown, .attempt = row.result.attempt}; });
   if (!status) status.error().message += "; repeat the command to continue, which pays no row twice";
   return status;
 }
@@ -140,7 +138,7 @@ PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, co
 
 Status run_payout(const PayoutOptions& options, const WalletSession& session, const Payer& payer, PayoutFile& file,
                   RowErrors& errors, boost::json::object& summary) {
-  const Result<PayoutPlan> plan = plan_payout(std::bind_front(&Payer::look_up_payments, &payer), file, options, errors);
+  const Result<PayoutPlan> plan = plan_payout(make_current_lookup(payer, session.state.height, session.wallet.get_timeout()), file, options, errors);
   PROOFLEDGER_RETURN_IF_ERROR(plan);
   if (options.is_dry_run) {
     add_totals(session, file, *plan, summary);
@@ -152,7 +150,7 @@ Status run_payout(const PayoutOptions& options, const WalletSession& session, co
   PROOFLEDGER_RETURN_IF_ERROR(cancel_removed_rows(payer, *plan));
   if (plan->due_row_count != 0 && is_replaceable_file(options.results_file))
     PROOFLEDGER_RETURN_IF_ERROR(write_payout_results(options.results_file, file));
-  const Status status = pay_rows(session, payer, file, *plan);
+  const Status status = pay_rows(payer, file, *plan);
   const PayoutTotals totals = add_totals(session, file, *plan, summary);
   if (const Status written = write_payout_results(options.results_file, file); !written)
     return make_error(written.error().code, "{}; repeat the command to write it, which pays no row twice",
