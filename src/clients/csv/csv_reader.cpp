@@ -80,7 +80,8 @@ class TableReader {
     if (row_count_++ == format_.row_count_max)
       return make_error(format_.row_limit_error_code, "the file has over {} rows", format_.row_count_max);
     for (size_t index = 0; index < field_indexes_.size(); ++index) selected_fields_[index] = get_field(fields, index);
-    const Status status = check_row(fields, is_multiline).and_then([&] { return on_row_({line_number, selected_fields_}); });
+    const Status status =
+        check_row(fields, is_multiline).and_then([&] { return on_row_({line_number, selected_fields_}); });
     if (!status) errors_.add_error(line_number, status.error());
     return {};
   }
@@ -200,8 +201,9 @@ Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHan
       if (!delimiter)
         return make_error(delimiter.error().code, "{}: {}", errors.get_path().string(), delimiter.error().message);
       reader.emplace(format, *delimiter, errors, on_row, on_record);
-      parser.emplace(*delimiter,
-                     [&](const CsvFields& fields) { return reader->handle_record(fields, parser->get_line_number(), parser->is_multiline_record()); });
+      parser.emplace(*delimiter, [&](const CsvFields& fields) {
+        return reader->handle_record(fields, parser->get_line_number(), parser->is_multiline_record());
+      });
     }
     return parser->parse_block(block).map_error(add_current_position);
   };
@@ -211,9 +213,11 @@ Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHan
   return reader->has_header() ? Status() : tl::unexpected(describe_missing_header(format, {}));
 }
 
-Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row) {
-  RowErrors errors(path, RowErrors::listed_count_max);
-  return read_csv_file(format, errors, on_row).and_then([&] { return errors.get_status(); });
+Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row,
+                     RowErrors* errors) {
+  RowErrors listed_errors(path, RowErrors::listed_count_max);
+  if (errors == nullptr) errors = &listed_errors;
+  return read_csv_file(format, *errors, on_row).and_then([&] { return errors->get_status(); });
 }
 
 bool is_same_column(std::string_view left, std::string_view right) {

@@ -58,8 +58,9 @@ using CsvRecordHandler = std::function<void(const CsvRecord& record)>;
 Status read_csv_file(const CsvFormat& format, RowErrors& errors, const CsvRowHandler& on_row,
                      const CsvRecordHandler& on_record = {});
 
-/// Also fails with the errors of the rows.
-Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row);
+/// Also fails with the errors of the rows, and adds them to `errors` if that is set.
+Status read_csv_file(const std::filesystem::path& path, const CsvFormat& format, const CsvRowHandler& on_row,
+                     RowErrors* errors = nullptr);
 
 /// Returns true if both name the same column.
 bool is_same_column(std::string_view left, std::string_view right);

@@ -3,6 +3,7 @@
 #include "cli/account_mode_option.hpp"
 #include "cli/commands.hpp"
 #include "cli/integer_option.hpp"
+#include "cli/invalid_rows.hpp"
 #include "deployment/cluster_creation.hpp"
 #include "deployment/launcher.hpp"
 #include "deployment/node_files.hpp"
@@ -205,8 +206,12 @@ void add_cluster_commands(CommandLine& command_line) {
   CLI::App& group = command_line.add_group("cluster", "Create, start, inspect and stop a cluster");
   const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
                                Result<CommandOutput> (*run)(const ClusterOptions&)) -> CLI::App& {
-    CLI::App& command = command_line.add_command(parent, name, description,
-                                                 [options, run] { return run(*options).map_error(classify_error); });
+    CLI::App& command = command_line.add_command(parent, name, description, [options, run] {
+      return run_with_balance_file(options->request.balances_file, [&](RowErrors* errors) {
+        options->request.balance_errors = errors;
+        return run(*options).map_error(classify_error);
+      });
+    });
     command.add_option("--cluster", options->directory, "Cluster directory")->required()->type_name("DIR");
     return command;
   };

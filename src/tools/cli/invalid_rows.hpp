@@ -16,4 +16,13 @@ inline CommandOutput report_invalid_rows(boost::json::object summary, const Erro
   return output;
 }
 
+/// Calls `run` with a list for the errors of the balance file `path`, and reports them if it fails.
+inline Result<CommandOutput> run_with_balance_file(const std::filesystem::path& path,
+                                                   const std::function<Result<CommandOutput>(RowErrors*)>& run) {
+  // Such a file can have a hundred million rows.
+  RowErrors errors(path, /*stored_count_max=*/1'000'000);
+  Result<CommandOutput> output = run(&errors);
+  return output || errors.list_errors().empty() ? output : report_invalid_rows({}, output.error(), errors);
+}
+
 }  // namespace proofledger

@@ -3,6 +3,7 @@
 #include "base/hex.hpp"
 #include "cli/account_mode_option.hpp"
 #include "cli/commands.hpp"
+#include "cli/invalid_rows.hpp"
 #include "cli/membership_options.hpp"
 #include "deployment/cluster_creation.hpp"
 #include "governance/genesis_publication.hpp"
@@ -69,8 +70,9 @@ CommandOutput describe_genesis(const ChainContext& chain) {
   return output;
 }
 
-Result<CommandOutput> run_assembly(const AssemblyOptions& options) {
+Result<CommandOutput> run_assembly(const AssemblyOptions& options, RowErrors* account_errors) {
   GenesisParts parts = options.parts;
+  parts.account_errors = account_errors;
   auto currencies = parse_currencies(options.currencies);
   PROOFLEDGER_RETURN_IF_ERROR(currencies);
   parts.currencies = std::move(*currencies);
@@ -113,9 +115,10 @@ CLI::Option* add_setup_options(CLI::App& command, NodeOptions& options) {
 
 void add_assembly_command(CommandLine& command_line) {
   const auto options = std::make_shared<AssemblyOptions>();
-  CLI::App& command =
-      command_line.add_command(command_line.get_root(), "assemble-genesis", "Write a genesis from public parts only",
-                               [options] { return run_assembly(*options); });
+  CLI::App& command = command_line.add_command(
+      command_line.get_root(), "assemble-genesis", "Write a genesis from public parts only", [options] {
+        return run_with_balance_file(options->parts.accounts_file, std::bind_front(run_assembly, std::cref(*options)));
+      });
   MembershipEdit& edit = options->parts.membership;
   command
       .add_option("MEMBER_FILE", options->member_paths, "Member files or directories of them, in the order of indexes")

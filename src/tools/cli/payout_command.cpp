@@ -98,7 +98,8 @@ Status check_failures(const PayoutFile& file, const PayoutTotals& totals) {
   const uint32_t row_count = file.options.row_count;
   if (totals.paid_row_count == row_count) return {};
   if (const auto conflicts = totals.row_counts.find("conflict"); conflicts != totals.row_counts.end()) {
-    return make_error("idempotency_conflict", "{} of {} ids were used for other payments during the run; --results lists them",
+    return make_error("idempotency_conflict",
+                      "{} of {} ids were used for other payments during the run; --results lists them",
                       conflicts->second, row_count);
   }
   return make_error("rows_failed",
@@ -115,7 +116,8 @@ Status pay_rows(const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
   });
   // A restore of the cluster may have lost the block of any receipt.
   if (!status && status.error().code == "chain_mismatch")
-    file.rows.update_rows([](PayoutRow& row) { row.result = {.status = RowStatus::unknown, .attempt = row.result.attempt}; });
+    file.rows.update_rows(
+        [](PayoutRow& row) { row.result = {.status = RowStatus::unknown, .attempt = row.result.attempt}; });
   if (!status) status.error().message += "; repeat the command to continue, which pays no row twice";
   return status;
 }
@@ -138,7 +140,8 @@ PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, co
 
 Status run_payout(const PayoutOptions& options, const WalletSession& session, const Payer& payer, PayoutFile& file,
                   RowErrors& errors, boost::json::object& summary) {
-  const Result<PayoutPlan> plan = plan_payout(make_current_lookup(payer, session.state.height, session.wallet.get_timeout()), file, options, errors);
+  const Result<PayoutPlan> plan = plan_payout(
+      make_current_lookup(payer, session.state.height, session.wallet.get_timeout()), file, options, errors);
   PROOFLEDGER_RETURN_IF_ERROR(plan);
   if (options.is_dry_run) {
     add_totals(session, file, *plan, summary);
@@ -163,15 +166,18 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   const PayoutOptions& payout = options.payout;
   if (!payout.is_dry_run || !payout.results_file.empty())
-    PROOFLEDGER_RETURN_IF_ERROR(check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
+    PROOFLEDGER_RETURN_IF_ERROR(
+        check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
   PayerOptions payer_options;
   if (!payout.is_dry_run) {
     const Result<KeySeed> key_seed = load_wallet_key(options.wallet);
     PROOFLEDGER_RETURN_IF_ERROR(key_seed);
     payer_options.key_seed = *key_seed;
   }
-  const Result<WalletSession> session = open_wallet(options.wallet, payer_options.key_seed, network_thread_count);
+  Result<WalletSession> session = open_wallet(options.wallet, payer_options.key_seed, network_thread_count);
   PROOFLEDGER_RETURN_IF_ERROR(session);
+  PROOFLEDGER_RETURN_IF_ERROR(
+      session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
   if (!payout.is_dry_run) PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
   PROOFLEDGER_RETURN_IF_ERROR(check_mode(*session));
 
@@ -184,7 +190,8 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
                               {"currency", get_currency_code(session->state.currency)}};
   const Payer payer(*session->client, session->wallet.get_id(), payer_options);
   const Status status = run_payout(payout, *session, payer, *file, errors, summary);
-  return status ? CommandOutput{.json = std::move(summary)} : report_invalid_rows(std::move(summary), status.error(), errors);
+  return status ? CommandOutput{.json = std::move(summary)}
+                : report_invalid_rows(std::move(summary), status.error(), errors);
 }
 
 struct AddIdsOptions {
@@ -196,7 +203,8 @@ struct AddIdsOptions {
 Result<CommandOutput> run_add_ids_command(const AddIdsOptions& options) {
   // Numbering an edited file again would give paid rows new ids.
   if (std::filesystem::exists(options.output_file))
-    return make_error("file_exists", "{} exists, and its ids may be paid; edit that copy", options.output_file.string());
+    return make_error("file_exists", "{} exists, and its ids may be paid; edit that copy",
+                      options.output_file.string());
   const Result<std::string> copy = options.input.load_profile().and_then(
       [&](const PayoutProfile& profile) { return add_row_ids(options.input.file, profile, options.prefix); });
   PROOFLEDGER_RETURN_IF_ERROR(copy);
@@ -212,7 +220,8 @@ void add_input_options(CLI::App& command, InputOptions& options, const std::stri
                   "The header name of the id, recipient, amount, reference or currency")
       ->allow_extra_args(false)
       ->type_name("ROLE=NAME");
-  command.add_option("--encoding", options.profile.encoding, "Such as windows-1252, if the file is not UTF-8 or UTF-16")
+  command
+      .add_option("--encoding", options.profile.encoding, "Such as windows-1252, if the file is not UTF-8 or UTF-16")
       ->type_name("NAME");
   command.add_option("--profile", options.profile_file, "TOML with the options that describe a source's files")
       ->type_name("FILE");
@@ -234,7 +243,8 @@ void add_run_options(CLI::App& command, PayoutOptions& options) {
       ->type_name("CSV");
   command.add_flag("--dry-run", options.is_dry_run, "Check the file, its ids and the funds; send and write nothing");
   command.add_flag("--resume", options.resumes, "Accept paid rows that the results file lacks");
-  command.add_flag("--retry-failed", options.retries_failed_rows, "Pay the unchanged rows that failed in an earlier run");
+  command.add_flag("--retry-failed", options.retries_failed_rows,
+                   "Pay the unchanged rows that failed in an earlier run");
   command.add_flag("--correct-failed", options.corrects_failed_rows, "Pay the failed rows that were edited since");
   command.add_flag("--cancel-missing", options.cancels_removed_rows, "Cancel the unpaid rows that were removed since");
 }
@@ -256,9 +266,12 @@ void add_add_ids_command(CommandLine& command_line, CLI::App& parent) {
 void add_payout_command(CommandLine& command_line) {
   const auto options = std::make_shared<PayoutCommandOptions>();
   CLI::App& root = command_line.get_root();
-  CLI::App& command = command_line.add_command(root, "payout", "Pay each row of a CSV file exactly once", [options, &root] {
-    return check_required_options(*root.get_subcommand("payout")).and_then([&] { return run_payout_command(*options); });
-  });
+  CLI::App& command =
+      command_line.add_command(root, "payout", "Pay each row of a CSV file exactly once", [options, &root] {
+        return check_required_options(*root.get_subcommand("payout")).and_then([&] {
+          return run_payout_command(*options);
+        });
+      });
   add_input_options(command, options->input,
                     "Required. CSV with the columns id, recipient and amount, and optionally reference and currency");
   add_wallet_options(command, options->wallet, "--from", "Required. Sender's id or address");

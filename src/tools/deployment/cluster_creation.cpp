@@ -43,7 +43,8 @@ Result<std::vector<HostPlan>> plan_hosts(const ClusterRequest& request) {
 
 Result<OpeningBalances> plan_balances(const ClusterRequest& request, const CurrencyCode& currency) {
   if (!request.balances_file.empty())
-    return read_opening_balances(request.balances_file, request.wallet_count, {currency.begin(), currency.end()});
+    return read_opening_balances(request.balances_file, request.wallet_count, {currency.begin(), currency.end()},
+                                 request.balance_errors);
   return OpeningBalances{.wallet_count = request.wallet_count.value_or(default_wallet_count)};
 }
 

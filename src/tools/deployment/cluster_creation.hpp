@@ -16,6 +16,8 @@ struct ClusterRequest {
 
   std::optional<uint32_t> wallet_count;
   std::filesystem::path balances_file;
+  /// If set, it has that path, and receives the invalid rows.
+  RowErrors* balance_errors = nullptr;
   /// Of the form "JPY:0": a code and its decimals. The wallets have the first, and the others have no supply.
   std::vector<std::string> currencies;
   std::optional<AccountMode> account_mode;

@@ -77,7 +77,7 @@ std::string OpeningBalances::format_csv() const {
 }
 
 Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count,
-                                              const std::string& currency_code) {
+                                              const std::string& currency_code, RowErrors* errors) {
   const uint32_t wallet_count_max = wallet_count.value_or(implied_wallet_count_max);
   std::vector<Amount> balances;
   std::vector<bool> is_listed;
@@ -110,7 +110,7 @@ Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path,
   };
   CsvFormat format{.required = {"wallet", "balance"}, .optional = {"currency"}};
   if (!currency_code.empty()) format.currency_codes = {currency_code};
-  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, add_row));
+  PROOFLEDGER_RETURN_IF_ERROR(read_csv_file(path, format, add_row, errors));
 
   const uint32_t implied_count = std::max(default_wallet_count, static_cast<uint32_t>(balances.size()));
   while (!balances.empty() && balances.back() == 0) balances.pop_back();

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "csv/row_errors.hpp"
 #include "ledger/account.hpp"
 
 namespace proofledger {
@@ -40,7 +41,7 @@ struct OpeningBalances {
 /// the file needs. A repeated or unknown wallet, a malformed number and a supply above amount_max are errors that name
 /// the line. So is another currency than `currency_code`, if that is set.
 Result<OpeningBalances> read_opening_balances(const std::filesystem::path& path, std::optional<uint32_t> wallet_count,
-                                              const std::string& currency_code = {});
+                                              const std::string& currency_code = {}, RowErrors* errors = nullptr);
 
 /// Accepts "legacy" and "ids", the modes of a genesis.
 Result<AccountMode> parse_account_mode(std::string_view name);

@@ -73,7 +73,7 @@ Status read_accounts(const GenesisParts& parts,
   CsvFormat format{.required = {"wallet", "public_key", "balance"}, .optional = {"currency", "registrar"}};
   for (const Currency& currency : parts.currencies)
     format.currency_codes.emplace_back(currency.code.begin(), currency.code.end());
-  const Status summary = read_csv_file(parts.accounts_file, format, add_row);
+  const Status summary = read_csv_file(parts.accounts_file, format, add_row, parts.account_errors);
   PROOFLEDGER_RETURN_IF_ERROR(chunk_status);
   PROOFLEDGER_RETURN_IF_ERROR(summary);
   return chunk.empty() ? Status() : flush_chunk();

@@ -3,6 +3,7 @@
 // Assembles the genesis of a production chain. No input or output is a secret key, but the accounts are confidential.
 
 #include "chain/chain_context.hpp"
+#include "csv/row_errors.hpp"
 #include "governance/membership_edit.hpp"
 #include "ledger/account.hpp"
 
@@ -19,6 +20,8 @@ struct GenesisParts {
   ProofProfile proof_profile;
   /// CSV with the columns wallet, public_key, balance, and optionally currency and registrar.
   std::filesystem::path accounts_file;
+  /// If set, it has that path, and receives the invalid rows.
+  RowErrors* account_errors = nullptr;
   /// default_account_mode if unset.
   std::optional<AccountMode> account_mode;
 };
