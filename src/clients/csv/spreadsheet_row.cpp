@@ -12,15 +12,15 @@ constexpr size_t integer_digit_count_max = 11;
 constexpr size_t number_size_max = 16;
 
 bool starts_formula(std::string_view text) {
-  const size_t offset = text.find_first_not_of(" \"");
-  return offset != std::string_view::npos &&
-         std::string_view("=+-@\t\r\n").find(text[offset]) != std::string_view::npos;
+  const auto* start = std::ranges::find_if(text, [](char byte) { return byte != ' ' && byte != '"'; });
+  return start != text.end() && std::string_view("=+-@\t\r\n").find(*start) != std::string_view::npos;
 }
 
 bool is_lossy_number(std::string_view field) {
   const size_t integer_size = std::min(field.find('.'), field.size());
   const bool is_lossy = integer_size > integer_digit_count_max || field.size() > number_size_max ||
-                        (integer_size > 1 && field[0] == '0') || field.find_first_of("eE") != std::string_view::npos;
+                        (integer_size > 1 && field[0] == '0') ||
+                        std::ranges::any_of(field, [](char byte) { return byte == 'e' || byte == 'E'; });
   double value = 0;
   return is_lossy && std::from_chars(field.begin(), field.end(), value).ptr == field.end();
 }
@@ -34,7 +34,8 @@ bool may_end_cell(char byte) {
 }
 
 void append_field(std::string& output, std::string_view field) {
-  const bool needs_quotes = field.find_first_of(",;\t\r\n\"") != std::string_view::npos;
+  const bool needs_quotes =
+      std::ranges::any_of(field, [](char byte) { return byte == ',' || byte == '"' || may_end_cell(byte); });
   if (needs_quotes) output += '"';
   if (needs_apostrophe(field)) output += '\'';
   if (!needs_quotes) {

@@ -29,7 +29,8 @@ struct CheckedChunk {
 std::string describe_operation(const PaymentResult& result, const Currency& currency) {
   const Operation& operation = result.receipt.transaction.operation;
   const auto* transfer = std::get_if<Transfer>(&operation);
-  if (transfer == nullptr) return fmt::format("a transaction of the kind {}", operation_kind_names.at(operation.index()));
+  if (transfer == nullptr)
+    return fmt::format("a transaction of the kind {}", operation_kind_names.at(operation.index()));
   return fmt::format("{} to {} with the reference {:?}", format_amount(transfer->amount, currency.decimal_count),
                      format_address(transfer->recipient), format_reference(transfer->reference));
 }
@@ -58,14 +59,15 @@ class PayoutPlanner {
  private:
   Status look_up_rows() {
     Status status;
-    OrderedPipeline<Result<CheckedChunk>> pipeline([&](Result<CheckedChunk> chunk) {
+    const auto store_chunk = [&](Result<CheckedChunk> chunk) {
       if (!chunk) {
         status = tl::unexpected(chunk.error());
       } else if (!chunk->rows.empty()) {
         file_.rows.write_chunk(chunk->index, chunk->rows);
         changed_rows_.merge(chunk->changed_rows);
       }
-    });
+    };
+    OrderedPipeline<Result<CheckedChunk>> pipeline(store_chunk, network_task_window);
     for (size_t index = 0; status && index < file_.rows.get_chunk_count(); ++index)
       pipeline.start_task([this, index] { return look_up_chunk(index); });
     pipeline.finish_tasks();
@@ -128,10 +130,10 @@ class PayoutPlanner {
       remedy = is_latest_attempt ? "--correct-failed pays the edited row instead"
                                  : "another run has corrected it, so use that run's file and results";
     }
-    errors_.add_error(row.line_number,
-                      {"idempotency_conflict",
-                       fmt::format("id {:?} was used for {}, with the outcome {} in attempt {}; {}", row.key,
-                                   change.description, get_outcome_name(row.result.outcome), row.result.attempt, remedy)});
+    errors_.add_error(row.line_number, {"idempotency_conflict",
+                                        fmt::format("id {:?} was used for {}, with the outcome {} in attempt {}; {}",
+                                                    row.key, change.description, get_outcome_name(row.result.outcome),
+                                                    row.result.attempt, remedy)});
   }
 
   /// An edit that changes an id shows as a removed row, and the row would be paid again under its new id.
@@ -156,12 +158,12 @@ class PayoutPlanner {
       plan_.removed_keys.emplace_back(row.id, row.key);
       return;
     }
-    errors.add_error(row.line_number,
-                     {"row_missing",
-                      fmt::format("id {:?} is missing from {}, and {}", row.key, errors_.get_path().string(),
-                                  is_paid ? "is paid; restore its row, or give a payout of other obligations its own "
-                                            "--results file"
-                                          : "may still be paid; restore its row, or give --cancel-missing")});
+    errors.add_error(
+        row.line_number,
+        {"row_missing", fmt::format("id {:?} is missing from {}, and {}", row.key, errors_.get_path().string(),
+                                    is_paid ? "is paid; restore its row, or give a payout of other obligations its own "
+                                              "--results file"
+                                            : "may still be paid; restore its row, or give --cancel-missing")});
   }
 
   const PaymentLookup& look_up_;
@@ -190,7 +192,8 @@ PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration ti
   };
 }
 
-Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors) {
+Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options,
+                               RowErrors& errors) {
   return PayoutPlanner(look_up, file, options, errors).make_plan();
 }
 

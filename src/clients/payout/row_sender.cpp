@@ -1,20 +1,11 @@
 #include <algorithm>
-#include <deque>
-#include <future>
 
+#include "payout/ordered_pipeline.hpp"
 #include "payout/payout.hpp"
 #include "payout/row_payment.hpp"
 
 namespace proofledger {
 namespace {
-
-using Clock = std::chrono::steady_clock;
-
-/// The window is the number of chunks that finished in the last window_duration, within these bounds. A slow cluster
-/// therefore gets no more rows than it can finalize before they time out.
-constexpr size_t window_chunk_count_min = 4;
-constexpr size_t window_chunk_count_max = 32;
-constexpr Duration window_duration = 2s;
 
 struct ChunkOutcome {
   uint32_t finished_row_count = 0;
@@ -52,21 +43,19 @@ ChunkOutcome send_chunk(const Payer& payer, PayoutFile& file, size_t chunk_index
 /// Starts no further chunk after an error.
 ChunkOutcome send_chunks(const Payer& payer, PayoutFile& file, const std::function<void(uint32_t)>& on_progress) {
   ChunkOutcome total;
-  std::deque<std::future<ChunkOutcome>> running_chunks;
-  std::deque<Clock::time_point> finish_times;
-  for (size_t next_index = 0;;) {
-    while (!finish_times.empty() && finish_times.front() < Clock::now() - window_duration) finish_times.pop_front();
-    const size_t window_size = std::clamp(finish_times.size(), window_chunk_count_min, window_chunk_count_max);
-    while (!total.error && running_chunks.size() < window_size && next_index < file.rows.get_chunk_count())
-      running_chunks.push_back(std::async(std::launch::async, send_chunk, std::cref(payer), std::ref(file), next_index++));
-    if (running_chunks.empty()) return total;
-    const ChunkOutcome outcome = running_chunks.front().get();
-    running_chunks.pop_front();
-    if (outcome.finished_row_count != 0) finish_times.push_back(Clock::now());
+  const auto add_outcome = [&](const ChunkOutcome& outcome) {
     if (outcome.error && (!total.error || outcome.error->code == "chain_mismatch")) total.error = outcome.error;
     total.finished_row_count += outcome.finished_row_count;
     on_progress(total.finished_row_count);
+  };
+  OrderedPipeline<ChunkOutcome> pipeline(add_outcome, network_task_window);
+  for (size_t index = 0; index < file.rows.get_chunk_count(); ++index) {
+    pipeline.wait_for_capacity();
+    if (total.error) break;
+    pipeline.start_task([&, index] { return send_chunk(payer, file, index); });
   }
+  pipeline.finish_tasks();
+  return total;
 }
 
 }  // namespace
@@ -88,7 +77,8 @@ Status cancel_removed_rows(const Payer& payer, const PayoutPlan& plan) {
     for (const PaymentResult& result : payer.send_payments(cancellations)) {
       if (result.error) return tl::unexpected(*result.error);
       if (result.status != PaymentState::cancelled) {
-        return make_error("row_missing", "id {:?} was paid before its cancellation, so nothing else was; restore its row",
+        return make_error("row_missing",
+                          "id {:?} was paid before its cancellation, so nothing else was; restore its row",
                           keys.front().second);
       }
       keys = keys.subspan(1);
