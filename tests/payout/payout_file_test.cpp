@@ -32,14 +32,15 @@ class PayoutFileTest : public testing::Test {
   Result<PayoutFile> read_file(const std::string& text, uint32_t row_count, Amount total_amount) {
     RowErrors errors(write_file(text));
     Result<PayoutFile> file = read_payout_file({.profile = profile,
-                                                             .currency = currency,
-                                                             .row_count = row_count,
-                                                             .total_amount = total_amount,
-                                                             .sender = sender,
-                                                             .account_count = 100},
-                                                            errors);
+                                                .currency = currency,
+                                                .row_count = row_count,
+                                                .total_amount = total_amount,
+                                                .sender = sender,
+                                                .account_count = 100},
+                                               errors);
     row_errors.clear();
-    for (const RowError& row : errors.list_errors()) row_errors.emplace_back(row.line_number, row.error.code.get_name());
+    for (const RowError& row : errors.list_errors())
+      row_errors.emplace_back(row.line_number, row.error.code.get_name());
     return file;
   }
 
@@ -116,12 +117,12 @@ TEST_F(PayoutFileTest, ListsEveryInvalidRow) {
       "a,2,1.50\nb,2,1.23E+15\nc,100,1\nd,pl-0000000042-1136,1\n,2,1\n7,2,1\na,2,1\ne,2,\"1,50\"\nf,2,1,,EUR\n"
       "g,2,1,'=1\nh,2,1,\xFC\ni,x,0\nj,2,1,,,9\nü,2,1.25\nk,2,0.125\n";
   EXPECT_FALSE(read_file("id,recipient,amount,reference,currency\n" + rows, 15, 1));
-  EXPECT_THAT(row_errors, ElementsAre(Pair(3, "amount_invalid"), Pair(4, "unknown_recipient"),
-                                      Pair(5, "address_invalid"), Pair(6, "id_invalid"), Pair(7, "id_invalid"),
-                                      Pair(8, "id_duplicate"), Pair(9, "amount_invalid"), Pair(10, "currency_mismatch"),
-                                      Pair(11, "reference_invalid"), Pair(12, "reference_invalid"),
-                                      Pair(13, "address_invalid"), Pair(13, "amount_invalid"), Pair(14, "csv_invalid"),
-                                      Pair(15, "id_invalid"), Pair(16, "amount_invalid")));
+  EXPECT_THAT(row_errors,
+              ElementsAre(Pair(3, "amount_invalid"), Pair(4, "unknown_recipient"), Pair(5, "address_invalid"),
+                          Pair(6, "id_invalid"), Pair(7, "id_invalid"), Pair(8, "id_duplicate"),
+                          Pair(9, "amount_invalid"), Pair(10, "currency_mismatch"), Pair(11, "reference_invalid"),
+                          Pair(12, "reference_invalid"), Pair(13, "address_invalid"), Pair(13, "amount_invalid"),
+                          Pair(14, "csv_invalid"), Pair(15, "id_invalid"), Pair(16, "amount_invalid")));
 }
 
 TEST_F(PayoutFileTest, RefusesARepeatedIdAcrossChunks) {
@@ -229,9 +230,10 @@ TEST_F(PayoutFileTest, AcceptsOrdinaryTextThatResemblesATotalUnitOrSender) {
 }
 
 TEST_F(PayoutFileTest, ProfileHasTheOptionsAndTheCommandLineExtendsIt) {
-  const auto path = write_file("id = 'e-{No}'\nplain-ids = true\ncolumn = ['amount=Gross', 'recipient=To']\n"
-                               "ignore-column = ['a, b']\n",
-                               "profile.toml");
+  const auto path = write_file(
+      "id = 'e-{No}'\nplain-ids = true\ncolumn = ['amount=Gross', 'recipient=To']\n"
+      "ignore-column = ['a, b']\n",
+      "profile.toml");
   profile = load_payout_profile(path, {.column_assignments = {"amount=Net"}, .ignored_columns = {"Gross"}}).value();
   EXPECT_EQ(read_rows("No;To;Gross;Net;a, b\n7;2;6;5;x", 1, 500), "e-7>2:500");
   for (const char* text : {"plain_ids = true", "column = 'amount=Net'", "column = [1]", "decimal-separator = ','", "="})
@@ -239,7 +241,8 @@ TEST_F(PayoutFileTest, ProfileHasTheOptionsAndTheCommandLineExtendsIt) {
 }
 
 TEST_F(PayoutFileTest, NumberedCopyHasTheSamePayments) {
-  const auto path = write_file("Payroll\nRecipient;Amount;Reference\n2;1,50;\"a;\"\"b\"\n3;2\nTotal;3,50\n;3,50\n", "in.csv");
+  const auto path =
+      write_file("Payroll\nRecipient;Amount;Reference\n2;1,50;\"a;\"\"b\"\n3;2\nTotal;3,50\n;3,50\n", "in.csv");
   const std::string copy = add_row_ids(path, {}, "pay-2027").value();
   EXPECT_EQ(read_rows(copy, 2, 350), "pay-2027-1>2:150 pay-2027-2>3:200");
   EXPECT_THAT(copy, HasSubstr("\"a;\"\"b\""));
@@ -253,7 +256,7 @@ TEST_F(PayoutFileTest, ResultsNameTheRowsOfOneSender) {
   EXPECT_THAT(read_payout_results(path, file)->attempts, ElementsAre(std::nullopt, std::nullopt));
   ASSERT_TRUE(write_payout_results(path, file));
   EXPECT_THAT(read_text_file(path).value(),
-              AllOf(HasSubstr("\n2,\"'=a;'@b\",2,1.00,USD,'=1+1,unpaid,,0,pl-"), HasSubstr(",'007,")));
+              AllOf(HasSubstr("\n2,\"'=a;'@b\",2,1.00,USD,'=1+1,unknown,,0,pl-"), HasSubstr(",'007,")));
 
   const auto edited_file = read_file("id,recipient,amount\nd,3,1\n=a;@b,2,1", 2, 200).value();
   const EarlierResults results = read_payout_results(path, edited_file).value();

@@ -88,9 +88,9 @@ TEST_F(PayoutPlanTest, ConcurrentRunWithTheSameResultsNeedsNoResume) {
 
 TEST_F(PayoutPlanTest, NoOptionOverridesAConflictWithAPaidId) {
   record_rows(two_rows);
-  options = {options.results_file, false, true, true, true, true};
-  for (const Operation& operation : {Operation(make_transfer(11)), Operation(Transfer{3, 10, {}, usd.code}),
-                                     Operation(RotateKey{})}) {
+  options = {options.results_file, true, true, true, true};
+  for (const Operation& operation :
+       {Operation(make_transfer(11)), Operation(Transfer{3, 10, {}, usd.code}), Operation(RotateKey{})}) {
     use_key("a", operation, Outcome::applied);
     EXPECT_EQ(plan_rows(two_rows), "idempotency_conflict");
   }

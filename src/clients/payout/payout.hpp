@@ -9,7 +9,6 @@ namespace proofledger {
 
 struct PayoutOptions {
   std::filesystem::path results_file;
-  bool is_dry_run = false;
   /// Accepts rows with an outcome that the results file lacks.
   bool resumes = false;
   bool retries_failed_rows = false;
@@ -36,7 +35,8 @@ PaymentLookup make_current_lookup(const Payer& payer, Height height, Duration ti
 
 /// Looks up every row, sets its result, and compares the ledger with the results file. Sends and writes nothing. Rows
 /// that prevent the run go to `errors`.
-Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options, RowErrors& errors);
+Result<PayoutPlan> plan_payout(const PaymentLookup& look_up, PayoutFile& file, const PayoutOptions& options,
+                               RowErrors& errors);
 
 /// Returns once all of plan.removed_keys are cancelled, and fails if one was paid meanwhile.
 Status cancel_removed_rows(const Payer& payer, const PayoutPlan& plan);

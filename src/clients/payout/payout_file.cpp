@@ -47,7 +47,8 @@ Result<PayoutLayout> plan_layout(const PayoutProfile& profile) {
   CsvFormat& format = layout.format;
   std::ranges::copy(key_template->get_columns(), std::back_inserter(format.required));
   // A column that --column names must exist.
-  const std::array roles{std::pair("reference", &layout.reference_index), std::pair("currency", &layout.currency_index)};
+  const std::array roles{std::pair("reference", &layout.reference_index),
+                         std::pair("currency", &layout.currency_index)};
   for (const bool is_named : {true, false}) {
     for (const auto& [role, index] : roles) {
       if (names->contains(role) != is_named) continue;
@@ -172,7 +173,8 @@ class PayoutFileReader {
     const auto add_record = [&](const CsvRecord& record) {
       if (record.kind == CsvRecordKind::skipped) add_skipped_line(record.line_number);
     };
-    Status status = read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
+    Status status =
+        read_csv_file(layout_.format, errors_, std::bind_front(&PayoutFileReader::add_row, this), add_record);
     if (!status && status.error().code == "column_missing") {
       status.error().message +=
           "; --column ROLE=NAME selects another name, --id builds ids from other columns, and `payout add-ids` numbers "
@@ -219,7 +221,8 @@ class PayoutFileReader {
     for (const RowError& row : chunk.errors) errors_.add_error(row.line_number, row.error);
     for (const PayoutRow& row : chunk.rows) {
       file_.index.add_row(row.id);
-      file_.has_non_ascii_reference |= std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
+      file_.has_non_ascii_reference |=
+          std::ranges::any_of(row.reference_text, [](uint8_t byte) { return byte > 0x7F; });
     }
     survey_.merge_from(chunk.survey);
     file_.rows.append_chunk(chunk.rows);
@@ -244,6 +247,7 @@ class PayoutFileReader {
       const Result<Amount> amount = parser.read_amount(row.amount_text, decimal_separator).amount;
       if (!amount) errors_.add_error(row.line_number, amount.error());
       row.amount = amount.value_or(0);
+      return true;
     });
   }
 

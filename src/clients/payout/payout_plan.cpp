@@ -46,7 +46,11 @@ class PayoutPlanner {
     const Result<EarlierResults> earlier = read_payout_results(options_.results_file, file_);
     PROOFLEDGER_RETURN_IF_ERROR(earlier);
     auto recorded_attempt = earlier->attempts.begin();
-    file_.rows.update_rows([&](PayoutRow& row) { plan_row(row, *recorded_attempt++); });
+    file_.rows.update_rows([&](PayoutRow& row) {
+      const RowStatus status = row.result.status;
+      plan_row(row, *recorded_attempt++);
+      return row.result.status != status;
+    });
     PROOFLEDGER_RETURN_IF_ERROR(errors_.get_status());
     PROOFLEDGER_RETURN_IF_ERROR(check_removed_rows(earlier->removed_rows));
     if (unrecorded_count_ == 0 || options_.resumes) return std::move(plan_);
@@ -99,7 +103,7 @@ class PayoutPlanner {
 
   void plan_row(PayoutRow& row, std::optional<uint16_t> recorded_attempt) {
     const PayoutRowResult result = row.result;
-    if (result.status == RowStatus::unpaid) return make_due(row, 0);
+    if (result.status == RowStatus::unknown) return make_due(row, 0);
     plan_.previously_paid_row_count += result.is_paid() ? 1 : 0;
     if (!recorded_attempt && unrecorded_count_++ == 0)
       first_unrecorded_row_ = fmt::format("id {:?} on line {}", row.key, row.line_number);
@@ -118,8 +122,7 @@ class PayoutPlanner {
   }
 
   void make_due(PayoutRow& row, int attempt) {
-    row.result = {.status = options_.is_dry_run ? RowStatus::unpaid : RowStatus::unknown,
-                  .attempt = static_cast<uint16_t>(attempt)};
+    row.result = {.attempt = static_cast<uint16_t>(attempt)};
     ++plan_.due_row_count;
     plan_.due_amount += row.amount;
   }

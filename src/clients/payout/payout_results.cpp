@@ -18,10 +18,10 @@ std::string format_results(const RowChunk& rows, const PayoutFileOptions& option
     const std::string recipient =
         options.profile.allows_plain_ids ? std::to_string(row.recipient) : format_address(row.recipient);
     append_spreadsheet_row(
-        text, {std::to_string(row.line_number), row.key, recipient,
-               format_amount(row.amount, options.currency.decimal_count), get_currency_code(options.currency),
-               row.reference_text, get_result_name(result), result.height == 0 ? "" : std::to_string(result.height),
-               std::to_string(result.attempt), sender});
+        text,
+        {std::to_string(row.line_number), row.key, recipient, format_amount(row.amount, options.currency.decimal_count),
+         get_currency_code(options.currency), row.reference_text, get_result_name(result),
+         result.height == 0 ? "" : std::to_string(result.height), std::to_string(result.attempt), sender});
   }
   return text;
 }
@@ -48,7 +48,7 @@ Status add_result(const CsvRow& row, const PayoutFile& file, EarlierResults& res
 }  // namespace
 
 std::string_view get_result_name(const PayoutRowResult& result) {
-  constexpr std::array status_names{"unpaid", "unknown", "", "conflict"};
+  constexpr std::array status_names{"unknown", "", "conflict"};
   if (result.status == RowStatus::finalized) return get_outcome_name(result.outcome);
   return status_names.at(static_cast<size_t>(result.status));
 }
@@ -81,14 +81,12 @@ Status write_payout_results(const std::filesystem::path& path, const PayoutFile&
 Result<EarlierResults> read_payout_results(const std::filesystem::path& path, const PayoutFile& file) {
   EarlierResults results{.attempts = std::vector<std::optional<uint16_t>>(file.index.get_row_count())};
   if (!is_replaceable_file(path) || !std::filesystem::exists(path) || std::filesystem::is_empty(path)) return results;
-  const CsvFormat format{.required = {"id", "sender", "attempt", "outcome"},
-                         .ignores_all_other_columns = true,
-                         .controlled_key_index = 0};
+  const CsvFormat format{
+      .required = {"id", "sender", "attempt", "outcome"}, .ignores_all_other_columns = true, .controlled_key_index = 0};
   RowErrors errors(path, /*stored_count_max=*/1);
-  const Status status =
-      read_csv_file(format, errors, [&](const CsvRow& row) { return add_result(row, file, results); }).and_then([&] {
-        return errors.get_status();
-      });
+  const Status status = read_csv_file(format, errors, [&](const CsvRow& row) {
+                          return add_result(row, file, results);
+                        }).and_then([&] { return errors.get_status(); });
   if (status) return results;
   return make_error("results_invalid",
                     "--results names a file that is no result of this wallet's payouts with ids. If a version before "

@@ -46,11 +46,13 @@ void RowStore::visit_rows(const std::function<void(const PayoutRow&)>& visit) co
   pipeline.finish_tasks();
 }
 
-void RowStore::update_rows(const std::function<void(PayoutRow&)>& update) {
-  size_t written_count = 0;
+void RowStore::update_rows(const std::function<bool(PayoutRow&)>& update) {
+  size_t visited_count = 0;
   OrderedPipeline<RowChunk> pipeline([&](RowChunk rows) {
-    std::ranges::for_each(rows, update);
-    write_chunk(written_count++, rows);
+    bool is_changed = false;
+    for (PayoutRow& row : rows) is_changed |= update(row);
+    if (is_changed) write_chunk(visited_count, rows);
+    ++visited_count;
   });
   for (size_t index = 0; index < get_chunk_count(); ++index)
     pipeline.start_task([this, index] { return read_chunk(index); });

@@ -9,9 +9,7 @@
 namespace proofledger {
 
 enum class RowStatus : uint8_t {
-  /// No attempt has a final outcome, and this run has sent none.
-  unpaid,
-  /// It may have been sent, and has no receipt yet.
+  /// The attempt has no receipt yet.
   unknown,
   /// A verified receipt shows its outcome.
   finalized,
@@ -24,7 +22,7 @@ constexpr RowStatus get_last_enumerator(RowStatus) {
 
 /// Every field has a fixed size, so that an updated chunk fits where it was.
 struct PayoutRowResult {
-  RowStatus status = RowStatus::unpaid;
+  RowStatus status = RowStatus::unknown;
   Outcome outcome = Outcome::applied;
   /// The attempt that has the outcome, or else the one to send.
   uint16_t attempt = 0;
@@ -63,13 +61,14 @@ class RowStore {
 
   void append_chunk(const RowChunk& rows);
   RowChunk read_chunk(size_t index) const;
-  /// Threads may write different chunks at once. `rows` may differ from the stored chunk only in fields of a fixed size.
+  /// Threads may write different chunks at once. `rows` may differ from the stored chunk only in fields of a fixed
+  /// size.
   void write_chunk(size_t index, const RowChunk& rows);
   size_t get_chunk_count() const { return offsets_.size() - 1; }
 
   void visit_rows(const std::function<void(const PayoutRow&)>& visit) const;
-  /// Calls `update` for each row in order, and stores the changes.
-  void update_rows(const std::function<void(PayoutRow&)>& update);
+  /// Calls `update` for each row in order, and stores the rows for which it returns true.
+  void update_rows(const std::function<bool(PayoutRow&)>& update);
 
  private:
   std::unique_ptr<File> file_;

@@ -33,6 +33,7 @@ struct PayoutCommandOptions {
   std::string currency;
   uint32_t row_count = 0;
   std::string total;
+  bool is_dry_run = false;
   PayoutOptions payout;
 };
 
@@ -116,8 +117,10 @@ Status pay_rows(const Payer& payer, PayoutFile& file, const PayoutPlan& plan) {
   });
   // A restore of the cluster may have lost the block of any receipt.
   if (!status && status.error().code == "chain_mismatch")
-    file.rows.update_rows(
-        [](PayoutRow& row) { row.result = {.status = RowStatus::unknown, .attempt = row.result.attempt}; });
+    file.rows.update_rows([](PayoutRow& row) {
+      row.result = {.attempt = row.result.attempt};
+      return true;
+    });
   if (!status) status.error().message += "; repeat the command to continue, which pays no row twice";
   return status;
 }
@@ -138,13 +141,16 @@ PayoutTotals add_totals(const WalletSession& session, const PayoutFile& file, co
   return totals;
 }
 
-Status run_payout(const PayoutOptions& options, const WalletSession& session, const Payer& payer, PayoutFile& file,
-                  RowErrors& errors, boost::json::object& summary) {
+Status run_payout(const PayoutCommandOptions& command_options, const WalletSession& session, const Payer& payer,
+                  PayoutFile& file, RowErrors& errors, boost::json::object& summary) {
+  const PayoutOptions& options = command_options.payout;
   const Result<PayoutPlan> plan = plan_payout(
       make_current_lookup(payer, session.state.height, session.wallet.get_timeout()), file, options, errors);
   PROOFLEDGER_RETURN_IF_ERROR(plan);
-  if (options.is_dry_run) {
+  if (command_options.is_dry_run) {
     add_totals(session, file, *plan, summary);
+    boost::json::object& outcomes = summary["outcomes"].as_object();
+    if (outcomes.erase("unknown") != 0) outcomes["unpaid"] = plan->due_row_count;
     summary["balance"] = session.format_amount(session.state.account.balance);
     summary["has_sufficient_funds"] = plan->due_amount <= session.state.account.balance;
     return check_funds(session, plan->due_amount);
@@ -165,11 +171,11 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   const Result<PayoutProfile> profile = options.input.load_profile();
   PROOFLEDGER_RETURN_IF_ERROR(profile);
   const PayoutOptions& payout = options.payout;
-  if (!payout.is_dry_run || !payout.results_file.empty())
+  if (!options.is_dry_run || !payout.results_file.empty())
     PROOFLEDGER_RETURN_IF_ERROR(
         check_output_file(payout.results_file, {options.input.file, options.input.profile_file}));
   PayerOptions payer_options;
-  if (!payout.is_dry_run) {
+  if (!options.is_dry_run) {
     const Result<KeySeed> key_seed = load_wallet_key(options.wallet);
     PROOFLEDGER_RETURN_IF_ERROR(key_seed);
     payer_options.key_seed = *key_seed;
@@ -178,7 +184,7 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
   PROOFLEDGER_RETURN_IF_ERROR(session);
   PROOFLEDGER_RETURN_IF_ERROR(
       session->wallet.prove_current_account().map([&](const FinalAccount& state) { session->state = state; }));
-  if (!payout.is_dry_run) PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
+  if (!options.is_dry_run) PROOFLEDGER_RETURN_IF_ERROR(session->wallet.check_key(session->state.account));
   PROOFLEDGER_RETURN_IF_ERROR(check_mode(*session));
 
   RowErrors errors(options.input.file);
@@ -189,7 +195,7 @@ Result<CommandOutput> run_payout_command(const PayoutCommandOptions& options) {
                               {"total_amount", session->format_amount(file->options.total_amount)},
                               {"currency", get_currency_code(session->state.currency)}};
   const Payer payer(*session->client, session->wallet.get_id(), payer_options);
-  const Status status = run_payout(payout, *session, payer, *file, errors, summary);
+  const Status status = run_payout(options, *session, payer, *file, errors, summary);
   return status ? CommandOutput{.json = std::move(summary)}
                 : report_invalid_rows(std::move(summary), status.error(), errors);
 }
@@ -241,7 +247,6 @@ void add_format_options(CLI::App& command, PayoutProfile& profile) {
 void add_run_options(CLI::App& command, PayoutOptions& options) {
   command.add_option("--results", options.results_file, "Required. Each row's outcome; keep it for a repetition")
       ->type_name("CSV");
-  command.add_flag("--dry-run", options.is_dry_run, "Check the file, its ids and the funds; send and write nothing");
   command.add_flag("--resume", options.resumes, "Accept paid rows that the results file lacks");
   command.add_flag("--retry-failed", options.retries_failed_rows,
                    "Pay the unchanged rows that failed in an earlier run");
@@ -283,6 +288,7 @@ void add_payout_command(CommandLine& command_line) {
       ->type_name("N");
   command.add_option("--total", options->total, "Required. The sum of their amounts, such as 1234567.89")
       ->type_name("DECIMAL");
+  command.add_flag("--dry-run", options->is_dry_run, "Check the file, its ids and the funds; send and write nothing");
   add_run_options(command, options->payout);
   add_format_options(command, options->input.profile);
   add_add_ids_command(command_line, command);
