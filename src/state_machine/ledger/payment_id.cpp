@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/utf.hpp>
 #include <charconv>
+#include <optional>
 
 namespace proofledger {
 namespace {
@@ -126,9 +127,12 @@ IdSlot derive_id_slot(const PaymentAttempt& payment) {
   std::copy_n(payment.id.bytes.begin() + time_size, digest_size, input.begin());
   boost::endian::store_little_u32(&input[digest_size], get_payment_number(payment.id) / slot_number_count);
   boost::endian::store_little_u16(&input[digest_size + sizeof(uint32_t)], payment.attempt);
+  // Consecutive ids share a slot, and its hash is most of the cost of reading their states.
+  thread_local std::optional<std::pair<decltype(input), Hash>> last_hash;
+  if (!last_hash || last_hash->first != input) last_hash.emplace(input, hash_bytes(slot_domain, input));
   IdSlot slot;
   std::copy_n(payment.id.bytes.begin(), time_size, slot.bytes.begin());
-  std::copy_n(hash_bytes(slot_domain, input).bytes.begin(), digest_size, slot.bytes.begin() + time_size);
+  std::copy_n(last_hash->second.bytes.begin(), digest_size, slot.bytes.begin() + time_size);
   return slot;
 }
 
